@@ -13,14 +13,16 @@ import java.util.function.BooleanSupplier;
 public interface Engine extends PathSink {
     int ABSENT = -1;
 
-    /** Starts a load of the same tick again (paths only come and go) or of the next; any tick if it has no paths. */
+    /**
+     * Starts a load of the same tick again (paths come, go and are amended) or of the next; any tick if it has no paths.
+     */
     void beginLoad(long tick);
 
     void endLoad(Workers workers);
 
     /**
      * Prepares for the next tick, off the critical path, after any paths have changed owner for it. Answers are exact
-     * without it, so it gives up early when told to hurry.
+     * without it, so it gives up early when told to hurry. The loaded tick cannot be amended afterwards.
      */
     void plan(Workers workers, BooleanSupplier hurry);
 

@@ -81,6 +81,11 @@ final class Forecast {
         return Math.min(HIGHEST, score + (long) (Math.clamp(score - strayWeight, 0, marginBase) * share));
     }
 
+    /** Whether the floors of the sleepers, and of the paths beyond the guard, count their points at this newest tick. */
+    boolean floorsCount(long tick) {
+        return distant || (strays != null && strays.ticks()[strays.ticks().length - 1] == tick);
+    }
+
     boolean leavesOut(long vehicle) {
         for (long other : leftOut) {
             if (other == vehicle) {

@@ -104,6 +104,11 @@ final class Pairs {
         table.add(KEY_AND_HEAD, pair, sum);
     }
 
+    /** For a head term that was read from a point which has since been amended. */
+    void correctHead(int pair, long change) {
+        table.add(KEY_AND_HEAD, pair, change);
+    }
+
     /** Takes the {@code count} terms of the tail, oldest first, as it is when the head holds this many ticks. */
     void setTail(int pair, int head, long[] terms, int at, int count) {
         long sum = 0;

@@ -15,7 +15,7 @@ import java.util.function.IntUnaryOperator;
 final class PathIndex {
     private static final int SLOTS_PER_TASK = 2048;
     private static final int SLOTS_PER_PASS = 128;
-    private static final int MAX_GRIDS = 32;
+    private static final int MAX_GRIDS = 64;
 
     private final RoadIndex roads;
     private final PathStore paths;
@@ -46,8 +46,10 @@ final class PathIndex {
                 newcomers.size(),
                 workers,
                 (from, to) -> draw(i -> newcomers.getInt(from + i), to - from, horizon.blocks()));
-        if (expired || grids.size() == MAX_GRIDS || newcomers.size() > paths.pathCount() / 2) {
-            rebuild(expired && newcomers.size() < paths.pathCount(), workers);
+        // In a window of one tick the key is the loaded tick itself.
+        boolean newKey = expired || (head() == 0 && !paths.amended().isEmpty());
+        if (newKey || grids.size() == MAX_GRIDS || newcomers.size() > paths.pathCount() / 2) {
+            rebuild(newKey && newcomers.size() < paths.pathCount(), workers);
             return;
         }
         crowds.reveal(newcomers);

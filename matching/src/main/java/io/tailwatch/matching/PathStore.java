@@ -6,6 +6,7 @@ import io.tailwatch.roads.Point;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /** The paths themselves: for each slot a ring of points, in which a tick always has the same place. */
 final class PathStore implements PathSink {
@@ -32,6 +33,12 @@ final class PathStore implements PathSink {
     private final IntArrayList removedLately = new IntArrayList();
     private final IntArrayList removedEarlier = new IntArrayList();
     private IntArrayList added = new IntArrayList();
+    private final IntArrayList amended = new IntArrayList();
+
+    /** The slots that this load removed, or amended to another point, if it is a later load of its tick. */
+    private final BitSet revised = new BitSet();
+
+    private long firstLoadOfTick;
     private int slotCount;
     private long loads;
     private long tick;
@@ -54,6 +61,11 @@ final class PathStore implements PathSink {
         if (pathCount() > 0 && next != tick && next != tick + 1) {
             throw new IllegalArgumentException("Tick " + next + " cannot follow tick " + tick);
         }
+        if (loads == 0 || next != tick) {
+            firstLoadOfTick = loads + 1;
+        }
+        amended.clear();
+        revised.clear();
         loads++;
         tick = next;
         newest = Math.floorMod(next, window);
@@ -64,6 +76,9 @@ final class PathStore implements PathSink {
         slotByVehicle.remove(vehicle(slot));
         latest[slot] = Point.NONE;
         removedLately.add(slot);
+        if (reloaded()) {
+            revised.set(slot);
+        }
     }
 
     @Override
@@ -107,6 +122,25 @@ final class PathStore implements PathSink {
         }
     }
 
+    @Override
+    public void amend(int[] slots, long[] newPoints, int count) {
+        IntArrayList moved = new IntArrayList(count);
+        for (int i = 0; i < count; i++) {
+            int slot = slots[i];
+            if (silentTicks(slot) == 0) {
+                throw new IllegalArgumentException("Vehicle " + vehicle(slot) + " already has a point in tick " + tick);
+            }
+            silences[chunk(slot)][within(slot)] = 0;
+            if (point(slot, window - 1) != newPoints[i]) {
+                points[chunk(slot)][within(slot) * window + newest] = newPoints[i];
+                moved.add(slot);
+            }
+        }
+        synchronized (amended) {
+            amended.addAll(moved);
+        }
+    }
+
     /** Ends a load, and returns the slots that it added. */
     IntArrayList endLoad() {
         if (slotCount > latest.length) {
@@ -114,6 +148,10 @@ final class PathStore implements PathSink {
         }
         for (int i = 0; i < added.size(); i++) {
             latest[added.getInt(i)] = point(added.getInt(i), window - 1);
+        }
+        for (int i = 0; i < amended.size(); i++) {
+            latest[amended.getInt(i)] = point(amended.getInt(i), window - 1);
+            revised.set(amended.getInt(i));
         }
         IntArrayList taken = added;
         added = new IntArrayList();
@@ -204,6 +242,30 @@ final class PathStore implements PathSink {
             words += rings[ring + place] + rings[ring + otherPlace];
         }
         return words;
+    }
+
+    /** Whether the last load was a later one of its tick. */
+    boolean reloaded() {
+        return loads > firstLoadOfTick;
+    }
+
+    long firstLoadOfTick() {
+        return firstLoadOfTick;
+    }
+
+    /** The slots that the last load amended to another point. */
+    IntArrayList amended() {
+        return amended;
+    }
+
+    /** Whether the last load, a later one of its tick, removed this path or amended it to another point. */
+    boolean revised(int slot) {
+        return revised.get(slot);
+    }
+
+    /** The newest point of a held path as it was before the last load. An amended one was a repeat. */
+    long latestBeforeLoad(int slot) {
+        return revised(slot) ? point(slot, window - 2) : latest[slot];
     }
 
     int pathCount() {

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -76,8 +77,16 @@ public final class PredictingEngine implements Engine {
     }
 
     @Override
+    public void amend(int[] slots, long[] points, int count) {
+        paths.amend(slots, points, count);
+    }
+
+    @Override
     public void endLoad(Workers workers) {
         index.update(workers);
+        if (paths.reloaded()) {
+            forEach(searchedTrackers(), workers, () -> false, Tracker::followLoad);
+        }
     }
 
     @Override
@@ -86,20 +95,28 @@ public final class PredictingEngine implements Engine {
             return;
         }
         // Neighbours look at the same paths and roads, which are then still in the cache.
-        Tracker[] active = trackers.values().stream()
-                .filter(tracker -> tracker.searchedTick() == paths.tick())
-                .toArray(Tracker[]::new);
+        Tracker[] active = searchedTrackers();
         long[] order = new long[active.length];
         Arrays.setAll(order, i -> Grid.curve(active[i].forecast().sketch.centre()) << 31 | i);
         Arrays.sort(order);
         Tracker[] ordered = new Tracker[active.length];
         Arrays.setAll(ordered, i -> active[(int) order[i] & Integer.MAX_VALUE]);
-        workers.run(Math.ceilDiv(active.length, WATCHES_PER_TASK), task -> {
+        forEach(ordered, workers, hurry, (tracker, search) -> tracker.plan(search, hurry));
+    }
+
+    private Tracker[] searchedTrackers() {
+        return trackers.values().stream()
+                .filter(tracker -> tracker.searchedTick() == paths.tick())
+                .toArray(Tracker[]::new);
+    }
+
+    private void forEach(Tracker[] ordered, Workers workers, BooleanSupplier hurry, BiConsumer<Tracker, Search> step) {
+        workers.run(Math.ceilDiv(ordered.length, WATCHES_PER_TASK), task -> {
             Search search = ownSearch();
-            int end = Math.min(active.length, (task + 1) * WATCHES_PER_TASK);
+            int end = Math.min(ordered.length, (task + 1) * WATCHES_PER_TASK);
             search.expect(ordered, task * WATCHES_PER_TASK, end);
             for (int i = task * WATCHES_PER_TASK; i < end && !hurry.getAsBoolean(); i++) {
-                ordered[i].plan(search, hurry);
+                step.accept(ordered[i], search);
             }
             lookups.add(search.takeLookups());
         });
@@ -167,6 +184,10 @@ public final class PredictingEngine implements Engine {
         private final Tracker tracker;
         private boolean closed;
 
+        // The last completed search.
+        private long answeredLoad = Forecast.UNKNOWN;
+        private long bar;
+
         SharedWatch(Question question, Tracker tracker) {
             this.question = question;
             this.tracker = tracker;
@@ -196,7 +217,18 @@ public final class PredictingEngine implements Engine {
             Search search = ownSearch();
             Matches matches = tracker.search(search, riderSlot, riderPoints, limitDm, budget);
             lookups.add(search.takeLookups());
+            if (matches != null) {
+                answeredLoad = paths.loads();
+                int k = tracker.k();
+                bar = matches.size() == k ? matches.scoresDm()[k - 1] : Math.min(limitDm, Forecast.HIGHEST);
+            }
             return matches;
+        }
+
+        @Override
+        public boolean stands() {
+            return answeredLoad >= paths.firstLoadOfTick()
+                    && (answeredLoad == paths.loads() || bar < tracker.standsBelow());
         }
 
         @Override

@@ -32,6 +32,7 @@ final class Search {
     private final Rider rider;
     private final TermReader reader;
     private final Forecaster forecaster;
+    private final Reviser reviser;
     private final Ranking ranking = new Ranking();
     private final Prefetch prefetch = new Prefetch();
     private final LongArrayList unread = new LongArrayList();
@@ -47,6 +48,7 @@ final class Search {
         rider = new Rider(paths);
         reader = new TermReader(paths, index, horizon, roads.newDistances(), rider);
         forecaster = new Forecaster(roads, paths, index, horizon, rider, reader, guardMargin);
+        reviser = new Reviser(paths, index, rider, reader, forecaster);
     }
 
     /** The caller sets this before each call below. */
@@ -78,6 +80,26 @@ final class Search {
             }
         } catch (Budget.Exhausted stopped) {
             abandon(forecast);
+        }
+    }
+
+    /** See {@link Reviser#followLoad}. */
+    long followLoad(Forecast forecast, Budget budget) {
+        reader.chargeTo(budget);
+        try {
+            return reviser.followLoad(forecast);
+        } catch (Budget.Exhausted stopped) {
+            return Reviser.EVERYTHING;
+        }
+    }
+
+    /** For a remote rider whose newest point has changed since it was searched for in this tick. */
+    void followRider(Forecast forecast, long before) {
+        if (forecast.generation == index.generation() && index.head() > 0) {
+            reader.chargeTo(Budget.unlimited());
+            reviser.followRider(forecast, before, false);
+        } else {
+            forecast.forget();
         }
     }
 

@@ -103,6 +103,22 @@ final class TermReader {
         }
     }
 
+    /** Corrects the listed pairs' newest terms, which were read before the last load, from this point of the rider. */
+    void correctNewest(Pairs pairs, int[] listed, int count, long riderBefore, boolean pathsToo) {
+        reserve(2 * count);
+        for (int i = 0; i < count; i++) {
+            int slot = pairs.slot(listed[i]);
+            riderPoints[i] = riderBefore;
+            pathPoints[i] = pathsToo ? paths.latestBeforeLoad(slot) : paths.latest(slot);
+            riderPoints[count + i] = rider.latest();
+            pathPoints[count + i] = paths.latest(slot);
+        }
+        between(riderPoints, pathPoints, 2 * count, terms);
+        for (int i = 0; i < count; i++) {
+            pairs.correctHead(listed[i], terms[count + i] - terms[i]);
+        }
+    }
+
     void readKeys(Forecast forecast, int[] listed, int count) {
         listSlots(forecast.pairs, listed, count, 0);
         for (int at = 0; at < horizon.window(); at += 2 * Prefetch.LONGS_PER_LINE) {

@@ -26,6 +26,12 @@ final class Tracker {
     private long answerWork;
     private volatile long workUnderWay;
 
+    /** The searched tick's answers whose k-th score is under this have outlived the loads made since the first. */
+    private long standsBelow;
+
+    /** Whether one of them rests on something that a later load could change unseen. */
+    private boolean fragile;
+
     /** How many open watches share it. */
     int watches;
 
@@ -45,10 +51,7 @@ final class Tracker {
         }
         synchronized (this) {
             if (slot == Engine.ABSENT) {
-                if (!continues(riderPoints)) {
-                    startOver(slot, window);
-                }
-                System.arraycopy(riderPoints, 0, remoteRider, 0, window);
+                followRemote(search, riderPoints);
             } else if (slot != riderSlot) {
                 startOver(slot, 0);
             }
@@ -56,7 +59,20 @@ final class Tracker {
         }
     }
 
+    private void followRemote(Search search, long[] points) {
+        if (!continues(points)) {
+            startOver(Engine.ABSENT, window);
+        } else if (searchedTick == paths.tick() && points[window - 1] != remoteRider[window - 1]) {
+            search.rider().become(Engine.ABSENT, points);
+            search.followRider(forecast, remoteRider[window - 1]);
+            answerLoad = Forecast.UNKNOWN;
+            fragile = true;
+        }
+        System.arraycopy(points, 0, remoteRider, 0, window);
+    }
+
     private void startOver(int slot, int remotePoints) {
+        fragile = true;
         forecast.forget();
         answerLoad = Forecast.UNKNOWN;
         riderSlot = slot;
@@ -68,7 +84,9 @@ final class Tracker {
             return false;
         }
         int passed = (int) (paths.tick() - searchedTick);
-        return Arrays.equals(remoteRider, passed, window, points, 0, window - passed);
+        // Within a tick the newest point may be amended.
+        int end = passed == 0 ? window - 1 : window;
+        return Arrays.equals(remoteRider, passed, end, points, 0, end - passed);
     }
 
     /** Only shared answers are kept: keeping all for a tick would have the garbage collector copy them. */
@@ -88,13 +106,35 @@ final class Tracker {
     }
 
     private @Nullable Matches answer(Search search, long limitDm, Budget budget) {
-        searchedTick = paths.tick();
+        if (searchedTick != paths.tick()) {
+            searchedTick = paths.tick();
+            standsBelow = Pairs.NEVER;
+            fragile = false;
+        }
         search.rider().become(riderSlot, remoteRider);
-        return search.run(forecast, k, limitDm, budget);
+        Matches matches = search.run(forecast, k, limitDm, budget);
+        fragile |= forecast.floorsCount(searchedTick);
+        return matches;
+    }
+
+    /** Only for a tracker that was searched in the tick that has just been loaded again. */
+    void followLoad(Search search) {
+        search.rider().become(riderSlot, remoteRider);
+        long lowest = search.followLoad(forecast, new Budget(Budget.ordinaryWork(k, window), () -> false));
+        standsBelow = fragile ? Reviser.EVERYTHING : Math.min(standsBelow, lowest);
+    }
+
+    int k() {
+        return k;
+    }
+
+    long standsBelow() {
+        return standsBelow;
     }
 
     /** Only for a tracker that was searched in the loaded tick. A costly plan is left to the next search. */
     void plan(Search search, BooleanSupplier hurry) {
+        fragile = true;
         if (riderSlot == Engine.ABSENT || paths.holds(riderSlot)) {
             search.rider().become(riderSlot, remoteRider);
             search.plan(forecast, new Budget(Budget.ordinaryWork(k, window), hurry));

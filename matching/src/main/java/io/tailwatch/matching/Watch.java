@@ -30,6 +30,14 @@ public interface Watch {
         return search(riderPoints, limitDm);
     }
 
+    /**
+     * True only if repeating this watch's last completed search of the loaded tick, with the same rider slot or points
+     * and the same limit, is certain to give the same matches after the loads made since. Far cheaper than a search.
+     */
+    default boolean stands() {
+        return false;
+    }
+
     /** Forgets the query. */
     void close();
 }

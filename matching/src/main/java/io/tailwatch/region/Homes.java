@@ -48,6 +48,11 @@ final class Homes implements PathSink {
         engine.append(slots, points, count);
     }
 
+    @Override
+    public void amend(int[] slots, long[] points, int count) {
+        engine.amend(slots, points, count);
+    }
+
     /** The queries at home now, with their riders' slots and centres. Neighbours are adjacent, to share caches. */
     List<Home> update(QuerySet wanted, Holding held, Workers workers) {
         boolean changed = wanted != queries;

@@ -39,12 +39,23 @@ class PredictingEngineTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void equalsTheOracleOnOddGraphs(int seed) {
+        onOddGraphs(seed, trial -> trial);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void equalsTheOracleOnOddGraphsAfterDrafts(int seed) {
+        onOddGraphs(seed, Trial::drafting);
+    }
+
+    private static void onOddGraphs(int seed, UnaryOperator<Trial> variant) {
         int[] windows = {1, 2, 3, 5, 11, 12, 17, 29};
         RoadIndex roads = RoadIndexes.build(OddGraphs.random(seed, 2 + seed * 37 % 150));
         // Seven scenarios and eight windows, so that 56 seeds give every pairing. Teleports come too late for these.
         Scenario scenario = List.of(Scenario.values()).get(seed % 7);
         Traffic traffic = new Traffic(roads.graph(), scenario, 3 + seed * 53 % 300, 6, seed);
-        new Trial(roads, windows[seed % windows.length], traffic.riders(), seed).run(70, traffic::next);
+        variant.apply(new Trial(roads, windows[seed % windows.length], traffic.riders(), seed))
+                .run(70, traffic::next);
     }
 
     @ParameterizedTest
@@ -64,6 +75,39 @@ class PredictingEngineTest {
     @MethodSource("seeds")
     void equalsTheOracleAfterAbandonedSearches(int seed) {
         jumpAndFallSilent(seed, Trial::abandoningSearches);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void equalsTheOracleAfterDrafts(int seed) {
+        jumpAndFallSilent(seed, trial -> seed % 3 == 0 ? trial.drafting().abandoningSearches() : trial.drafting());
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"STEADY", "COUNTRYSIDE", "TELEPORTS"})
+    void equalsTheOracleInATownAfterDrafts(Scenario scenario) {
+        Traffic traffic = new Traffic(TOWN.graph(), scenario, 1500, 5, 12);
+        new Trial(TOWN, 30, traffic.riders(), 2).drafting().run(125, traffic::next);
+    }
+
+    @Test
+    void mostAnswersStandWhenFewPositionsStraggle() {
+        Traffic traffic = new Traffic(TOWN.graph(), Scenario.STEADY, 6000, 100, 5);
+        TwoRegions regions = new TwoRegions(TOWN, 60);
+        Engine engine = regions.engine(0);
+        Map<Long, Watch> watches = new HashMap<>();
+        Arrays.stream(traffic.riders()).forEach(rider -> watches.put(rider, engine.watch(10, new long[] {rider})));
+        SplittableRandom random = new SplittableRandom(5);
+        long stood = 0;
+        for (int tick = 0; tick < 50; tick++) {
+            boolean started = tick > 0;
+            regions.advance(traffic.next(tick), _ -> false, _ -> started && random.nextInt(1000) == 0);
+            watches.forEach((rider, watch) -> watch.search(engine.slotOf(rider), Watch.NO_LIMIT));
+            regions.amend(_ -> true, _ -> false, _ -> false);
+            stood += watches.values().stream().filter(Watch::stands).count();
+            engine.plan(Workers.INLINE, () -> false);
+        }
+        assertThat(stood).isBetween(50L * 97, 50L * 100 - 1);
     }
 
     @Test
@@ -91,11 +135,12 @@ class PredictingEngineTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"12, false", "24, true"})
-    void equalsTheOracleWhileAParkedCrowdDrivesOff(int window, boolean inWaves) {
+    @CsvSource({"12, false, false", "24, true, false", "12, true, true"})
+    void equalsTheOracleWhileAParkedCrowdDrivesOff(int window, boolean inWaves, boolean drafts) {
         Traffic traffic = new Traffic(TOWN.graph(), Scenario.STEADY, 900, 10, 3);
         int lot = TOWN.graph().edgeId(40);
-        new Trial(TOWN, window, traffic.riders(), 3).run(120, tick -> {
+        Trial trial = new Trial(TOWN, window, traffic.riders(), 3);
+        (drafts ? trial.drafting() : trial).run(120, tick -> {
             PositionBatch batch = traffic.next(tick);
             for (int i = 4; i < 800; i++) {
                 // The lowest ids leave in waves, so that paths which were out of sight must take their places at once.

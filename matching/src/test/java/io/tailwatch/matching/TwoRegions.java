@@ -20,6 +20,11 @@ final class TwoRegions {
     private final Engine[] engines;
     private final Map<Long, VehiclePath> live = new LinkedHashMap<>();
     private final Map<Long, Integer> owners = new LinkedHashMap<>();
+    private final Map<Long, Long> stragglers = new LinkedHashMap<>();
+
+    /** The paths that the draft removed. A straggler carries its trip on. */
+    private final Map<Long, VehiclePath> expired = new LinkedHashMap<>();
+
     private long tick;
 
     TwoRegions(RoadIndex roads, int window) {
@@ -36,42 +41,83 @@ final class TwoRegions {
 
     /** Loads the next tick. A new trip goes to region 1 if {@code second} says so. */
     void advance(PositionBatch batch, LongPredicate second) {
+        advance(batch, second, _ -> false);
+    }
+
+    /** The same as a draft, which lacks the stragglers' positions until {@link #amend} brings them. */
+    void advance(PositionBatch batch, LongPredicate second, LongPredicate straggles) {
         tick = batch.tick();
         Map<Long, Long> reports = new LinkedHashMap<>();
         for (int i = 0; i < batch.size(); i++) {
-            reports.put(batch.vehicles()[i], graph.point(batch.edgeIds()[i], batch.offsetsDm()[i]));
+            (straggles.test(batch.vehicles()[i]) ? stragglers : reports)
+                    .put(batch.vehicles()[i], graph.point(batch.edgeIds()[i], batch.offsetsDm()[i]));
         }
+        expired.clear();
         Arrays.stream(engines).forEach(engine -> engine.beginLoad(tick));
         for (VehiclePath path : List.copyOf(live.values())) {
-            if (path.silentTicks() == window - 1 && !reports.containsKey(path.vehicle())) {
+            // With one tick no path is ever silent, so some are kept beyond their time just to be amended.
+            boolean kept = window == 1 && stragglers.containsKey(path.vehicle()) && path.vehicle() % 2 == 0;
+            if (path.silentTicks() == window - 1 && !reports.containsKey(path.vehicle()) && !kept) {
                 remove(path.vehicle());
-                live.remove(path.vehicle());
+                expired.put(path.vehicle(), live.remove(path.vehicle()));
             }
         }
         live.replaceAll((vehicle, path) -> append(path, reports.getOrDefault(vehicle, Point.NONE)));
         reports.forEach((vehicle, point) -> {
             if (!live.containsKey(vehicle)) {
-                long[] points = new long[window];
-                Arrays.fill(points, point);
-                live.put(vehicle, new VehiclePath(vehicle, points, 0));
-                add(vehicle, second.test(vehicle) ? 1 : 0);
+                start(vehicle, point, second);
             }
         });
         Arrays.stream(engines).forEach(engine -> engine.endLoad(Workers.INLINE));
     }
 
+    private void start(long vehicle, long point, LongPredicate second) {
+        long[] points = new long[window];
+        Arrays.fill(points, point);
+        live.put(
+                vehicle,
+                expired.containsKey(vehicle) ? next(expired.get(vehicle), point) : new VehiclePath(vehicle, points, 0));
+        add(vehicle, second.test(vehicle) ? 1 : 0);
+    }
+
+    /** Loads the same tick again, with some of the stragglers, after some paths have changed sides. */
+    void amend(LongPredicate arrives, LongPredicate moves, LongPredicate second) {
+        Arrays.stream(engines).forEach(engine -> engine.beginLoad(tick));
+        move(moves);
+        for (long vehicle : stragglers.keySet().stream().filter(arrives::test).toList()) {
+            long point = stragglers.remove(vehicle);
+            VehiclePath path = live.get(vehicle);
+            if (path == null) {
+                start(vehicle, point, second);
+            } else {
+                Engine engine = engines[owners.get(vehicle)];
+                engine.amend(new int[] {engine.slotOf(vehicle)}, new long[] {point}, 1);
+                long[] points = path.points().clone();
+                points[window - 1] = point;
+                live.put(vehicle, new VehiclePath(vehicle, points, 0));
+            }
+        }
+        Arrays.stream(engines).forEach(engine -> engine.endLoad(Workers.INLINE));
+    }
+
     /** Loads the same tick again, with these paths changing sides. */
     void migrate(LongPredicate moves) {
-        Arrays.stream(engines).forEach(engine -> engine.beginLoad(tick));
+        amend(_ -> false, moves, _ -> false);
+    }
+
+    private void move(LongPredicate moves) {
         Map<Long, Integer> moving = new LinkedHashMap<>();
         live.keySet().stream().filter(moves::test).forEach(vehicle -> moving.put(vehicle, 1 - remove(vehicle)));
         moving.forEach(this::add);
-        Arrays.stream(engines).forEach(engine -> engine.endLoad(Workers.INLINE));
     }
 
     private VehiclePath append(VehiclePath path, long point) {
         Engine engine = engines[owners.get(path.vehicle())];
         engine.append(new int[] {engine.slotOf(path.vehicle())}, new long[] {point}, 1);
+        return next(path, point);
+    }
+
+    private VehiclePath next(VehiclePath path, long point) {
         long[] points = Arrays.copyOfRange(path.points(), 1, window + 1);
         points[window - 1] = point == Point.NONE ? path.points()[window - 1] : point;
         return new VehiclePath(path.vehicle(), points, point == Point.NONE ? path.silentTicks() + 1 : 0);

@@ -46,5 +46,10 @@ final class TimedLoad {
         public void append(int[] slots, long[] points, int count) {
             nanos.add(Cpu.nanos(() -> engine.append(slots, points, count)));
         }
+
+        @Override
+        public void amend(int[] slots, long[] points, int count) {
+            nanos.add(Cpu.nanos(() -> engine.amend(slots, points, count)));
+        }
     }
 }

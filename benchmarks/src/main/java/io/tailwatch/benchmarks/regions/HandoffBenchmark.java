@@ -47,6 +47,9 @@ public final class HandoffBenchmark {
 
         @Override
         public void append(int[] slots, long[] points, int count) {}
+
+        @Override
+        public void amend(int[] slots, long[] points, int count) {}
     };
 
     private record Bill(long serveNanos, long applyNanos, long bytes, long migrated) {
