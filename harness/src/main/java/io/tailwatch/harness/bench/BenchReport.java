@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -128,12 +129,16 @@ public final class BenchReport {
                 Arrays.stream(mean(cost -> (double) cost.migrated())).sum()));
         lines.add(cpuLine("Matching CPU", TickCosts.Cost::matchCpuMillis));
         lines.add(cpuLine("Process CPU", TickCosts.Cost::processCpuMillis));
+        Balance matching = balance(TickCosts.Cost::matchCpuMillis);
+        Balance process = balance(TickCosts.Cost::processCpuMillis);
         lines.add(line(
                 "Balance",
                 "busiest server / mean over any %d ticks: matching %.2f, process %.2f",
                 BALANCE_TICKS,
-                imbalance(TickCosts.Cost::matchCpuMillis),
-                imbalance(TickCosts.Cost::processCpuMillis)));
+                matching.worst(),
+                process.worst()));
+        lines.add(line("Matching balance", "%s", matching.describe(BALANCE_TICKS)));
+        lines.add(line("Process balance", "%s", process.describe(BALANCE_TICKS)));
         double[] megabytes = Arrays.stream(costs.peakRssBytes())
                 .mapToDouble(bytes -> bytes / 1e6)
                 .toArray();
@@ -164,16 +169,12 @@ public final class BenchReport {
         return means;
     }
 
-    private double imbalance(ToDoubleFunction<TickCosts.Cost> measure) {
+    private Balance balance(ToDoubleFunction<TickCosts.Cost> measure) {
         int ticks = Math.min(BALANCE_TICKS, workload.ticks());
-        return IntStream.rangeClosed(workload.warmup(), workload.allTicks() - ticks)
-                .mapToObj(from -> Arrays.stream(mean(measure, from, ticks))
-                        .filter(millis -> millis > 0)
-                        .summaryStatistics())
-                .filter(servers -> servers.getCount() > 0)
-                .mapToDouble(servers -> servers.getMax() / servers.getAverage())
-                .max()
-                .orElse(Double.NaN);
+        return new Balance(IntStream.rangeClosed(workload.warmup(), workload.allTicks() - ticks)
+                .mapToObj(from -> Balance.Span.of(from, mean(measure, from, ticks)))
+                .flatMap(Optional::stream)
+                .toList());
     }
 
     /** One row for each tick, the warm-up included. */
