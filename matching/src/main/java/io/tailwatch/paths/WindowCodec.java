@@ -10,7 +10,7 @@ import java.util.Arrays;
  * A whole path in a little over a byte a slot. After its silent ticks, each slot is a signed number. An even one is
  * twice the change of speed along the same edge; an odd one holds the change of edge, and the offset follows.
  */
-final class WindowCodec {
+public final class WindowCodec {
     private WindowCodec() {}
 
     /** The paths of these slots, in the order listed. They are read in the order of the table, which is far quicker. */
@@ -39,7 +39,8 @@ final class WindowCodec {
         return listed.array();
     }
 
-    private static void write(long[] points, int start, int size, int silentTicks, ByteWriter out) {
+    /** Writes the {@code size} points from {@code start} on. */
+    public static void write(long[] points, int start, int size, int silentTicks, ByteWriter out) {
         out.unsigned(silentTicks);
         long previous = 0;
         long speed = 0;
@@ -57,7 +58,7 @@ final class WindowCodec {
     }
 
     /** Fills the points, and returns the silent ticks. */
-    static int read(ByteReader in, long[] points) {
+    public static int read(ByteReader in, long[] points) {
         int silentTicks = in.unsignedInt();
         long point = 0;
         long speed = 0;

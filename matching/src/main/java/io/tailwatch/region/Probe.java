@@ -3,6 +3,7 @@ package io.tailwatch.region;
 import io.tailwatch.matching.Matches;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.paths.WindowCodec;
 
 /** Asks another region for its k best matches that score at most the limit. It needs nothing from earlier ticks. */
 record Probe(long query, int k, long[] leftOut, long limitDm, long[] riderPoints) {
@@ -17,7 +18,7 @@ record Probe(long query, int k, long[] leftOut, long limitDm, long[] riderPoints
                 .unsigned(k)
                 .unsigned(limitDm);
         writeSteps(leftOut, out);
-        writeSteps(riderPoints, out);
+        WindowCodec.write(riderPoints, 0, riderPoints.length, 0, out.unsigned(riderPoints.length));
         return out.toArray();
     }
 
@@ -26,7 +27,10 @@ record Probe(long query, int k, long[] leftOut, long limitDm, long[] riderPoints
         long query = in.unsigned();
         int k = in.unsignedInt();
         long limitDm = in.unsigned();
-        return new Probe(query, k, readSteps(in), limitDm, readSteps(in));
+        long[] leftOut = readSteps(in);
+        long[] riderPoints = new long[in.unsignedInt()];
+        WindowCodec.read(in, riderPoints);
+        return new Probe(query, k, leftOut, limitDm, riderPoints);
     }
 
     static void writeMatches(Matches matches, ByteWriter out) {
