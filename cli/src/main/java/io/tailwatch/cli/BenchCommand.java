@@ -83,6 +83,12 @@ final class BenchCommand implements Callable<Integer> {
             description = "Also start this many queries each tick, for ten ticks each.")
     private int churn;
 
+    @Option(
+            names = "--stragglers",
+            paramLabel = "SHARE",
+            description = "Hold this share of the batches, such as 0.01, until just before their tick closes.")
+    private double stragglers;
+
     @Option(names = "--json", description = "Send positions and receive results as JSON instead of binary.")
     private boolean json;
 
@@ -185,6 +191,7 @@ final class BenchCommand implements Callable<Integer> {
                 feedSize,
                 streams,
                 churn,
+                stragglers,
                 Objects.requireNonNullElse(samples, affordable),
                 Part.parse(part, start));
     }

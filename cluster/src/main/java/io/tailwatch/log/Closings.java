@@ -37,6 +37,12 @@ record Closings(Schedule schedule, Liveness liveness, ManualTicks manual) {
         return left > 0 && left < LAST_CALL_MILLIS;
     }
 
+    /** From halfway through the close delay, when most positions are in, until too little time is left to gain. */
+    boolean isTimeForDraft(long tick) {
+        long left = millisUntilCloseOf(tick);
+        return left >= LAST_CALL_MILLIS && left <= schedule.closeDelayMillis() / 2;
+    }
+
     boolean isEarly(long tick) {
         return !schedule.manual() && tick > schedule.tickAt(liveness.nowMillis()) + MAX_TICKS_AHEAD;
     }

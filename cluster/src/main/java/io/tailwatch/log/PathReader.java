@@ -25,8 +25,8 @@ final class PathReader {
         this.peers = peers;
     }
 
-    CompletableFuture<byte[]> read(int shard, long tick, byte[] request) {
-        var read = new Read(shard, PathService.request(shard, tick, request));
+    CompletableFuture<byte[]> read(int shard, byte[] request) {
+        var read = new Read(shard, request);
         reads.add(read);
         var _ = read.result.whenComplete((_, _) -> reads.remove(read));
         read.advance(true);
@@ -42,7 +42,7 @@ final class PathReader {
         reads.forEach(read -> read.result.cancel(false));
     }
 
-    /** Calls are never withdrawn: all replicas give the same answer, so the first to come will do. */
+    /** Calls are never withdrawn: any replica's answer is right, so the first to come will do. */
     private final class Read {
         private final int shard;
         private final byte[] request;

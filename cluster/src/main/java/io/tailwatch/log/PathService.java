@@ -2,6 +2,7 @@ package io.tailwatch.log;
 
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.paths.PathServer;
 import io.tailwatch.paths.PositionTable;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -20,19 +21,24 @@ import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A replica's side of reading paths: holds each request until its tick is sealed, then answers it off the apply thread. */
+/**
+ * A replica's side of reading paths: holds each request until its tick is sealed or worth a draft, then answers it off
+ * the apply thread.
+ */
 final class PathService {
     /** A request that waits for a seal. Whoever takes it out of {@link #held} answers it. */
     private static final class Read {
         final ShardMachine machine;
         final long tick;
+        final boolean early;
         final byte[] request;
         final CompletableFuture<byte[]> reply = new CompletableFuture<>();
         final long arrivedAt = System.nanoTime();
         long lastSeenOpenAt = arrivedAt;
 
-        Read(ShardMachine machine, long tick, byte[] request) {
+        Read(ShardMachine machine, long tick, boolean early, byte[] request) {
             this.machine = machine;
+            this.early = early;
             this.tick = tick;
             this.request = request;
         }
@@ -59,6 +65,9 @@ final class PathService {
     private static final long OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
     /** A tick's reads are usually over by this long after its seal. */
     private static final long PREPARE_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
+
+    /** With more than one position in this many still to come, most queries would be searched twice. */
+    private static final int MOST_MISSING_ONE_IN = 25;
 
     private static final int MAX_READS = 8192;
     private static final int MAX_THREADS = 8;
@@ -89,10 +98,11 @@ final class PathService {
                         .factory());
     }
 
-    static byte[] request(int shard, long tick, byte[] request) {
+    static byte[] request(int shard, long tick, boolean early, byte[] request) {
         return new ByteWriter(request.length + 16)
                 .unsigned(shard)
                 .signed(tick)
+                .unsigned(early ? 1 : 0)
                 .block(request)
                 .toArray();
     }
@@ -104,7 +114,7 @@ final class PathService {
             return CompletableFuture.completedFuture(
                     PathAnswer.of(PathAnswer.Kind.ELSEWHERE).write());
         }
-        var read = new Read(machine, in.signed(), in.block());
+        var read = new Read(machine, in.signed(), in.unsigned() == 1, in.block());
         // Added before looking at the seal, so that a seal in between finds it.
         held.add(read);
         answerIfSealed(read);
@@ -128,6 +138,9 @@ final class PathService {
         for (Read read : held) {
             if (read.tick > closed) {
                 read.lastSeenOpenAt = now;
+            }
+            if (read.early && isWorthADraft(read.machine.table(), read.tick)) {
+                release(read);
             }
             answerIfSealed(read);
             if (read.machine.isClosed() || now - read.lastSeenOpenAt > OVERDUE_NANOS) {
@@ -167,7 +180,21 @@ final class PathService {
     }
 
     private void answerIfSealed(Read read) {
-        if (read.machine.table().sealed() >= read.tick && held.remove(read)) {
+        if (read.machine.table().sealed() >= read.tick) {
+            release(read);
+        }
+    }
+
+    private boolean isWorthADraft(PositionTable table, long tick) {
+        if (!closings.isTimeForDraft(tick) || !table.canDraft(tick)) {
+            return false;
+        }
+        int expected = table.positionCount(tick - 1);
+        return table.positionCount(tick) >= expected - expected / MOST_MISSING_ONE_IN;
+    }
+
+    private void release(Read read) {
+        if (held.remove(read)) {
             submit(read.tick, () -> answer(read));
         }
     }
@@ -189,7 +216,9 @@ final class PathService {
             return PathAnswer.of(PathAnswer.Kind.ELSEWHERE);
         }
         try {
-            return new PathAnswer(PathAnswer.Kind.PATHS, read.machine.paths().answer(read.request));
+            PathServer paths = read.machine.paths();
+            return new PathAnswer(
+                    PathAnswer.Kind.PATHS, read.early ? paths.answerEarly(read.request) : paths.answer(read.request));
         } catch (PositionTable.ExpiredException e) {
             return new PathAnswer(
                     PathAnswer.Kind.EXPIRED, String.valueOf(e.getMessage()).getBytes(StandardCharsets.UTF_8));

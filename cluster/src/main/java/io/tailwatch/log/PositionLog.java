@@ -37,6 +37,11 @@ public interface PositionLog {
      */
     CompletableFuture<byte[]> readPaths(int shard, long tick, byte[] request);
 
+    /** The same for a request that takes a draft, which it gets if the tick looks complete well before its close. */
+    default CompletableFuture<byte[]> readPathsEarly(int shard, long tick, byte[] request) {
+        return readPaths(shard, tick, request);
+    }
+
     /** CPU nanoseconds that this server has spent answering {@link #readPaths}. */
     long readCpuNanos();
 }

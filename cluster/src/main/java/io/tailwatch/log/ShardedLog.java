@@ -116,7 +116,12 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
 
     @Override
     public CompletableFuture<byte[]> readPaths(int shard, long tick, byte[] request) {
-        return pathReader.read(shard, tick, request);
+        return pathReader.read(shard, PathService.request(shard, tick, false, request));
+    }
+
+    @Override
+    public CompletableFuture<byte[]> readPathsEarly(int shard, long tick, byte[] request) {
+        return pathReader.read(shard, PathService.request(shard, tick, true, request));
     }
 
     @Override

@@ -45,6 +45,19 @@ final class Column {
         spilled = (1L << (wide ? 40 : 32)) - VehicleSlots.MAX_SLOTS;
     }
 
+    /** A copy that later positions do not change. */
+    Column copy() {
+        Column copy = new Column(edgeBits);
+        copy.pages = Arrays.stream(pages)
+                .map(page -> page == NO_PAGE ? page : page.clone())
+                .toArray(int[][]::new);
+        copy.spill.addAll(spill);
+        copy.filled.or(filled);
+        copy.pageCount = pageCount;
+        copy.size = size;
+        return copy;
+    }
+
     /** The slot's point, or {@code Point.NONE}. */
     long point(int slot) {
         return decode(code(slot));

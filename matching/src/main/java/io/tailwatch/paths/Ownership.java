@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Says which of a shard's paths are in a {@link Share}. Work that all readers need is done once. Everything it keeps is
- * a function of sealed ticks, and is looked up only by a caller that has those ticks open. Thread-safe.
+ * a function of sealed ticks or a draft, and is looked up only by a caller that has those ticks open. Thread-safe.
  */
 final class Ownership {
     private record TickInEpoch(long tick, long epoch) {}
@@ -21,8 +21,8 @@ final class Ownership {
 
     private final PathKeys keys;
     private final Centres centres;
-    private final Memo<Long, BitSet> live = new Memo<>(RECENT_TICKS);
-    private final Memo<Long, NewTrips> newTrips = new Memo<>(RECENT_TICKS);
+    private final Memo<Edition, BitSet> live = new Memo<>(RECENT_TICKS);
+    private final Memo<Edition, NewTrips> newTrips = new Memo<>(RECENT_TICKS);
     private final Memo<TickInEpoch, KeyIndex> indexes = new Memo<>(RECENT_INDEXES);
     private volatile @Nullable KeyIndex latestIndex;
 
@@ -32,7 +32,7 @@ final class Ownership {
     }
 
     BitSet live(SealedTicks ticks, long tick) {
-        return live.get(tick, () -> ticks.live(tick));
+        return live.get(ticks.edition(tick), () -> ticks.live(tick));
     }
 
     /** The share's slots, in order of vehicle id. */
@@ -84,7 +84,7 @@ final class Ownership {
     }
 
     private NewTrips newTrips(SealedTicks ticks, long tick) {
-        return newTrips.get(tick, () -> {
+        return newTrips.get(ticks.edition(tick), () -> {
             int[] slots = SealedTicks.without(live(ticks, tick), live(ticks, tick - 1));
             ticks.sortByVehicle(slots);
             long[] newKeys = new long[slots.length];

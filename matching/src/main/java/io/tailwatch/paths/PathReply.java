@@ -8,24 +8,30 @@ import it.unimi.dsi.fastutil.HashCommon;
  * What turns the share a reader holds into the one it wants. Both ends list a share in order of vehicle id, so paths
  * that stay need no name.
  *
+ * @param positions how many the shard had for the tick, in all shares
+ * @param draft whether the tick was still open, so that more may follow
  * @param count the paths in the wanted share
  * @param digest the sum of {@link #digestOf} over them
  * @param departures indexes into the held list, ascending
  * @param arrivals vehicle ids, ascending
  * @param migrated how many arrivals were live at the held tick
  * @param steps a new point for each path that stays; none if the tick is the same
+ * @param amendments what a draft lacked; only in a reply that amends one
  * @param windows each arrival's path, by {@link WindowCodec}
  */
 record PathReply(
         long tick,
         long epoch,
         long mapNumber,
+        int positions,
+        boolean draft,
         int count,
         long digest,
         int[] departures,
         long[] arrivals,
         int migrated,
         Steps steps,
+        Amendments amendments,
         byte[] windows) {
 
     static long digestOf(long vehicle) {
@@ -35,7 +41,12 @@ record PathReply(
     byte[] encode() {
         int blocks = steps.codes().length + steps.edges().length + windows.length;
         ByteWriter out = new ByteWriter(80 + 3 * departures.length + 9 * arrivals.length + blocks);
-        out.signed(tick).signed(epoch - tick).signed(mapNumber).unsigned(count).unsigned(digest);
+        out.signed(tick)
+                .signed(epoch - tick)
+                .signed(mapNumber)
+                .unsigned(positions)
+                .unsigned(draft ? 1 : 0);
+        amendments.write(out.unsigned(count).unsigned(digest));
         out.unsigned(departures.length);
         for (int i = 0; i < departures.length; i++) {
             out.unsigned(departures[i] - (i == 0 ? 0 : departures[i - 1]));
@@ -56,8 +67,11 @@ record PathReply(
         long tick = in.signed();
         long epoch = tick + in.signed();
         long mapNumber = in.signed();
+        int positions = in.unsignedInt();
+        boolean draft = in.unsigned() == 1;
         int count = in.unsignedInt();
         long digest = in.unsigned();
+        Amendments amendments = Amendments.read(in);
         int[] departures = new int[in.unsignedInt()];
         for (int i = 0; i < departures.length; i++) {
             departures[i] = in.unsignedInt() + (i == 0 ? 0 : departures[i - 1]);
@@ -68,6 +82,19 @@ record PathReply(
         }
         int migrated = in.unsignedInt();
         Steps steps = new Steps(in.block(), in.block());
-        return new PathReply(tick, epoch, mapNumber, count, digest, departures, arrivals, migrated, steps, in.block());
+        return new PathReply(
+                tick,
+                epoch,
+                mapNumber,
+                positions,
+                draft,
+                count,
+                digest,
+                departures,
+                arrivals,
+                migrated,
+                steps,
+                amendments,
+                in.block());
     }
 }

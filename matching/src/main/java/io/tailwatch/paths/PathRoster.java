@@ -2,6 +2,7 @@ package io.tailwatch.paths;
 
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +15,10 @@ public final class PathRoster {
     private final int server;
     private final long readerId;
     private final ShardRoster[] shards;
-    private @Nullable Share held;
+
+    /** The last request that was loaded. */
+    private @Nullable PathRequest answered;
+
     private long migrated;
 
     /** The reader id tells apart one server's rosters. It only guides the shards' caches. */
@@ -32,6 +36,11 @@ public final class PathRoster {
         return asking(want).encode();
     }
 
+    /** Whether shards may answer the request for this with drafts. */
+    public boolean takesDraft(Holding want) {
+        return asking(want).takesDraft();
+    }
+
     /**
      * Loads every shard's reply, by shard number, into the sink.
      *
@@ -39,31 +48,71 @@ public final class PathRoster {
      *     roster nor the sink has changed
      */
     public void apply(Holding want, byte[][] replies, PathSink sink, Workers workers) {
-        if (replies.length != shards.length) {
-            throw new IllegalArgumentException(replies.length + " replies for " + shards.length + " shards");
-        }
         PathRequest asked = asking(want);
-        PathReply[] decoded = new PathReply[shards.length];
-        boolean[] fits = new boolean[shards.length];
-        workers.run(shards.length, shard -> {
-            PathReply reply = PathReply.decode(replies[shard]);
-            decoded[shard] = reply;
-            fits[shard] = reply.tick() == want.tick()
-                    && reply.epoch() == want.epoch()
-                    && reply.mapNumber() == want.map().number()
-                    && shards[shard].fits(reply, asked.advances());
+        load(IntStream.range(0, shards.length).toArray(), asked, replies, sink, workers);
+        answered = asked;
+    }
+
+    /** The shards that sent drafts. Nothing else can be loaded until those have been amended. */
+    public int[] drafts() {
+        return IntStream.range(0, shards.length)
+                .filter(shard -> shards[shard].isDraft())
+                .toArray();
+    }
+
+    /** The request for what a shard's draft lacks. */
+    public byte[] amendmentRequest(int shard) {
+        return Objects.requireNonNull(answered)
+                .amending(shards[shard].positions())
+                .encode();
+    }
+
+    /** Like {@link #apply}, for the replies to each of the {@link #drafts}, in that order. */
+    public void amend(byte[][] replies, PathSink sink, Workers workers) {
+        load(drafts(), Objects.requireNonNull(answered).amending(0), replies, sink, workers);
+    }
+
+    /** Whether any of the replies for {@link #amend} tells of a position that its draft lacked, in any share. */
+    public boolean hasStragglers(byte[][] replies) {
+        int[] drafts = drafts();
+        return IntStream.range(0, drafts.length)
+                .anyMatch(i -> PathReply.decode(replies[i]).positions() != shards[drafts[i]].positions());
+    }
+
+    /**
+     * How many positions all shards had for the held tick. No shard's count exceeds its sealed one, so a roster with
+     * the same sum as a sealed tick has the same count for every shard, and so holds that tick exactly.
+     */
+    public long positions() {
+        return Arrays.stream(shards).mapToLong(ShardRoster::positions).sum();
+    }
+
+    private void load(int[] from, PathRequest asked, byte[][] replies, PathSink sink, Workers workers) {
+        if (replies.length != from.length) {
+            throw new IllegalArgumentException(replies.length + " replies for " + from.length + " shards");
+        }
+        boolean steps = asked.advances() && asked.drafted() == PathRequest.NO_DRAFT;
+        PathReply[] decoded = new PathReply[from.length];
+        boolean[] fits = new boolean[from.length];
+        workers.run(from.length, i -> {
+            PathReply reply = PathReply.decode(replies[i]);
+            decoded[i] = reply;
+            fits[i] = reply.tick() == asked.want().tick()
+                    && reply.epoch() == asked.want().epoch()
+                    && reply.mapNumber() == asked.mapNumber()
+                    && (asked.takesDraft() || !reply.draft())
+                    && shards[from[i]].fits(reply, steps);
         });
-        for (int shard = 0; shard < shards.length; shard++) {
-            if (!fits[shard]) {
-                throw misfit(shard, decoded[shard], want);
+        for (int i = 0; i < from.length; i++) {
+            if (!fits[i]) {
+                throw misfit(from[i], decoded[i], asked);
             }
         }
-        for (int shard = 0; shard < shards.length; shard++) {
-            shards[shard].removeDepartures(decoded[shard], sink);
-            migrated += decoded[shard].migrated();
+        for (int i = 0; i < from.length; i++) {
+            shards[from[i]].removeDepartures(decoded[i], sink);
+            migrated += decoded[i].migrated();
         }
-        workers.run(shards.length, shard -> shards[shard].load(decoded[shard], sink));
-        held = asked.want();
+        workers.run(from.length, i -> shards[from[i]].load(decoded[i], sink));
     }
 
     /** The paths so far that came from another region in mid-trip. The first load counts none. */
@@ -76,14 +125,20 @@ public final class PathRoster {
     }
 
     private PathRequest asking(Holding want) {
-        PathRequest request = new PathRequest(readerId, server, want.map().number(), held, Share.of(want, server));
+        if (Arrays.stream(shards).anyMatch(ShardRoster::isDraft)) {
+            throw new IllegalStateException("a draft must be amended before " + want + " is loaded");
+        }
+        Share held = answered == null ? null : answered.want();
+        PathRequest request = new PathRequest(
+                readerId, server, want.map().number(), held, Share.of(want, server), PathRequest.NO_DRAFT);
         request.check(window);
         return request;
     }
 
-    private IllegalStateException misfit(int shard, PathReply reply, Holding want) {
+    private IllegalStateException misfit(int shard, PathReply reply, PathRequest asked) {
         return new IllegalStateException("shard " + shard + " sent " + reply.count() + " paths for tick " + reply.tick()
                 + ", epoch " + reply.epoch() + ", map " + reply.mapNumber() + ", which do not fit server " + server
-                + "'s load of " + want + " onto " + shards[shard].count() + " paths");
+                + "'s load of " + asked.want() + " under map " + asked.mapNumber() + " onto " + shards[shard].count()
+                + " paths");
     }
 }

@@ -3,18 +3,28 @@ package io.tailwatch.paths;
 import io.tailwatch.roads.distance.Plane;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Answers regions' requests for one shard's paths. An answer depends only on the request and the sealed positions, so
- * any replica gives the same bytes, as often as it is asked. Thread-safe.
+ * any replica gives the same bytes, as often as it is asked. Drafts can differ, but any replica can amend any of
+ * them. Thread-safe.
  */
 public final class PathServer {
     private record Reader(long id, int server) {}
 
-    /** A share's slots in order of vehicle id, which is the order of the reader's roster. */
-    private record Members(Share share, int[] slots, long digest) {}
+    /**
+     * A share's slots in order of vehicle id, which is the order of the reader's roster.
+     *
+     * @param positions the {@link Edition} of the share's tick
+     */
+    private record Members(Share share, int positions, int[] slots, long digest) {
+        static Members none(Share share) {
+            return new Members(share, 0, new int[0], 0);
+        }
+    }
 
     private static final int MAX_READERS = 4096;
     private static final int RECENT_TICKS = 4;
@@ -26,7 +36,8 @@ public final class PathServer {
     /** Both ends of each reader's last request: its next one starts from one of them. */
     private final Map<Reader, List<Members>> lastAsked = new ConcurrentHashMap<>();
 
-    private final Memo<Long, char[]> stepCodes = new Memo<>(RECENT_TICKS);
+    private final Memo<Edition, char[]> stepCodes = new Memo<>(RECENT_TICKS);
+    private final Memo<Edition, Stragglers> stragglers = new Memo<>(RECENT_TICKS);
     private final AtomicLong newestServed = new AtomicLong(Long.MIN_VALUE);
 
     public PathServer(PositionTable table, Window window, Plane plane) {
@@ -41,32 +52,80 @@ public final class PathServer {
      * @throws PositionTable.ExpiredException unless the held and the wanted tick both have their 2W - 1 ticks
      */
     public byte[] answer(byte[] request) {
+        return answer(PathRequest.decode(request), false);
+    }
+
+    /**
+     * The same for a request that {@link PathRoster#takesDraft takes a draft}, and a tick that is sealed or that the
+     * table {@link PositionTable#canDraft can draft}. A draft is of the positions saved so far.
+     */
+    public byte[] answerEarly(byte[] request) {
         PathRequest asked = PathRequest.decode(request);
+        return answer(asked, asked.takesDraft());
+    }
+
+    private byte[] answer(PathRequest asked, boolean early) {
         asked.check(window);
         Share heldShare = asked.held();
         Share want = asked.want();
         Reader reader = new Reader(asked.readerId(), asked.server());
-        try (SealedTicks ticks = table.read(heldShare == null ? want.tick() : heldShare.tick(), want.tick())) {
+        long first = heldShare == null ? want.tick() : heldShare.tick();
+        try (SealedTicks ticks = early ? table.readDraft(first, want.tick()) : table.read(first, want.tick())) {
             List<Members> known = lastAsked.getOrDefault(reader, List.of());
-            Members held = heldShare == null ? new Members(want, new int[0], 0) : members(ticks, heldShare, known);
-            int[] wanted = heldShare == null ? ownership.slots(ticks, want) : slotsAfter(ticks, held, want);
-            RosterChange change = new RosterChange(ticks, held.slots, wanted);
-            Members now = new Members(want, wanted, held.digest + change.digestChange());
+            Members held = heldShare == null ? Members.none(want) : members(ticks, heldShare, known);
+            Members now = find(ticks, want, known).orElseGet(() -> {
+                int[] slots = heldShare == null ? ownership.slots(ticks, want) : slotsAfter(ticks, held, want);
+                return after(held, ticks, want, slots);
+            });
             remember(reader, heldShare == null ? List.of(now) : List.of(held, now));
-            int migrated = heldShare == null ? 0 : change.arrivalsAmong(ownership.live(ticks, heldShare.tick()));
-            return new PathReply(
-                            want.tick(),
-                            want.epoch(),
-                            asked.mapNumber(),
-                            wanted.length,
-                            now.digest,
-                            change.departures(),
-                            change.arrivingVehicles(),
-                            migrated,
-                            asked.advances() ? steps(ticks, change, want.tick()) : Steps.NONE,
-                            WindowCodec.writeAll(ticks, change.arrivals(), want.tick(), window.size()))
+            return (asked.drafted() == PathRequest.NO_DRAFT
+                            ? difference(asked, ticks, held, now)
+                            : amendment(asked, ticks, now))
                     .encode();
         }
+    }
+
+    private PathReply difference(PathRequest asked, SealedTicks ticks, Members held, Members now) {
+        RosterChange change = new RosterChange(ticks, held.slots, now.slots);
+        long tick = now.share.tick();
+        return new PathReply(
+                tick,
+                now.share.epoch(),
+                asked.mapNumber(),
+                now.positions,
+                ticks.endsInDraft(),
+                now.slots.length,
+                now.digest,
+                change.departures(),
+                ticks.vehicles(change.arrivals()),
+                asked.held() == null ? 0 : change.arrivalsAmong(ownership.live(ticks, held.share.tick())),
+                asked.advances() ? steps(ticks, change, tick) : Steps.NONE,
+                Amendments.NONE,
+                WindowCodec.writeAll(ticks, change.arrivals(), tick, window.size()));
+    }
+
+    private PathReply amendment(PathRequest asked, SealedTicks ticks, Members now) {
+        long tick = now.share.tick();
+        Edition drafted = new Edition(tick, asked.drafted());
+        Stragglers.Change change = drafted.positions() == now.positions
+                ? Stragglers.Change.NONE
+                : stragglers
+                        .get(drafted, () -> new Stragglers(ticks, tick, table.savedAfter(drafted), window))
+                        .within(now.slots, ticks.column(tick));
+        return new PathReply(
+                tick,
+                now.share.epoch(),
+                asked.mapNumber(),
+                now.positions,
+                false,
+                now.slots.length,
+                now.digest,
+                new int[0],
+                ticks.vehicles(change.arrivals()),
+                0,
+                Steps.NONE,
+                change.amendments(),
+                WindowCodec.writeAll(ticks, change.arrivals(), tick, window.size()));
     }
 
     /**
@@ -92,18 +151,26 @@ public final class PathServer {
 
     private Steps steps(SealedTicks ticks, RosterChange change, long tick) {
         Column now = ticks.column(tick);
-        char[] codes = stepCodes.get(tick, () -> Steps.codes(ticks.column(tick - 1), now, ticks.slotLimit()));
+        char[] codes =
+                stepCodes.get(ticks.edition(tick), () -> Steps.codes(ticks.column(tick - 1), now, ticks.slotLimit()));
         return Steps.of(change.staying(), codes, now);
     }
 
     private Members members(SealedTicks ticks, Share share, List<Members> known) {
-        for (Members members : known) {
-            if (members.share.equals(share)) {
-                return members;
-            }
-        }
-        int[] slots = ownership.slots(ticks, share);
-        return new Members(share, slots, new RosterChange(ticks, new int[0], slots).digestChange());
+        return find(ticks, share, known)
+                .orElseGet(() -> after(Members.none(share), ticks, share, ownership.slots(ticks, share)));
+    }
+
+    private static Optional<Members> find(SealedTicks ticks, Share share, List<Members> known) {
+        int positions = ticks.edition(share.tick()).positions();
+        return known.stream()
+                .filter(members -> members.positions == positions && members.share.equals(share))
+                .findFirst();
+    }
+
+    private static Members after(Members before, SealedTicks ticks, Share share, int[] slots) {
+        long digest = before.digest + new RosterChange(ticks, before.slots, slots).digestChange();
+        return new Members(share, ticks.edition(share.tick()).positions(), slots, digest);
     }
 
     private int[] slotsAfter(SealedTicks ticks, Members held, Share want) {

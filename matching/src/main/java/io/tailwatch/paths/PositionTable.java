@@ -2,12 +2,14 @@ package io.tailwatch.paths;
 
 import io.tailwatch.model.Outcome;
 import io.tailwatch.roads.Point;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's saved positions: a column for each tick that has any, indexed by vehicle slot. Thread-safe. Sealed
@@ -42,6 +44,10 @@ public final class PositionTable {
     private final TreeMap<Long, Column> columns = new TreeMap<>();
     private final VehicleSlots slots = new VehicleSlots();
     private final ArrayDeque<int[]> sparePages = new ArrayDeque<>();
+    private final SaveOrder order = new SaveOrder();
+
+    /** The tick after the sealed one as its first reader found it, so that all readers get the same. */
+    private @Nullable Column draft;
 
     /** The first tick of each open {@link SealedTicks}. Columns and slots are not reused under a reader. */
     private final LongArrayList pinned = new LongArrayList();
@@ -75,7 +81,7 @@ public final class PositionTable {
         }
         slots.findAll(vehicles, count, batchSlots);
         if (tick > sealed && tick >= retainedFrom) {
-            storeOpen(openColumn(tick, points, count), vehicles, points, count, outcomes);
+            storeOpen(tick, vehicles, points, count, outcomes);
             return;
         }
         Column column = columns.getOrDefault(tick, Column.EMPTY);
@@ -93,7 +99,11 @@ public final class PositionTable {
 
     /** Closes every tick up to this one. */
     public synchronized void seal(long throughTick) {
-        sealed = Math.max(sealed, throughTick);
+        if (throughTick > sealed) {
+            sealed = throughTick;
+            draft = null;
+            order.sealed(sealed);
+        }
     }
 
     /** Expires every earlier tick. */
@@ -114,7 +124,7 @@ public final class PositionTable {
 
     /** The memory in use. */
     public synchronized long storedBytes() {
-        return columnBytes + slots.bytes();
+        return columnBytes + slots.bytes() + order.bytes();
     }
 
     /** The vehicles that have a slot: those with positions, and for a short while those whose last one expired. */
@@ -163,6 +173,35 @@ public final class PositionTable {
         if (last > sealed) {
             throw new IllegalStateException("tick " + last + " is not sealed; the last sealed tick is " + sealed);
         }
+        return open(first, last);
+    }
+
+    /** The same, but the last tick may be the one that {@link #canDraft}, and is then a draft. */
+    synchronized SealedTicks readDraft(long first, long last) {
+        if (!canDraft(last)) {
+            return read(first, last);
+        }
+        if (draft == null) {
+            draft = columns.getOrDefault(last, Column.EMPTY).copy();
+        }
+        return open(first, last - 1).withDraft(draft);
+    }
+
+    /** Whether this is the tick after the sealed one, and what is stored after a draft of it could be told apart. */
+    public synchronized boolean canDraft(long tick) {
+        return tick - 1 == sealed && (order.of(tick) != null || !columns.containsKey(tick));
+    }
+
+    /** The slots whose positions came after a draft. The caller must have the sealed tick open. */
+    synchronized int[] savedAfter(Edition drafted) {
+        IntArrayList stored = order.of(drafted.tick());
+        if (stored == null || stored.size() < drafted.positions()) {
+            throw new ExpiredException("the draft of tick " + drafted.tick() + " can no longer be amended");
+        }
+        return Arrays.copyOfRange(stored.elements(), drafted.positions(), stored.size());
+    }
+
+    private SealedTicks open(long first, long last) {
         long from = first - 2L * window.size() + 2;
         if (Math.max(from, 0) < retainedFrom) {
             throw new ExpiredException("the paths of tick " + first + " need positions from tick " + Math.max(from, 0)
@@ -189,11 +228,15 @@ public final class PositionTable {
             bits |= points[i] & ~(points[i] >> 63);
         }
         pointBitsSeen = bits;
-        return columns.computeIfAbsent(
-                tick, _ -> new Column(Integer.SIZE - Integer.numberOfLeadingZeros(Point.edge(pointBitsSeen))));
+        return columns.computeIfAbsent(tick, _ -> {
+            order.open(tick, sealed);
+            return new Column(Integer.SIZE - Integer.numberOfLeadingZeros(Point.edge(pointBitsSeen)));
+        });
     }
 
-    private void storeOpen(Column column, long[] vehicles, long[] points, int count, byte[] outcomes) {
+    private void storeOpen(long tick, long[] vehicles, long[] points, int count, byte[] outcomes) {
+        Column column = openColumn(tick, points, count);
+        IntArrayList stored = order.of(tick);
         columnBytes -= column.bytes();
         positionCount -= column.size();
         for (int i = 0; i < count; i++) {
@@ -202,7 +245,11 @@ public final class PositionTable {
                 continue;
             }
             int slot = batchSlots[i] == VehicleSlots.ABSENT ? slots.findOrAdd(vehicles[i]) : batchSlots[i];
-            outcomes[i] = column.claim(slot, points[i], sparePages) ? ACCEPTED : repeat(column.point(slot), points[i]);
+            boolean claimed = column.claim(slot, points[i], sparePages);
+            outcomes[i] = claimed ? ACCEPTED : repeat(column.point(slot), points[i]);
+            if (claimed && stored != null) {
+                stored.add(slot);
+            }
         }
         columnBytes += column.bytes();
         positionCount += column.size();

@@ -3,7 +3,6 @@ package io.tailwatch.paths;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.stream.IntStream;
 
 /** The difference between two lists of a table's slots, each in order of vehicle id. */
 final class RosterChange {
@@ -47,10 +46,6 @@ final class RosterChange {
             System.arraycopy(source, from, target, from - gone, to - from);
             from = to + 1;
         }
-    }
-
-    long[] arrivingVehicles() {
-        return IntStream.of(arrivals).mapToLong(ticks::vehicle).toArray();
     }
 
     /** Indexes into the list before, ascending. */

@@ -8,6 +8,7 @@ import java.util.BitSet;
 /**
  * A run of a table's sealed ticks, kept from being recycled until closed, and the contract's path rule over them. A
  * slot that has a position in one of these ticks stands for the same vehicle in every run that includes that tick.
+ * A run may end with a draft: a copy of the next tick, which is still open.
  */
 final class SealedTicks implements AutoCloseable {
     /** Paths are gathered this many at a time: enough to overlap cache misses, few enough to stay in cache. */
@@ -19,6 +20,7 @@ final class SealedTicks implements AutoCloseable {
     private final long[] vehicles;
     private final int slotLimit;
     private final Runnable release;
+    private final boolean endsInDraft;
 
     SealedTicks(Window window, long firstTick, Column[] columns, long[] vehicles, int slotLimit, Runnable release) {
         this.size = window.size();
@@ -27,6 +29,32 @@ final class SealedTicks implements AutoCloseable {
         this.vehicles = vehicles;
         this.slotLimit = slotLimit;
         this.release = release;
+        endsInDraft = false;
+    }
+
+    private SealedTicks(SealedTicks sealed, Column draft) {
+        size = sealed.size;
+        firstTick = sealed.firstTick;
+        columns = Arrays.copyOf(sealed.columns, sealed.columns.length + 1);
+        columns[sealed.columns.length] = draft;
+        vehicles = sealed.vehicles;
+        slotLimit = sealed.slotLimit;
+        release = sealed.release;
+        endsInDraft = true;
+    }
+
+    /** This run and one more tick. Close only that one. */
+    SealedTicks withDraft(Column draft) {
+        return new SealedTicks(this, draft);
+    }
+
+    boolean endsInDraft() {
+        return endsInDraft;
+    }
+
+    /** What anything that is worked out from this tick must be remembered by. */
+    Edition edition(long tick) {
+        return new Edition(tick, column(tick).size());
     }
 
     Column column(long tick) {
@@ -35,6 +63,10 @@ final class SealedTicks implements AutoCloseable {
 
     long vehicle(int slot) {
         return vehicles[slot];
+    }
+
+    long[] vehicles(int[] slots) {
+        return Arrays.stream(slots).mapToLong(this::vehicle).toArray();
     }
 
     int slotLimit() {

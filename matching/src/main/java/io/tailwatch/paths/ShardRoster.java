@@ -12,6 +12,8 @@ final class ShardRoster {
     private long[] latestPoints = {};
     private int count;
     private long idDigest;
+    private int positions;
+    private boolean draft;
 
     private long[] newPoints = {};
 
@@ -23,12 +25,22 @@ final class ShardRoster {
         return count;
     }
 
+    /** How many positions the shard had for the held tick. */
+    int positions() {
+        return positions;
+    }
+
+    boolean isDraft() {
+        return draft;
+    }
+
     /** Whether the reply leads from this roster to the one that the shard meant. */
     boolean fits(PathReply reply, boolean advances) {
         int[] departures = reply.departures();
         int staying = count - departures.length;
         if (staying + reply.arrivals().length != reply.count()
                 || reply.steps().count() != (advances ? staying : 0)
+                || Arrays.stream(reply.amendments().indexes()).anyMatch(index -> index >= staying)
                 || (departures.length > 0 && departures[departures.length - 1] >= count)) {
             return false;
         }
@@ -63,8 +75,22 @@ final class ShardRoster {
             reply.steps().decode(latestPoints, newPoints);
             sink.append(sinkSlots, newPoints, count);
         }
+        amend(reply.amendments(), sink);
         addArrivals(reply, sink);
         idDigest = reply.digest();
+        positions = reply.positions();
+        draft = reply.draft();
+    }
+
+    private void amend(Amendments amendments, PathSink sink) {
+        if (amendments.count() > 0) {
+            int[] slots = new int[amendments.count()];
+            for (int i = 0; i < slots.length; i++) {
+                slots[i] = sinkSlots[amendments.indexes()[i]];
+                latestPoints[amendments.indexes()[i]] = amendments.points()[i];
+            }
+            sink.amend(slots, amendments.points(), slots.length);
+        }
     }
 
     private void addArrivals(PathReply reply, PathSink sink) {

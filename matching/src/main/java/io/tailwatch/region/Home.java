@@ -4,6 +4,7 @@ import io.tailwatch.matching.Budget;
 import io.tailwatch.matching.Matches;
 import io.tailwatch.matching.Watch;
 import io.tailwatch.model.Query;
+import io.tailwatch.model.Result;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -26,6 +27,10 @@ final class Home {
     /** The tier in which its next search starts. */
     int tier = Tiers.CHEAP;
 
+    /** Only while a search is being revised: the result that the new one may keep. */
+    @Nullable
+    Result onDraft;
+
     private Watches.@Nullable Entry entry;
 
     Home(Query query, int slot) {
@@ -45,6 +50,11 @@ final class Home {
             }
         }
         return watches;
+    }
+
+    /** Whether its last search here would still find the same. */
+    boolean stands() {
+        return entry != null && entry.watch().stands();
     }
 
     boolean coldAt(long tick) {

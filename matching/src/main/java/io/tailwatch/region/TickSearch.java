@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The search for one tick's results of the queries at home in a region. Each query searches here first. Its k-th score
@@ -50,6 +51,10 @@ public final class TickSearch {
     private final int warmCount;
     private final AtomicReferenceArray<Result> results;
     private final int[] neededTiers;
+
+    /** The results that needed no other region, and so depend only on this one's paths. */
+    private final @Nullable Result[] local;
+
     private final Map<Address, ProbeBatch> unsent = new LinkedHashMap<>();
     private int searched;
     private int inquiring;
@@ -71,6 +76,24 @@ public final class TickSearch {
         homes.addAll(cold);
         neededTiers = new int[homes.size()];
         results = new AtomicReferenceArray<>(homes.size());
+        local = new Result[homes.size()];
+    }
+
+    /**
+     * A search of the amended tick, which keeps the results that the stragglers cannot have changed. An amendment takes
+     * no rider away and moves no centre, so the queries at home can only have grown and each one's cover is as it was.
+     */
+    TickSearch revised(List<Home> inCurveOrder) {
+        for (int index = 0; index < homes.size(); index++) {
+            homes.get(index).onDraft = local[index];
+        }
+        TickSearch revised = new TickSearch(engine, watches, tiers, cover, server, tick, inCurveOrder);
+        for (int index = 0; index < revised.homes.size(); index++) {
+            Home home = revised.homes.get(index);
+            revised.local[index] = home.onDraft;
+            home.onDraft = null;
+        }
+        return revised;
     }
 
     public boolean hasUnsearched() {
@@ -90,7 +113,9 @@ public final class TickSearch {
         Chunks.forEachRun(workers, searched - from, (first, end) -> {
             engine.expect(Home.watches(homes.subList(from + first, from + end)));
             for (int index = from + first; index < from + end; index++) {
-                search(index, guess(homes.get(index)), inquiries);
+                if (!keep(index)) {
+                    search(index, guess(homes.get(index)), inquiries);
+                }
             }
         });
         return send(inquiries);
@@ -164,12 +189,23 @@ public final class TickSearch {
         return last == Watch.NO_LIMIT ? last : last + last / 4 + RISE_DM;
     }
 
+    private boolean keep(int index) {
+        Result onDraft = local[index];
+        Home home = homes.get(index);
+        if (onDraft != null && home.stands() && onDraft.riderSilentTicks() == engine.silentTicks(home.slot)) {
+            results.setRelease(index, onDraft);
+            return true;
+        }
+        local[index] = null;
+        return false;
+    }
+
     private void search(int index, long guessDm, Queue<Inquiry> inquiries) {
         Home home = homes.get(index);
         if (home.tier == Tiers.CHEAP) {
-            Matches local = home.search(watches, tick, guessDm, tiers.budget(Tiers.CHEAP, home.query.k(), () -> false));
-            if (local != null) {
-                askOthers(index, guessDm, local, inquiries);
+            Matches here = home.search(watches, tick, guessDm, tiers.budget(Tiers.CHEAP, home.query.k(), () -> false));
+            if (here != null) {
+                askOthers(index, guessDm, here, inquiries);
                 return;
             }
             home.tier = Tiers.after(Tiers.CHEAP);
@@ -178,24 +214,24 @@ public final class TickSearch {
         inquiries.add(inquiry(index, guessDm, new int[] {server}, Matches.NONE));
     }
 
-    private Inquiry inquiry(int index, long limitDm, int[] servers, Matches local) {
+    private Inquiry inquiry(int index, long limitDm, int[] servers, Matches here) {
         Home home = homes.get(index);
         long[] points = engine.path(home.slot).points();
         return new Inquiry(
-                index, new Probe(home.query.id(), home.query.k(), home.leftOut, limitDm, points), servers, local);
+                index, new Probe(home.query.id(), home.query.k(), home.leftOut, limitDm, points), servers, here);
     }
 
-    private void askOthers(int index, long guessDm, Matches local, Queue<Inquiry> inquiries) {
+    private void askOthers(int index, long guessDm, Matches here, Queue<Inquiry> inquiries) {
         Home home = homes.get(index);
         int k = home.query.k();
-        long limitDm = local.size() == k ? local.scoresDm()[k - 1] : guessDm;
+        long limitDm = here.size() == k ? here.scoresDm()[k - 1] : guessDm;
         int[] reached = cover.reached(home.centre, limitDm);
         if (reached.length > 1 || (reached.length == 1 && reached[0] != server)) {
             int[] others =
                     Arrays.stream(reached).filter(other -> other != server).toArray();
-            inquiries.add(inquiry(index, limitDm, others, local));
-        } else if (local.size() == k || guessDm == Watch.NO_LIMIT) {
-            finish(index, local, false);
+            inquiries.add(inquiry(index, limitDm, others, here));
+        } else if (here.size() == k || guessDm == Watch.NO_LIMIT) {
+            finish(index, here, false);
         } else {
             search(index, Watch.NO_LIMIT, inquiries);
         }
@@ -207,8 +243,9 @@ public final class TickSearch {
         home.sharedKthDm = shared && best.size() == k ? best.scoresDm()[k - 1] : Watch.NO_LIMIT;
         home.tier = neededTiers[index];
         int silentTicks = engine.silentTicks(home.slot);
-        results.setRelease(
-                index, new Result(home.query.id(), tick, Status.EXACT, silentTicks, best.vehicles(), best.scoresDm()));
+        Result result = new Result(home.query.id(), tick, Status.EXACT, silentTicks, best.vehicles(), best.scoresDm());
+        local[index] = shared ? null : result;
+        results.setRelease(index, result);
     }
 
     /** Batches the new inquiries, and takes the batches that may go now: costly ones wait for the last slice. */

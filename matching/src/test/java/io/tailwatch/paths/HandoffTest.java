@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.distance.Plane;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +51,44 @@ class HandoffTest {
                 }
             }
         }
+    }
+
+    @Test
+    void aDraftFromEitherReplicaIsAmendedByEither() {
+        int[] sizes = {1, 2, 3, 5, 11, 12, 17, 60};
+        for (int seed = 0; seed < 32; seed++) {
+            World world = new World(new Window(sizes[seed % sizes.length]), seed);
+            List<Region> regions = IntStream.of(SERVERS)
+                    .mapToObj(server -> new Region(world, server))
+                    .toList();
+            RegionMap map = RegionMap.even(0, SERVERS);
+            long tick = world.step();
+            for (int step = 0; step < 6 * world.window.size() + 30; step++) {
+                map = world.random.nextInt(5) == 0 ? world.newMap(map, tick) : map;
+                Holding before = new Holding(tick, world.window.epochOf(tick + 1), map);
+                regions.forEach(region -> region.loadAndCheck(before));
+                Holding want = new Holding(tick + 1, before.epoch(), map);
+                tick = world.stepWithDraft(() -> regions.forEach(region -> region.loadDraft(want)));
+                regions.forEach(region -> region.amendAndCheck(want));
+            }
+        }
+    }
+
+    @Test
+    void aDraftMustBeAmendedSoonAndBeforeAnythingElse() {
+        World world = new World(new Window(12), 2);
+        Region region = new Region(world, 0);
+        RegionMap map = RegionMap.even(0, new int[] {0});
+        long first = world.step();
+        Holding want = new Holding(first + 1, world.window.epochOf(first + 1), map);
+        region.loadAndCheck(new Holding(first, want.epoch(), map));
+        // Nothing of the tick is stored yet, so all its positions are stragglers.
+        region.loadDraft(want);
+        assertThatThrownBy(() -> region.ask(want)).hasMessageContaining("must be amended");
+        IntStream.range(0, World.LAG).forEach(_ -> world.step());
+        assertThatThrownBy(() -> region.amendAndCheck(want))
+                .isInstanceOf(PositionTable.ExpiredException.class)
+                .hasMessageContaining("can no longer be amended");
     }
 
     @Test
@@ -166,6 +207,32 @@ class HandoffTest {
 
         /** Stores and seals one more tick. */
         long step() {
+            int[] reporting = advance();
+            for (int n = 0; n < reporting.length; n++) {
+                store(reporting[n], 0);
+                store(reporting[reporting.length - 1 - n], 1);
+            }
+            return seal();
+        }
+
+        /** The same in one order, as from a log. Each replica has got to a place of its own when drafts are read. */
+        long stepWithDraft(Runnable readDrafts) {
+            int[] reporting = advance();
+            IntArrays.shuffle(reporting, new Random(random.nextLong()));
+            int[] applied = {random.nextInt(reporting.length + 1), reporting.length};
+            for (int replica = 0; replica < 2; replica++) {
+                for (int n = 0; n < applied[replica]; n++) {
+                    store(reporting[n], replica);
+                }
+            }
+            readDrafts.run();
+            for (int n = applied[0]; n < reporting.length; n++) {
+                store(reporting[n], 0);
+            }
+            return seal();
+        }
+
+        private int[] advance() {
             tick++;
             int[] reporting = IntStream.range(0, ids.length)
                     .filter(i -> nextReport[i] <= tick)
@@ -174,10 +241,10 @@ class HandoffTest {
                 move(i);
                 naive.store(tick, ids[i], points[i]);
             }
-            for (int n = 0; n < reporting.length; n++) {
-                store(reporting[n], 0);
-                store(reporting[reporting.length - 1 - n], 1);
-            }
+            return reporting;
+        }
+
+        private long seal() {
             for (int shard = 0; shard < SHARDS; shard++) {
                 for (int replica = 0; replica < 2; replica++) {
                     tables[shard][replica].seal(tick);
@@ -256,6 +323,31 @@ class HandoffTest {
             return sink.load(() -> roster.apply(want, replies, sink, Workers.INLINE));
         }
 
+        void loadDraft(Holding want) {
+            byte[][] replies = new byte[SHARDS][];
+            Arrays.setAll(
+                    replies,
+                    shard -> world.servers[shard][world.random.nextInt(2)].answerEarly(roster.request(shard, want)));
+            apply(want, replies);
+            assertThat(roster.drafts()).hasSize(SHARDS);
+        }
+
+        void amendAndCheck(Holding want) {
+            byte[][] replies = new byte[SHARDS][];
+            for (int shard = 0; shard < SHARDS; shard++) {
+                replies[shard] = world.servers[shard][0].answer(roster.amendmentRequest(shard));
+                assertThat(world.servers[shard][1].answer(roster.amendmentRequest(shard)))
+                        .isEqualTo(replies[shard]);
+            }
+            long drafted = roster.positions();
+            boolean stragglers = roster.hasStragglers(replies);
+            sink.load(() -> roster.amend(replies, sink, Workers.INLINE));
+            assertThat(roster.drafts()).isEmpty();
+            assertThat(roster.positions() > drafted).isEqualTo(stragglers);
+            check(want);
+            held = want;
+        }
+
         void loadAndCheck(Holding want) {
             if (world.random.nextInt(8) == 0) {
                 ask(new Holding(want.tick(), want.epoch(), world.newMap(want.map(), want.tick())));
@@ -264,6 +356,17 @@ class HandoffTest {
             long migratedBefore = roster.migrated();
             int added = apply(want, ask(want));
 
+            List<Long> expected = check(want);
+            expected.removeAll(before);
+            assertThat(added).as("windows sent").isEqualTo(expected.size());
+            expected.retainAll(
+                    held == null ? Set.of() : world.paths(held.tick()).keySet());
+            assertThat(roster.migrated() - migratedBefore).isEqualTo(expected.size());
+            held = want;
+        }
+
+        /** Gives the vehicles that it must hold, and does. */
+        private List<Long> check(Holding want) {
             Map<Long, VehiclePath> actual = sink.paths();
             List<Long> expected = new ArrayList<>();
             for (VehiclePath path : world.paths(want.tick()).values()) {
@@ -280,12 +383,7 @@ class HandoffTest {
                 }
             }
             assertThat(actual).hasSameSizeAs(expected);
-            expected.removeAll(before);
-            assertThat(added).as("windows sent").isEqualTo(expected.size());
-            expected.retainAll(
-                    held == null ? Set.of() : world.paths(held.tick()).keySet());
-            assertThat(roster.migrated() - migratedBefore).isEqualTo(expected.size());
-            held = want;
+            return expected;
         }
     }
 }

@@ -95,7 +95,7 @@ public final class Bench {
         List<Subscription> subscriptions = new ArrayList<>();
         try {
             Future<?> load = threads.submit(() -> {
-                new PositionLoad(client, schedule, workload.batchSize(), new PositionObserver())
+                new PositionLoad(client, schedule, workload.batchSize(), workload.stragglers(), new PositionObserver())
                         .run(traffic::next, plan.firstTick(), plan.lastTick());
                 return null;
             });

@@ -6,18 +6,20 @@ import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Sends each tick's positions spread evenly over that tick. It never waits for the cluster. */
+/** Sends each tick's positions spread evenly over that tick, but for any stragglers. It never waits for the cluster. */
 public final class PositionLoad {
     /** Hears of every batch. Called from several threads. */
     public interface Observer {
@@ -31,15 +33,21 @@ public final class PositionLoad {
         default void settled(int from, Receipt receipt, long micros) {}
     }
 
+    /** How much of the close delay is left when stragglers go: little, but enough for them to be saved. */
+    private static final double STRAGGLERS_LEAD = 0.3;
+
     private final TailwatchClient client;
     private final Schedule schedule;
     private final int batchSize;
+    private final double stragglers;
     private final Observer observer;
     private final Semaphore settledBatches = new Semaphore(0);
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private int sentBatches;
 
-    public PositionLoad(TailwatchClient client, Schedule schedule, int batchSize, Observer observer) {
+    public PositionLoad(
+            TailwatchClient client, Schedule schedule, int batchSize, double stragglers, Observer observer) {
+        this.stragglers = stragglers;
         this.client = client;
         this.schedule = schedule;
         this.batchSize = batchSize;
@@ -76,21 +84,33 @@ public final class PositionLoad {
     private void spread(PositionBatch positions) throws InterruptedException {
         long tickMicros = schedule.tickMillis() * 1000;
         int batches = Math.ceilDiv(positions.size(), batchSize);
+        SplittableRandom random = new SplittableRandom(positions.tick());
+        long lastCallMicros = 1000
+                * (schedule.closeMillis(positions.tick()) - (long) (STRAGGLERS_LEAD * schedule.closeDelayMillis()));
         for (int i = 0; i < batches; i++) {
             int from = i * batchSize;
             PositionBatch batch = positions.slice(from, Math.min(positions.size(), from + batchSize));
             long dueMicros = positions.tick() * tickMicros + tickMicros * i / batches;
             sleepUntil(dueMicros);
-            observer.sent(batch, nowMicros() - dueMicros);
             sentBatches++;
-            var _ = client.send(batch)
-                    .thenAccept(receipt -> observer.settled(from, receipt, nowMicros() - dueMicros))
-                    .whenComplete((_, problem) -> {
-                        failure.compareAndSet(null, problem);
-                        settledBatches.release();
-                    });
+            if (random.nextDouble() < stragglers) {
+                CompletableFuture.delayedExecutor(lastCallMicros - nowMicros(), TimeUnit.MICROSECONDS)
+                        .execute(() -> send(batch, from, lastCallMicros));
+            } else {
+                send(batch, from, dueMicros);
+            }
         }
         throwAnyFailure();
+    }
+
+    private void send(PositionBatch batch, int from, long dueMicros) {
+        observer.sent(batch, nowMicros() - dueMicros);
+        var _ = client.send(batch)
+                .thenAccept(receipt -> observer.settled(from, receipt, nowMicros() - dueMicros))
+                .whenComplete((_, problem) -> {
+                    failure.compareAndSet(null, problem);
+                    settledBatches.release();
+                });
     }
 
     private void throwAnyFailure() {

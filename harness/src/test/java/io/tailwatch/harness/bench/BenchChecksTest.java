@@ -23,7 +23,7 @@ class BenchChecksTest {
     private static final long FIRST = 100;
     private static final RoadGraph GRAPH = OddGraphs.random(1, 40);
     private static final Workload WORKLOAD =
-            new Workload(Scenario.STEADY, 1, 20, 1, 19, 0, 4, 100, 10, 0, 0, 32, Part.WHOLE);
+            new Workload(Scenario.STEADY, 1, 20, 1, 19, 0, 4, 100, 10, 0, 0, 0, 32, Part.WHOLE);
 
     private final QueryPlan plan = new QueryPlan(WORKLOAD, WORKLOAD.newTraffic(GRAPH), FIRST);
     private final Query query = plan.queries().getFirst();

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A run's dealings with the same run on other servers: probes, and the wait until all have finished a tick. Probes are
- * answered only while this region holds the asker's tick under the asker's map, so no merge can mix two states.
+ * answered only while this region holds the asker's edition of a tick under its map, so no merge can mix two states.
  */
 final class Exchange {
     private static final int ANSWERED = 0;
@@ -160,10 +160,14 @@ final class Exchange {
     private void answer(Region holder, byte[] probes, Workers threads, CompletableFuture<byte[]> reply) {
         try {
             byte[] matches = holder.answer(probes, threads, () -> region == null);
-            reply.complete(new ByteWriter(matches.length + 8)
-                    .unsigned(ANSWERED)
-                    .block(matches)
-                    .toArray());
+            // Probes that were cut short would look costly to the asker.
+            reply.complete(
+                    region == null
+                            ? verdict(TOO_LATE)
+                            : new ByteWriter(matches.length + 8)
+                                    .unsigned(ANSWERED)
+                                    .block(matches)
+                                    .toArray());
         } catch (RuntimeException bug) {
             reply.complete(verdict(TOO_LATE));
             throw bug;

@@ -148,7 +148,7 @@ final class LiveRun implements AutoCloseable {
                 || pace.next(tick) != tick;
         finishedThrough = Math.max(finishedThrough, tick - 1);
         punctualRehearsals = 0;
-        if (!run.load(new Holding(tick, epochFor(tick, plan), map), overtaken)) {
+        if (!run.loadEarly(new Holding(tick, epochFor(tick, plan), map), overtaken)) {
             return;
         }
         finishedMap = map.number();

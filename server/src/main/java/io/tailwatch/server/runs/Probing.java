@@ -22,7 +22,7 @@ final class Probing implements AutoCloseable {
     private final TickSearch search;
     private final Exchange exchange;
     private final Workers workers;
-    private final BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Optional<Answer>> answers = new LinkedBlockingQueue<>();
     private final Map<ProbeBatch, CompletableFuture<?>> awaited = new HashMap<>();
     private int cheapAwaited;
     private boolean cheapLost;
@@ -31,6 +31,18 @@ final class Probing implements AutoCloseable {
         this.search = search;
         this.exchange = exchange;
         this.workers = workers;
+    }
+
+    /** Does what there is to do until the future ends, and says whether it did before the order to stop. */
+    boolean workUntil(CompletableFuture<?> end, BooleanSupplier stop) throws InterruptedException {
+        var _ = end.handle((_, _) -> answers.add(Optional.empty()));
+        while (!end.isDone()) {
+            if (stop.getAsBoolean()) {
+                return false;
+            }
+            step();
+        }
+        return true;
     }
 
     /** Goes on until only costly probes are out, and says whether every cheap query then has its result. */
@@ -53,8 +65,9 @@ final class Probing implements AutoCloseable {
     }
 
     private void step() throws InterruptedException {
-        Answer answer = answers.poll(search.hasUnsearched() ? 0 : RECHECK_MILLIS, TimeUnit.MILLISECONDS);
-        if (answer != null) {
+        Optional<Answer> news = answers.poll(search.hasUnsearched() ? 0 : RECHECK_MILLIS, TimeUnit.MILLISECONDS);
+        if (news != null && news.isPresent()) {
+            Answer answer = news.get();
             awaited.remove(answer.batch());
             if (!answer.batch().costly()) {
                 cheapAwaited--;
@@ -71,7 +84,7 @@ final class Probing implements AutoCloseable {
             CompletableFuture<Optional<byte[]>> probe = exchange.probe(batch);
             awaited.put(batch, probe);
             cheapAwaited += batch.costly() ? 0 : 1;
-            var _ = probe.thenAccept(matches -> answers.add(new Answer(batch, matches)));
+            var _ = probe.thenAccept(matches -> answers.add(Optional.of(new Answer(batch, matches))));
         }
     }
 

@@ -1,6 +1,7 @@
 package io.tailwatch.server.runs;
 
 import io.tailwatch.control.Waits;
+import io.tailwatch.log.PositionLog;
 import io.tailwatch.model.Result;
 import io.tailwatch.paths.Holding;
 import io.tailwatch.paths.RegionMap;
@@ -11,7 +12,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -32,6 +32,10 @@ final class Run implements AutoCloseable {
     private final LongFunction<BooleanSupplier> patience;
     private final Exchange exchange;
     private @Nullable Region region;
+
+    /** The reads that will complete the held tick, while it is a draft. */
+    private @Nullable ShardReads amendments;
+
     private QuerySet queries = QuerySet.EMPTY;
     private long queriesTick = Long.MAX_VALUE;
 
@@ -67,28 +71,38 @@ final class Run implements AutoCloseable {
     /** Forgets all paths; the next load may be of any tick. */
     void drop() {
         exchange.shut(exchange.stage().in(Stage.Phase.LEFT));
-        region = null;
+        forget();
     }
 
     /** Loads a tick, which is the held one, the next, or any if none is held. False if told to stop first. */
     boolean load(Holding want, BooleanSupplier stop) throws InterruptedException {
+        return load(want, false, stop);
+    }
+
+    /** The same, but it may take a draft, so the caller must go on to {@link #search}, {@link #skip} or load again. */
+    boolean loadEarly(Holding want, BooleanSupplier stop) throws InterruptedException {
+        return load(want, true, stop);
+    }
+
+    private boolean load(Holding want, boolean early, BooleanSupplier stop) throws InterruptedException {
         long tick = want.tick();
-        Stage loading = new Stage(tick, want.map().number(), Stage.Phase.LOADING);
+        Stage loading = new Stage(tick, want.map().number(), 0, Stage.Phase.LOADING);
         Holding held = held();
-        // Until the next tick has closed, a recovery may bring all regions back to the held one.
+        // Until the next tick is loaded, a recovery may bring all regions back to the held one.
         exchange.shut(
                 held == null || held.tick() == tick ? loading : exchange.stage().in(Stage.Phase.LEFT));
-        return fetch(want, stop, () -> exchange.shut(loading));
+        return fetch(want, early, stop, () -> exchange.shut(loading));
     }
 
     /** Hands over and takes on the paths that change owner for the next tick, before that tick closes. */
     void changeOwners(RegionMap nextMap, BooleanSupplier stop) throws InterruptedException {
         long tick = Objects.requireNonNull(held()).tick();
-        fetch(new Holding(tick, parts.window().epochOf(tick + 1), nextMap), stop, () -> {});
+        fetch(new Holding(tick, parts.window().epochOf(tick + 1), nextMap), false, stop, () -> {});
     }
 
     /** All shards' replies are applied together or not at all, so the region always holds one whole tick. */
-    private boolean fetch(Holding want, BooleanSupplier stop, Runnable beforeChange) throws InterruptedException {
+    private boolean fetch(Holding want, boolean early, BooleanSupplier stop, Runnable beforeChange)
+            throws InterruptedException {
         Region target = region != null
                 ? region
                 : new Region(
@@ -98,6 +112,10 @@ final class Run implements AutoCloseable {
                         parts.peers().self(),
                         new SplittableRandom().nextLong(Long.MAX_VALUE));
         region = target;
+        if (amendments != null && !amendments.await(stop)) {
+            return false;
+        }
+        amend(target);
         Holding held = target.held();
         if (held != null
                 && held.tick() == want.tick()
@@ -105,56 +123,104 @@ final class Run implements AutoCloseable {
                 && held.map().number() == want.map().number()) {
             return true;
         }
-        List<CompletableFuture<byte[]>> reads = IntStream.range(
-                        0, parts.config().shards())
-                .mapToObj(shard -> parts.log().readPaths(shard, want.tick(), target.request(shard, want)))
-                .toList();
-        if (!Waits.until(CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new)), stop)) {
-            reads.forEach(read -> read.cancel(false));
+        PositionLog log = parts.log();
+        boolean takesDraft = early && target.takesDraft(want);
+        ShardReads reads = new ShardReads(
+                IntStream.range(0, parts.config().shards()),
+                shard -> takesDraft
+                        ? log.readPathsEarly(shard, want.tick(), target.request(shard, want))
+                        : log.readPaths(shard, want.tick(), target.request(shard, want)));
+        if (!reads.await(stop)) {
+            reads.cancel();
             return false;
         }
         trace("read");
         beforeChange.run();
-        target.load(want, reads.stream().map(CompletableFuture::join).toArray(byte[][]::new), workers);
+        target.load(want, reads.replies(), workers);
+        int[] drafts = target.drafts();
+        if (drafts.length > 0) {
+            amendments = new ShardReads(
+                    IntStream.of(drafts), shard -> log.readPaths(shard, want.tick(), target.amendmentRequest(shard)));
+        }
         trace("loaded");
         return true;
+    }
+
+    /** Applies the amendments, if any were asked for. They must have come. */
+    private void amend(Region holder) {
+        if (amendments != null) {
+            holder.amend(amendments.replies(), workers);
+            amendments = null;
+            trace("amended");
+        }
     }
 
     /** Searches the loaded tick, keeps what results it gets before it is told to stop, and waits for the others. */
     void search(BooleanSupplier stop) throws InterruptedException {
         Region holder = Objects.requireNonNull(region);
         Holding held = Objects.requireNonNull(holder.held());
-        Stage searching = new Stage(held.tick(), held.map().number(), Stage.Phase.SEARCHING);
-        exchange.open(searching, holder);
+        startAnswering(holder, held);
         if (Waits.until(parts.control().whenFixed(held.tick()), stop)) {
-            drive(holder.search(queriesAt(held.tick()), workers), held, stop);
+            search(holder, held, queriesAt(held.tick()), stop);
             trace("searched");
         }
-        exchange.open(searching.in(Stage.Phase.FINISHED), holder);
+        exchange.open(exchange.stage().in(Stage.Phase.FINISHED), holder);
         exchange.awaitOthers(held.map(), stop);
         trace("released");
-        exchange.shut(searching.in(Stage.Phase.LEFT));
+        exchange.shut(exchange.stage().in(Stage.Phase.LEFT));
+    }
+
+    private void startAnswering(Region holder, Holding held) {
+        exchange.open(new Stage(held.tick(), held.map().number(), holder.edition(), Stage.Phase.SEARCHING), holder);
+    }
+
+    /** Nothing that was found on a draft is kept before the seal has confirmed it. */
+    private void search(Region holder, Holding held, QuerySet asked, BooleanSupplier stop) throws InterruptedException {
+        TickSearch search = holder.search(asked, workers);
+        ShardReads awaited = amendments;
+        try (Probing probing = new Probing(search, exchange, workers)) {
+            // Once the tick has closed, the amendments are only a round trip away.
+            if (awaited != null
+                    && !(hasClosed(held.tick()) ? awaited.await(stop) : probing.workUntil(awaited.ended(), stop))) {
+                return;
+            }
+            if (awaited == null || !holder.hasStragglers(awaited.replies())) {
+                amend(holder);
+                finish(search, probing, held, stop);
+                return;
+            }
+        }
+        exchange.shut(exchange.stage().in(Stage.Phase.LOADING));
+        amend(holder);
+        startAnswering(holder, held);
+        TickSearch revised = holder.revise(search, asked, workers);
+        try (Probing probing = new Probing(revised, exchange, workers)) {
+            finish(revised, probing, held, stop);
+        }
+    }
+
+    private boolean hasClosed(long tick) {
+        return parts.liveness().nowMillis() >= parts.config().schedule().closeMillis(tick);
     }
 
     /** Keeps the cheap queries' results without waiting long for the costly ones, and gives those up in time. */
-    private void drive(TickSearch search, Holding held, BooleanSupplier stop) throws InterruptedException {
+    private void finish(TickSearch search, Probing probing, Holding held, BooleanSupplier stop)
+            throws InterruptedException {
         Supplier<List<Result>> unkept = search::results;
         parts.results().inProgress(held.tick(), unkept);
-        try (Probing probing = new Probing(search, exchange, workers)) {
-            boolean cheapComplete = probing.finishCheap(stop);
-            BooleanSupplier outOfTime = patience.apply(held.tick());
-            BooleanSupplier giveUp = () -> stop.getAsBoolean() || outOfTime.getAsBoolean();
-            long sinceNanos = System.nanoTime();
-            if (!probing.finishCostly(() -> giveUp.getAsBoolean() || System.nanoTime() - sinceNanos > HOLD_NANOS)) {
-                parts.results().add(held.tick(), held.map(), unkept.get(), false);
-                unkept = search.laterResults();
-                parts.results().inProgress(held.tick(), unkept);
-                probing.finishCostly(giveUp);
-            }
-            // What a fault has left unfinished stays open, to be computed again.
-            if (cheapComplete && !search.complete() && !stop.getAsBoolean() && outOfTime.getAsBoolean()) {
-                search.giveUp();
-            }
+        boolean cheapComplete = probing.finishCheap(stop);
+        BooleanSupplier outOfTime = patience.apply(held.tick());
+        BooleanSupplier giveUp = () -> stop.getAsBoolean() || outOfTime.getAsBoolean();
+        long sinceNanos = System.nanoTime();
+        if (!probing.finishCostly(() -> giveUp.getAsBoolean() || System.nanoTime() - sinceNanos > HOLD_NANOS)) {
+            parts.results().add(held.tick(), held.map(), unkept.get(), false);
+            unkept = search.laterResults();
+            parts.results().inProgress(held.tick(), unkept);
+            probing.finishCostly(giveUp);
+        }
+        // What a fault has left unfinished stays open, to be computed again.
+        if (cheapComplete && !search.complete() && !stop.getAsBoolean() && outOfTime.getAsBoolean()) {
+            search.giveUp();
         }
         parts.results().add(held.tick(), held.map(), unkept.get(), search.complete());
     }
@@ -169,6 +235,10 @@ final class Run implements AutoCloseable {
     }
 
     void prepare(BooleanSupplier hurry) {
+        if (amendments != null) {
+            // Plans would outlive the draft that they were made from.
+            return;
+        }
         long next = Objects.requireNonNull(held()).tick() + 1;
         Objects.requireNonNull(region)
                 .prepare(next <= parts.control().closed() ? queriesAt(next) : queries, workers, hurry);
@@ -191,10 +261,18 @@ final class Run implements AutoCloseable {
         return queries;
     }
 
+    private void forget() {
+        region = null;
+        if (amendments != null) {
+            amendments.cancel();
+            amendments = null;
+        }
+    }
+
     @Override
     public void close() {
-        exchange.shut(new Stage(Long.MAX_VALUE / 2, 0, Stage.Phase.LEFT));
-        region = null;
+        exchange.shut(new Stage(Long.MAX_VALUE / 2, 0, 0, Stage.Phase.LEFT));
+        forget();
         workers.close();
         costly.close();
     }

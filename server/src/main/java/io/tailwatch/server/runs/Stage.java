@@ -3,9 +3,13 @@ package io.tailwatch.server.runs;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 
-/** Where a region is in a run. */
-record Stage(long tick, long map, Phase phase) {
-    static final Stage NONE = new Stage(Long.MIN_VALUE / 2, 0, Phase.LEFT);
+/**
+ * Where a region is in a run.
+ *
+ * @param edition which state of the tick it holds, as drafts may differ: see {@code Region.edition}
+ */
+record Stage(long tick, long map, long edition, Phase phase) {
+    static final Stage NONE = new Stage(Long.MIN_VALUE / 2, 0, 0, Phase.LEFT);
 
     enum Phase {
         /** It does not hold the tick yet. */
@@ -18,17 +22,22 @@ record Stage(long tick, long map, Phase phase) {
     }
 
     Stage in(Phase next) {
-        return new Stage(tick, map, next);
+        return new Stage(tick, map, edition, next);
     }
 
     boolean answers(Stage asker) {
-        return tick == asker.tick && map == asker.map && (phase == Phase.SEARCHING || phase == Phase.FINISHED);
+        return tick == asker.tick
+                && map == asker.map
+                && edition == asker.edition
+                && (phase == Phase.SEARCHING || phase == Phase.FINISHED);
     }
 
-    /** Whether it has moved on for good from the asker's tick and map. */
+    /** Whether it has moved on for good from the asker's tick, map and edition. */
     boolean isPast(Stage asker) {
-        return tick > asker.tick
-                || (tick == asker.tick && (map > asker.map || (map == asker.map && phase == Phase.LEFT)));
+        if (tick != asker.tick) {
+            return tick > asker.tick;
+        }
+        return map != asker.map ? map > asker.map : edition > asker.edition || phase == Phase.LEFT;
     }
 
     /** Whether it will send the other no more probes for that one's tick. Under another map it may start again. */
@@ -38,11 +47,11 @@ record Stage(long tick, long map, Phase phase) {
 
     @SuppressWarnings("EnumOrdinal")
     ByteWriter write(ByteWriter out) {
-        return out.signed(tick).unsigned(map).unsigned(phase.ordinal());
+        return out.signed(tick).unsigned(map).unsigned(edition).unsigned(phase.ordinal());
     }
 
     @SuppressWarnings("EnumOrdinal")
     static Stage read(ByteReader in) {
-        return new Stage(in.signed(), in.unsigned(), Phase.values()[in.unsignedInt()]);
+        return new Stage(in.signed(), in.unsigned(), in.unsigned(), Phase.values()[in.unsignedInt()]);
     }
 }
