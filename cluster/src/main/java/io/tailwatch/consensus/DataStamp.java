@@ -16,23 +16,39 @@ import org.slf4j.LoggerFactory;
  */
 public record DataStamp(String graph, int shards, int window, Schedule schedule) {
     private static final Logger LOG = LoggerFactory.getLogger(DataStamp.class);
+    private static final String FILE = "stamp";
 
     /** Refuses a folder that was stamped otherwise, and stamps one that has no readable stamp. */
     public static void require(Path dataDir, ClusterConfig config, String graphFingerprint) {
-        DataStamp wanted = new DataStamp(graphFingerprint, config.shards(), config.window(), config.schedule());
-        Path file = dataDir.resolve("stamp");
+        DataStamp wanted = of(config, graphFingerprint);
+        if (!wanted.isOn(dataDir)) {
+            wanted.write(dataDir.resolve(FILE), dataDir);
+        }
+    }
+
+    /** Refuses a folder that was stamped otherwise, and writes nothing. */
+    public static void check(Path dataDir, ClusterConfig config, String graphFingerprint) {
+        of(config, graphFingerprint).isOn(dataDir);
+    }
+
+    private static DataStamp of(ClusterConfig config, String graphFingerprint) {
+        return new DataStamp(graphFingerprint, config.shards(), config.window(), config.schedule());
+    }
+
+    private boolean isOn(Path dataDir) {
         try {
-            DataStamp found = Json.read(DurableFiles.read(file), DataStamp.class);
-            if (!found.graph.equals(wanted.graph)) {
+            DataStamp found = Json.read(DurableFiles.read(dataDir.resolve(FILE)), DataStamp.class);
+            if (!found.graph.equals(graph)) {
                 throw new BadInputException(dataDir
                         + " holds positions on another road graph; start with that graph, or create a new cluster");
             }
-            if (!found.equals(wanted)) {
-                throw new BadInputException(dataDir + " was written with other settings: " + found + ", not " + wanted);
+            if (!found.equals(this)) {
+                throw new BadInputException(dataDir + " was written with other settings: " + found + ", not " + this);
             }
+            return true;
         } catch (IOException missingOrDamaged) {
-            LOG.debug("Stamping {}", dataDir, missingOrDamaged);
-            wanted.write(file, dataDir);
+            LOG.debug("{} has no stamp", dataDir, missingOrDamaged);
+            return false;
         }
     }
 

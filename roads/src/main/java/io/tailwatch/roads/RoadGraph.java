@@ -1,11 +1,23 @@
 package io.tailwatch.roads;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.DoubleBuffer;
+import java.nio.IntBuffer;
+import java.nio.LongBuffer;
 import java.util.Arrays;
 
 /**
  * An immutable, undirected road graph. Nodes and edges have dense indexes; the ids that users see are kept beside
  * them. An arc is one end of an edge: a node's arcs are {@code firstArc(node)} up to {@code firstArc(node + 1)}.
+ *
+ * <p>All of it is one block of memory outside the heap, its {@link #image}, so a server can map it from a file. The
+ * image holds the counts of nodes, edges and id slots, then the columns in the order of the fields below.
  */
 public final class RoadGraph {
     /** Node columns, by node index. */
@@ -14,91 +26,157 @@ public final class RoadGraph {
     /** Edge columns, by edge index; {@code from} and {@code to} are node indexes. */
     public record Edges(int[] ids, int[] from, int[] to, int[] lengthsDm) {}
 
-    private final Nodes nodes;
-    private final Edges edges;
-    private final int[] firstArc;
-    private final int[] arcEdge;
-    private final int[] arcHead;
-    private final Int2IntOpenHashMap edgeById;
+    private static final int HEADER_BYTES = 16;
+    private static final int FREE = -1;
+
+    private final MemorySegment image;
+    private final LongBuffer nodeIds;
+    private final DoubleBuffer lats;
+    private final DoubleBuffer lons;
+    private final IntBuffer edgeIds;
+    private final IntBuffer from;
+    private final IntBuffer to;
+    private final IntBuffer lengthsDm;
+    private final IntBuffer firstArc;
+    private final IntBuffer arcEdge;
+    private final IntBuffer arcHead;
+    /** A hash table with linear probing, at most half full. A slot is an edge's id, or {@link #FREE}, and its index. */
+    private final IntBuffer idSlots;
 
     public RoadGraph(Nodes nodes, Edges edges) {
-        this.nodes = nodes;
-        this.edges = edges;
-        int edgeCount = edges.ids().length;
-        firstArc = new int[nodes.ids().length + 1];
-        arcEdge = new int[2 * edgeCount];
-        arcHead = new int[2 * edgeCount];
-        edgeById = new Int2IntOpenHashMap(edgeCount);
-        edgeById.defaultReturnValue(-1);
-        for (int edge = 0; edge < edgeCount; edge++) {
-            edgeById.put(edges.ids()[edge], edge);
-            firstArc[edges.from()[edge] + 1]++;
-            firstArc[edges.to()[edge] + 1]++;
+        this(blankImage(nodes.ids().length, edges.ids().length));
+        nodeIds.put(0, nodes.ids());
+        lats.put(0, nodes.lats());
+        lons.put(0, nodes.lons());
+        edgeIds.put(0, edges.ids());
+        from.put(0, edges.from());
+        to.put(0, edges.to());
+        lengthsDm.put(0, edges.lengthsDm());
+        listArcs();
+        MemorySegment.ofBuffer(idSlots).fill((byte) FREE);
+        for (int edge = 0; edge < edgeCount(); edge++) {
+            int slot = slotOf(edgeId(edge));
+            idSlots.put(slot, edgeId(edge)).put(slot + 1, edge);
         }
-        Arrays.parallelPrefix(firstArc, Integer::sum);
-        int[] next = firstArc.clone();
-        for (int edge = 0; edge < edgeCount; edge++) {
-            setArc(next[edges.from()[edge]]++, edge, edges.to()[edge]);
-            setArc(next[edges.to()[edge]]++, edge, edges.from()[edge]);
+    }
+
+    /** A view of another graph's {@link #image}. */
+    public RoadGraph(MemorySegment image) {
+        this.image = image;
+        long nodes = image.getAtIndex(JAVA_INT, 0);
+        long edges = image.getAtIndex(JAVA_INT, 1);
+        var columns = new Object() {
+            long at = HEADER_BYTES;
+
+            ByteBuffer next(long bytes) {
+                at += bytes;
+                return image.asSlice(at - bytes, bytes).asByteBuffer().order(ByteOrder.nativeOrder());
+            }
+        };
+        nodeIds = columns.next(8 * nodes).asLongBuffer();
+        lats = columns.next(8 * nodes).asDoubleBuffer();
+        lons = columns.next(8 * nodes).asDoubleBuffer();
+        edgeIds = columns.next(4 * edges).asIntBuffer();
+        from = columns.next(4 * edges).asIntBuffer();
+        to = columns.next(4 * edges).asIntBuffer();
+        lengthsDm = columns.next(4 * edges).asIntBuffer();
+        firstArc = columns.next(4 * (nodes + 1)).asIntBuffer();
+        arcEdge = columns.next(8 * edges).asIntBuffer();
+        arcHead = columns.next(8 * edges).asIntBuffer();
+        idSlots = columns.next(8L * image.getAtIndex(JAVA_INT, 2)).asIntBuffer();
+    }
+
+    private static MemorySegment blankImage(int nodes, int edges) {
+        int slots = 2 * edges + 1;
+        MemorySegment blank = Arena.ofAuto().allocate(HEADER_BYTES + 28L * nodes + 4 + 32L * edges + 8L * slots, 8);
+        return blank.copyFrom(MemorySegment.ofArray(new int[] {nodes, edges, slots}));
+    }
+
+    private void listArcs() {
+        int[] next = new int[nodeCount() + 1];
+        for (int edge = 0; edge < edgeCount(); edge++) {
+            next[from(edge) + 1]++;
+            next[to(edge) + 1]++;
+        }
+        Arrays.parallelPrefix(next, Integer::sum);
+        firstArc.put(0, next);
+        for (int edge = 0; edge < edgeCount(); edge++) {
+            setArc(next[from(edge)]++, edge, to(edge));
+            setArc(next[to(edge)]++, edge, from(edge));
         }
     }
 
     private void setArc(int arc, int edge, int head) {
-        arcEdge[arc] = edge;
-        arcHead[arc] = head;
+        arcEdge.put(arc, edge);
+        arcHead.put(arc, head);
+    }
+
+    /** Where the slot with this id starts, or else the free one where it would go. */
+    private int slotOf(int edgeId) {
+        long hash = Integer.toUnsignedLong(HashCommon.murmurHash3(edgeId));
+        int slot = 2 * (int) ((hash * (idSlots.capacity() / 2)) >>> 32);
+        while (idSlots.get(slot) != edgeId && idSlots.get(slot) != FREE) {
+            slot = slot + 2 == idSlots.capacity() ? 0 : slot + 2;
+        }
+        return slot;
+    }
+
+    /** In the machine's byte order. It is cached on disk, so a new layout or numbering needs a new version there. */
+    public MemorySegment image() {
+        return image.asReadOnly();
     }
 
     public int nodeCount() {
-        return nodes.ids().length;
+        return nodeIds.capacity();
     }
 
     public int edgeCount() {
-        return edges.ids().length;
+        return edgeIds.capacity();
     }
 
     public long nodeId(int node) {
-        return nodes.ids()[node];
+        return nodeIds.get(node);
     }
 
     public double lat(int node) {
-        return nodes.lats()[node];
+        return lats.get(node);
     }
 
     public double lon(int node) {
-        return nodes.lons()[node];
+        return lons.get(node);
     }
 
     public int edgeId(int edge) {
-        return edges.ids()[edge];
+        return edgeIds.get(edge);
     }
 
     /** The index of the edge with this id, or -1. */
     public int edgeIndex(int edgeId) {
-        return edgeById.get(edgeId);
+        return idSlots.get(slotOf(edgeId) + 1);
     }
 
     public int from(int edge) {
-        return edges.from()[edge];
+        return from.get(edge);
     }
 
     public int to(int edge) {
-        return edges.to()[edge];
+        return to.get(edge);
     }
 
     public int lengthDm(int edge) {
-        return edges.lengthsDm()[edge];
+        return lengthsDm.get(edge);
     }
 
     public int firstArc(int node) {
-        return firstArc[node];
+        return firstArc.get(node);
     }
 
     public int arcEdge(int arc) {
-        return arcEdge[arc];
+        return arcEdge.get(arc);
     }
 
     public int arcHead(int arc) {
-        return arcHead[arc];
+        return arcHead.get(arc);
     }
 
     /** The {@link Point} at this place, or {@link Point#NONE} if the edge is unknown or the offset is off it. */

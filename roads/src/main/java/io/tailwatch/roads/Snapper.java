@@ -3,6 +3,7 @@ package io.tailwatch.roads;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -24,8 +25,6 @@ public final class Snapper {
 
     private final RoadGraph graph;
     private final int[] edges;
-    /** Four values a line: the latitude and longitude of its lower node, then those of its other node. */
-    private final double[] lines;
     /** By level, from the boxes round lines up to the single root. Four values a box: south, west, north, east. */
     private final double[][] boxes;
 
@@ -36,21 +35,30 @@ public final class Snapper {
                         IntStream.range(0, graph.edgeCount()).filter(edge -> !isLong(edge)),
                         IntStream.range(0, graph.edgeCount()).filter(this::isLong))
                 .toArray();
-        lines = new double[4 * edges.length];
-        for (int line = 0; line < edges.length; line++) {
-            int start = Math.min(graph.from(edges[line]), graph.to(edges[line]));
-            int end = Math.max(graph.from(edges[line]), graph.to(edges[line]));
-            lines[4 * line] = graph.lat(start);
-            lines[4 * line + 1] = graph.lon(start);
-            lines[4 * line + 2] = graph.lat(end);
-            // A line takes the short way round, so it may end beyond longitude 180.
-            lines[4 * line + 3] = graph.lon(end) - 360 * Math.rint((graph.lon(end) - graph.lon(start)) / 360);
-        }
-        List<double[]> levels = new ArrayList<>(List.<double[]>of(enclose(lines)));
+        List<double[]> levels = new ArrayList<>(List.<double[]>of(enclose(4 * edges.length, this::lineCorner)));
         while (levels.getLast().length > 4) {
-            levels.add(enclose(levels.getLast()));
+            double[] inner = levels.getLast();
+            levels.add(enclose(inner.length, i -> inner[i]));
         }
         boxes = levels.toArray(double[][]::new);
+    }
+
+    /** Four values a line: the latitude and longitude of its lower node, then those of its other node. */
+    private double lineCorner(int value) {
+        int edge = edges[value / 4];
+        int start = Math.min(graph.from(edge), graph.to(edge));
+        int end = Math.max(graph.from(edge), graph.to(edge));
+        return switch (value % 4) {
+            case 0 -> graph.lat(start);
+            case 1 -> graph.lon(start);
+            case 2 -> graph.lat(end);
+            default -> endLon(graph.lon(start), graph.lon(end));
+        };
+    }
+
+    /** A line takes the short way round, so it may end beyond longitude 180. */
+    private static double endLon(double startLon, double lon) {
+        return Math.abs(lon - startLon) <= 180 ? lon : lon - Math.copySign(360, lon - startLon);
     }
 
     private boolean isLong(int edge) {
@@ -59,13 +67,14 @@ public final class Snapper {
     }
 
     /** A box round each {@link #FAN_OUT} lines or boxes. Either kind is two corners. */
-    private static double[] enclose(double[] corners) {
-        double[] outer = new double[4 * Math.ceilDiv(corners.length, 4 * FAN_OUT)];
+    private static double[] enclose(int values, IntToDoubleFunction corners) {
+        double[] outer = new double[4 * Math.ceilDiv(values, 4 * FAN_OUT)];
         Arrays.setAll(outer, i -> i % 4 < 2 ? Double.MAX_VALUE : -Double.MAX_VALUE);
-        for (int i = 0; i < corners.length; i++) {
+        for (int i = 0; i < values; i++) {
             int low = i / (4 * FAN_OUT) * 4 + i % 2;
-            outer[low] = Math.min(outer[low], corners[i]);
-            outer[low + 2] = Math.max(outer[low + 2], corners[i]);
+            double value = corners.applyAsDouble(i);
+            outer[low] = Math.min(outer[low], value);
+            outer[low + 2] = Math.max(outer[low + 2], value);
         }
         return outer;
     }
@@ -117,10 +126,14 @@ public final class Snapper {
         }
 
         private void consider(int line) {
-            double startY = (lines[4 * line] - lat) * Earth.METRES_PER_DEGREE;
-            double startX = (lines[4 * line + 1] - lon) * metresPerDegreeEast;
-            double endY = (lines[4 * line + 2] - lat) * Earth.METRES_PER_DEGREE;
-            double endX = (lines[4 * line + 3] - lon) * metresPerDegreeEast;
+            int edge = edges[line];
+            int start = Math.min(graph.from(edge), graph.to(edge));
+            int end = Math.max(graph.from(edge), graph.to(edge));
+            double startLon = graph.lon(start);
+            double startY = (graph.lat(start) - lat) * Earth.METRES_PER_DEGREE;
+            double startX = (startLon - lon) * metresPerDegreeEast;
+            double endY = (graph.lat(end) - lat) * Earth.METRES_PER_DEGREE;
+            double endX = (endLon(startLon, graph.lon(end)) - lon) * metresPerDegreeEast;
             double alongX = endX - startX;
             double alongY = endY - startY;
             double squaredLength = alongX * alongX + alongY * alongY;
@@ -132,7 +145,6 @@ public final class Snapper {
             if (x * x + y * y > squaredLimit) {
                 return;
             }
-            int edge = edges[line];
             double steps = Math.rint(Math.sqrt(x * x + y * y) * STEPS_PER_METRE);
             if (steps < bestSteps
                     || (steps == bestSteps

@@ -71,9 +71,11 @@ public final class Server implements AutoCloseable {
                     "A cluster of {} cannot survive a crash; that takes three servers",
                     config.members().size() == 1 ? "one server" : "two servers");
         }
-        // Before the first heartbeat, so that a server which is up can take a region.
-        RoadIndex roads = RoadIndexes.open(options.graph());
         String graph = GraphFolder.fingerprint(options.graph());
+        DataStamp.check(data, config, graph);
+        // Before the first heartbeat, so that a server which is up can take a region.
+        RoadIndex roads = RoadIndexes.open(options.graph(), graph);
+        // Only now, so that a graph which proves unreadable does not claim the folder.
         DataStamp.require(data, config, graph);
         int threads =
                 options.threads() > 0 ? options.threads() : Runtime.getRuntime().availableProcessors();

@@ -3,7 +3,9 @@ package io.tailwatch.roads.distance;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
+import java.util.Objects;
 
 /** Builds and opens {@link RoadIndex}es. */
 public final class RoadIndexes {
@@ -17,28 +19,47 @@ public final class RoadIndexes {
     }
 
     /**
-     * Reads a graph folder and maps its index, building that first if it is missing, damaged or out of date. The index
-     * is kept in the folder's {@code index} subfolder or, if that cannot be written, in the user's cache directory.
+     * Maps a graph folder's image and index, building either first if it is missing, damaged or out of date. They are
+     * kept in the folder's {@code index} subfolder or, if that cannot be written, in the user's cache directory.
      */
     public static RoadIndex open(Path graphFolder) {
-        String configured = System.getenv().getOrDefault("XDG_CACHE_HOME", "");
-        return open(
-                graphFolder,
-                configured.isEmpty() ? Path.of(System.getProperty("user.home"), ".cache") : Path.of(configured));
+        return open(graphFolder, GraphFolder.fingerprint(graphFolder));
     }
 
-    static RoadIndex open(Path graphFolder, Path userCache) {
-        String fingerprint = GraphFolder.fingerprint(graphFolder);
-        RoadGraph graph = GraphFolder.read(graphFolder);
-        if (!fingerprint.equals(GraphFolder.fingerprint(graphFolder))) {
-            throw new BadInputException("The graph in " + graphFolder + " changed while it was being read");
-        }
+    /** As {@link #open(Path)}, for a caller that has the folder's fingerprint already. */
+    public static RoadIndex open(Path graphFolder, String fingerprint) {
+        return open(graphFolder, fingerprint, userCache());
+    }
+
+    /** The graph that {@link #open(Path)} gives, without waiting for an index. */
+    public static RoadGraph openGraph(Path graphFolder) {
+        return openGraph(graphFolder, GraphFolder.fingerprint(graphFolder), userCache());
+    }
+
+    static RoadIndex open(Path graphFolder, String fingerprint, Path userCache) {
+        RoadGraph graph = openGraph(graphFolder, fingerprint, userCache);
         return new StoredIndex(
                 graph,
-                IndexCache.load(
-                        graphFolder.resolve("index"),
-                        userCache.resolve("tailwatch").resolve(fingerprint),
+                IndexCache.INDEX.load(
+                        graphFolder,
+                        userCache,
                         fingerprint,
                         store -> StoredIndex.write(graph, StoredIndex.FULL_LABEL_BYTES, store)));
+    }
+
+    private static RoadGraph openGraph(Path graphFolder, String fingerprint, Path userCache) {
+        var cached = IndexCache.GRAPH.load(graphFolder, userCache, fingerprint, store -> {
+            MemorySegment image = GraphFolder.read(graphFolder).image();
+            if (!fingerprint.equals(GraphFolder.fingerprint(graphFolder))) {
+                throw new BadInputException("The graph in " + graphFolder + " changed while it was being read");
+            }
+            store.allocate(Section.GRAPH, image.byteSize()).copyFrom(image);
+        });
+        return new RoadGraph(Objects.requireNonNull(cached.get(Section.GRAPH)));
+    }
+
+    private static Path userCache() {
+        String configured = System.getenv().getOrDefault("XDG_CACHE_HOME", "");
+        return configured.isEmpty() ? Path.of(System.getProperty("user.home"), ".cache") : Path.of(configured);
     }
 }

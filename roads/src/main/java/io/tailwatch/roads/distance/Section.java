@@ -7,5 +7,7 @@ enum Section {
     CHAINS,
     NEAR,
     LABEL_DIRECTORY,
-    LABELS
+    LABELS,
+    /** The graph's image, which has a file to itself. */
+    GRAPH
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.roads.GraphFolder;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,7 +35,7 @@ class IndexCacheTest {
     }
 
     private RoadIndex open() {
-        return RoadIndexes.open(folder, root.resolve("cache"));
+        return RoadIndexes.open(folder, GraphFolder.fingerprint(folder), root.resolve("cache"));
     }
 
     private Object identity() throws IOException {
@@ -77,6 +78,21 @@ class IndexCacheTest {
             open();
             assertThat(Arrays.mismatch(Files.readAllBytes(file), sound)).isEqualTo(-1);
         }
+    }
+
+    @Test
+    void theCachedGraphEqualsTheFilesEvenAfterDamage() throws IOException {
+        MemorySegment parsed = GraphFolder.read(folder).image();
+        assertThat(open().graph().image().mismatch(parsed)).isEqualTo(-1);
+        Path image = file.resolveSibling("graph-v1.bin");
+        byte[] damaged = Files.readAllBytes(image);
+        damaged[damaged.length / 2] ^= 1;
+        Files.delete(image);
+        Files.write(image, damaged);
+        Object index = identity();
+
+        assertThat(open().graph().image().mismatch(parsed)).isEqualTo(-1);
+        assertThat(identity()).isEqualTo(index);
     }
 
     @Test
