@@ -5,11 +5,10 @@ import io.tailwatch.harness.ClusterFolder;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.net.Member;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -17,14 +16,8 @@ import picocli.CommandLine.Option;
         description = "Adds a server to a running cluster, and writes its files. Safe to repeat.",
         footer = "  tailwatch add-server --cluster marrow --host delta")
 final class AddServerCommand implements Callable<Integer> {
-    static final Duration GIVE_UP_AFTER = Duration.ofSeconds(15);
-
-    @Option(
-            names = "--cluster",
-            paramLabel = "DIR",
-            required = true,
-            description = "The folder made by init or cluster.")
-    private Path path;
+    @Mixin
+    private FolderOption cluster;
 
     @Option(
             names = "--host",
@@ -35,9 +28,8 @@ final class AddServerCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        ClusterFolder folder = new ClusterFolder(path);
-        try (TailwatchClient client =
-                new TailwatchClient(Credentials.clientOptions(folder).withGiveUpAfter(GIVE_UP_AFTER))) {
+        ClusterFolder folder = cluster.folder();
+        try (TailwatchClient client = new TailwatchClient(cluster.clientOptions())) {
             // Writes nothing for a cluster that cannot be reached.
             client.status();
             Member member = recorded(folder);
@@ -45,7 +37,8 @@ final class AddServerCommand implements Callable<Integer> {
             System.out.printf("Added server %d at %s.%n", member.id(), folder.url(member));
             if (folder.usesTls()) {
                 System.out.printf(
-                        "Copy config.json, ca.pem, tokens.json and server-%d.* from %s to it.%n", member.id(), path);
+                        "Copy config.json, ca.pem, tokens.json and server-%d.* from %s to it.%n",
+                        member.id(), folder.path());
             }
             System.out.printf(
                     "Start it with:%n  tailwatch server --config %s --id %d --graph GRAPH --data %s%n",

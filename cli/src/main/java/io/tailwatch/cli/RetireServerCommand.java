@@ -7,10 +7,10 @@ import io.tailwatch.harness.Progress;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.net.Member;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -18,12 +18,8 @@ import picocli.CommandLine.Option;
         description = "Moves a server's work and replicas to the others, and waits until it can be switched off.",
         footer = "  tailwatch retire-server --cluster marrow --id 2")
 final class RetireServerCommand implements Callable<Integer> {
-    @Option(
-            names = "--cluster",
-            paramLabel = "DIR",
-            required = true,
-            description = "The folder made by init or cluster.")
-    private Path path;
+    @Mixin
+    private FolderOption cluster;
 
     @Option(
             names = "--id",
@@ -34,18 +30,17 @@ final class RetireServerCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        ClusterFolder folder = new ClusterFolder(path);
+        ClusterFolder folder = cluster.folder();
         List<Member> others =
                 folder.members().stream().filter(member -> member.id() != id).toList();
         if (folder.everyMember().stream().noneMatch(member -> member.id() == id)) {
-            throw new BadInputException(path + " lists no server " + id);
+            throw new BadInputException(folder.path() + " lists no server " + id);
         }
         if (others.isEmpty()) {
             throw new BadInputException("server " + id + " is the last one");
         }
-        ClientOptions options = Credentials.clientOptions(folder)
-                .withServers(others.stream().map(folder::url).toList())
-                .withGiveUpAfter(AddServerCommand.GIVE_UP_AFTER);
+        ClientOptions options = cluster.clientOptions()
+                .withServers(others.stream().map(folder::url).toList());
         try (TailwatchClient client = new TailwatchClient(options)) {
             if (isListed(client)) {
                 client.retireMember(id);
