@@ -6,6 +6,7 @@ import io.tailwatch.harness.ClusterFolder;
 import io.tailwatch.harness.ClusterSettings;
 import io.tailwatch.harness.LocalCluster;
 import io.tailwatch.harness.Progress;
+import io.tailwatch.harness.Stint;
 import io.tailwatch.harness.bench.Bench;
 import io.tailwatch.harness.bench.BenchReport;
 import io.tailwatch.harness.bench.Part;
@@ -218,7 +219,7 @@ final class BenchCommand implements Callable<Integer> {
 
     private LocalCluster startCluster(ClusterSettings settings) throws IOException, InterruptedException {
         return data == null
-                ? LocalCluster.startTemporary(graphFolder, settings, threads.orElse(0))
+                ? LocalCluster.startTemporary(graphFolder, settings, threads.orElse(0), Stint.HEAVY)
                 : LocalCluster.start(graphFolder, data, settings, threads.orElse(0));
     }
 }

@@ -1,5 +1,6 @@
 package io.tailwatch.cli;
 
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
@@ -16,8 +17,14 @@ import picocli.CommandLine.ScopeType;
         abbreviateSynopsis = true,
         usageHelpWidth = 100,
         footerHeading = "%nExamples:%n",
-        footer = {"  tailwatch demo", "  tailwatch cluster --help"},
-        subcommands = {
+        footer = {"  tailwatch demo", "  tailwatch cluster --help"})
+public final class Main {
+    /** The command ran, and found wrong answers or could not finish. */
+    static final int FAILED = 1;
+
+    static final int BAD_INPUT = 2;
+
+    private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
             GraphCommand.class,
             ClusterCommand.class,
@@ -31,13 +38,7 @@ import picocli.CommandLine.ScopeType;
             FaultsCommand.class,
             InitCommand.class,
             AddServerCommand.class,
-            RetireServerCommand.class
-        })
-public final class Main {
-    /** The command ran, and found wrong answers or could not finish. */
-    static final int FAILED = 1;
-
-    static final int BAD_INPUT = 2;
+            RetireServerCommand.class);
 
     static final class Version implements CommandLine.IVersionProvider {
         @Override
@@ -54,11 +55,21 @@ public final class Main {
 
     /** Runs a command and returns its exit code. */
     public static int run(String... args) {
-        return new CommandLine(new Main())
-                .setExpandAtFiles(false)
+        CommandLine line = new CommandLine(new Main());
+        commandsFor(args).forEach(line::addSubcommand);
+        return line.setExpandAtFiles(false)
                 .setParameterExceptionHandler((problem, _) -> complain(problem))
                 .setExecutionExceptionHandler((failure, _, _) -> Failures.report(failure))
                 .execute(args);
+    }
+
+    /** Only the command that is named, if one is, since setting up all of them takes a tenth of a second. */
+    private static List<Class<?>> commandsFor(String[] args) {
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(command -> args.length > 0
+                        && command.getAnnotation(Command.class).name().equals(args[0]))
+                .toList();
+        return named.isEmpty() ? COMMANDS : named;
     }
 
     private static int complain(ParameterException problem) {

@@ -6,12 +6,13 @@ import io.tailwatch.harness.LocalCluster;
 import io.tailwatch.harness.recording.Positions;
 import io.tailwatch.harness.recording.QueriesFile;
 import io.tailwatch.harness.replay.Replay;
+import io.tailwatch.harness.replay.ReplaySize;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.wire.Json;
-import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.roads.distance.RoadIndexes;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -36,9 +37,6 @@ final class ReplayCommand implements Callable<Integer> {
     /** No deadline presses, and a busy server's silence should not make the client send everything twice. */
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
-    /** Below this much of a recording a tick, each shard's Raft entries cost more than its positions do. */
-    private static final long SMALL_TICK_BYTES = 1 << 20;
-
     @Mixin
     private RecordingOptions recording;
 
@@ -61,13 +59,12 @@ final class ReplayCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         ClusterSettings settings = matching.settings(servers, null, "manual", new TickOptions());
         List<Query> queries = QueriesFile.read(recording.queries);
-        RoadGraph graph = GraphFolder.read(recording.graph);
+        RoadGraph graph = RoadIndexes.openGraph(recording.graph);
         Replay.Summary summary;
         try (Positions positions = Positions.open(recording.positions, graph);
                 OutputStream results = new BufferedOutputStream(create(out), 1 << 16);
                 OutputStream costs = report == null ? OutputStream.nullOutputStream() : create(report);
-                LocalCluster cluster =
-                        LocalCluster.startTemporary(recording.graph, fitted(settings, positions), threads.orElse(0));
+                LocalCluster cluster = start(settings, ReplaySize.of(positions, queries, report != null));
                 TailwatchClient client =
                         new TailwatchClient(cluster.clientOptions().withPatience(PATIENCE))) {
             summary = new Replay(client, graph, positions, queries, results).run();
@@ -88,10 +85,9 @@ final class ReplayCommand implements Callable<Integer> {
         return 0;
     }
 
-    private ClusterSettings fitted(ClusterSettings settings, Positions positions) throws IOException {
-        return Files.size(recording.positions) <= SMALL_TICK_BYTES * positions.ticks().length
-                ? settings.withFewShards()
-                : settings;
+    private LocalCluster start(ClusterSettings settings, ReplaySize size) throws IOException, InterruptedException {
+        return LocalCluster.startTemporary(
+                recording.graph, size.fit(settings), threads.orElse(0), size.stint(settings));
     }
 
     private OutputStream create(Path file) throws IOException {

@@ -8,6 +8,7 @@ import io.tailwatch.harness.ClusterFolder;
 import io.tailwatch.harness.ClusterSettings;
 import io.tailwatch.harness.LocalCluster;
 import io.tailwatch.harness.Ports;
+import io.tailwatch.harness.Stint;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.server.Server;
 import io.tailwatch.server.ServerOptions;
@@ -82,8 +83,36 @@ class EndToEndTest {
     }
 
     @Test
+    void replayStartsAndEndsQueriesInsideAStrideOfTicks() throws IOException {
+        Run.succeeding(folder, "record --graph @/g --vehicles 60 --queries 1 --ticks 210 --out @/long");
+        String rider =
+                Files.readAllLines(folder.resolve("long/queries.csv")).get(1).split(",", -1)[1];
+        Files.writeString(folder.resolve("long/queries.csv"), """
+                query,rider,k,from_tick,until_tick
+                1,R,3,2,4
+                2,R,3,6,6
+                3,R,3,8,30
+                4,R,2,11,13
+                5,R,4,31,33
+                6,R,3,125,215
+                """.replace("R", rider));
+        String recording = " --graph @/g --window 5 --positions @/long/positions.bin --queries @/long/queries.csv";
+
+        Run.succeeding(folder, "replay" + recording + " --servers 2 --out @/long/results.jsonl --report @/long/report");
+
+        assertThat(Run.succeeding(folder, "check" + recording + " --results @/long/results.jsonl"))
+                .contains("124 results", "no fault");
+        assertThat(Json.MAPPER.readTree(folder.resolve("long/report").toFile()).path("ticks"))
+                .hasSize(216)
+                .filteredOn(tick -> tick.path("tick").asInt() >= 125)
+                .allSatisfy(tick ->
+                        assertThat(tick.path("match_cpu_ms").valueStream()).allMatch(millis -> millis.asDouble() > 0));
+    }
+
+    @Test
     void aLocalClusterHasFinishedATickWhenItIsListed() throws IOException, InterruptedException {
-        try (LocalCluster cluster = LocalCluster.startTemporary(folder.resolve("g"), ClusterSettings.of(1), 1);
+        try (LocalCluster cluster =
+                        LocalCluster.startTemporary(folder.resolve("g"), ClusterSettings.of(1), 1, Stint.HEAVY);
                 TailwatchClient client = new TailwatchClient(cluster.clientOptions())) {
             assertThat(client.status().path("ticks")).isNotEmpty();
         }

@@ -13,6 +13,7 @@ import io.tailwatch.model.wire.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,24 @@ class ManualClockTest {
         assertThat(ticks)
                 .hasSize(2)
                 .allSatisfy(tick -> assertThat(tick.path("lookups").asLong()).isPositive());
+    }
+
+    @Test
+    void refusesAnotherGraphBeforeIndexingIt() throws IOException, InterruptedException {
+        Run.succeeding(folder, "graph generate --intersections 100 --seed 3 --out @/g");
+        Run.succeeding(folder, "graph generate --intersections 100 --seed 4 --out @/other");
+        var settings = new ClusterSettings(1, null, "manual", 1, 4, null, null, null);
+        LocalCluster.start(folder.resolve("g"), folder.resolve("run"), settings, 1)
+                .close();
+
+        for (String command : List.of(
+                "cluster --graph @/other --data @/run",
+                "server --graph @/other --config @/run/config.json --id 0 --data @/run/server-0")) {
+            Run refused = Run.of(folder, command);
+            assertThat(refused.exitCode()).isEqualTo(Main.BAD_INPUT);
+            assertThat(refused.err()).contains("another road graph");
+        }
+        assertThat(folder.resolve("other/index")).doesNotExist();
     }
 
     @Test

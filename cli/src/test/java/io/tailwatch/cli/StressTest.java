@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.harness.ClusterSettings;
 import io.tailwatch.harness.LocalCluster;
+import io.tailwatch.harness.Stint;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -14,7 +15,7 @@ class StressTest {
     void talliesSingleQueryChangesAndSnappedPositions(@TempDir Path folder) throws IOException, InterruptedException {
         Run.succeeding(folder, "graph generate --intersections 500 --seed 3 --out @/g");
         try (LocalCluster cluster = LocalCluster.startTemporary(
-                folder.resolve("g"), ClusterSettings.of(1).withFewShards(), 0)) {
+                folder.resolve("g"), ClusterSettings.of(1).withShardsAtMost(1), 0, Stint.HEAVY)) {
             String target = " --seconds 1 --url " + cluster.servers().getFirst().url();
 
             assertThat(Run.succeeding(folder, "stress churn --rate 20" + target))

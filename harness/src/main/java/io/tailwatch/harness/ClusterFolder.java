@@ -5,7 +5,6 @@ import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.net.ClusterConfig;
 import io.tailwatch.net.Member;
-import io.tailwatch.roads.GraphFolder;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -85,18 +84,6 @@ public record ClusterFolder(Path path) {
 
     public void add(Member member) throws IOException {
         writeJson(memberFile(member.id()), member);
-    }
-
-    /** Ties the folder to the first graph it is run with, since the stored positions name that graph's edges. */
-    void requireGraph(Path graph) throws IOException {
-        Path mark = path.resolve("graph.json");
-        String fingerprint = GraphFolder.fingerprint(graph);
-        if (!Files.exists(mark)) {
-            writeJson(mark, fingerprint);
-        } else if (!readJson(mark, String.class).equals(fingerprint)) {
-            throw new BadInputException(
-                    path + " holds a cluster created with another graph than the one now in " + graph);
-        }
     }
 
     public void retire(int id) throws IOException {

@@ -53,10 +53,14 @@ public record ClusterSettings(
         return new ClusterSettings(servers, newPort, clock, shards, window, tickMillis, closeDelayMillis, partition);
     }
 
-    /** With one shard a server, unless a number was named. */
-    public ClusterSettings withFewShards() {
-        int few = Objects.requireNonNullElse(shards, serverCount());
+    /** With no more shards than this, unless a number was named. */
+    public ClusterSettings withShardsAtMost(long most) {
+        int few = Objects.requireNonNullElse(shards, (int) Math.min(most, defaultShards(serverCount())));
         return new ClusterSettings(servers, port, clock, few, window, tickMillis, closeDelayMillis, partition);
+    }
+
+    private static int defaultShards(int servers) {
+        return Math.max(MIN_DEFAULT_SHARDS, servers);
     }
 
     public static void requireRange(String option, @Nullable Number value, long min, long max) {
@@ -84,7 +88,7 @@ public record ClusterSettings(
                 ClusterConfig.FORMAT,
                 UUID.randomUUID().toString(),
                 members,
-                Objects.requireNonNullElse(shards, Math.max(MIN_DEFAULT_SHARDS, members.size())),
+                Objects.requireNonNullElse(shards, defaultShards(members.size())),
                 Objects.requireNonNullElse(window, DEFAULT_WINDOW),
                 schedule,
                 Objects.requireNonNullElse(partition, "cost"));

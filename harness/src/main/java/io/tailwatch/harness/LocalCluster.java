@@ -2,6 +2,7 @@ package io.tailwatch.harness;
 
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.TailwatchClient;
+import io.tailwatch.consensus.DataStamp;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.net.Member;
 import io.tailwatch.roads.GraphFolder;
@@ -34,15 +35,17 @@ public final class LocalCluster implements AutoCloseable {
 
     private final ClusterFolder folder;
     private final boolean temporary;
+    private final Stint stint;
     private final List<ServerProcess> servers = new CopyOnWriteArrayList<>();
     private @Nullable FileChannel lock;
     private boolean listed;
     private volatile boolean closed;
     private volatile boolean keepFiles;
 
-    private LocalCluster(Path folder, boolean temporary) {
+    private LocalCluster(Path folder, boolean temporary, Stint stint) {
         this.folder = new ClusterFolder(folder.toAbsolutePath().normalize());
         this.temporary = temporary;
+        this.stint = stint;
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     }
 
@@ -54,19 +57,19 @@ public final class LocalCluster implements AutoCloseable {
      */
     public static LocalCluster start(Path graph, Path folder, ClusterSettings settings, int threads)
             throws IOException, InterruptedException {
-        return new LocalCluster(folder, false).launch(graph, settings, threads);
+        return new LocalCluster(folder, false, Stint.HEAVY).launch(graph, settings, threads);
     }
 
     /** As {@link #start}, in a folder that is deleted at the end unless a server has died. */
-    public static LocalCluster startTemporary(Path graph, ClusterSettings settings, int threads)
+    public static LocalCluster startTemporary(Path graph, ClusterSettings settings, int threads, Stint stint)
             throws IOException, InterruptedException {
-        return new LocalCluster(Files.createTempDirectory("tailwatch-"), true).launch(graph, settings, threads);
+        return new LocalCluster(Files.createTempDirectory("tailwatch-"), true, stint).launch(graph, settings, threads);
     }
 
-    /** A temporary cluster for a graph that has no folder yet. */
+    /** A temporary cluster for light work on a graph that has no folder yet. */
     public static LocalCluster startTemporary(RoadGraph graph, ClusterSettings settings, int threads)
             throws IOException, InterruptedException {
-        LocalCluster cluster = new LocalCluster(Files.createTempDirectory("tailwatch-"), true);
+        LocalCluster cluster = new LocalCluster(Files.createTempDirectory("tailwatch-"), true, Stint.LIGHT);
         Path graphFolder = cluster.folder.path().resolve("graph");
         GraphFolder.write(graph, graphFolder);
         return cluster.launch(graphFolder, settings, threads);
@@ -89,13 +92,15 @@ public final class LocalCluster implements AutoCloseable {
 
             List<Member> members = resuming ? folder.members() : newMembers(settings);
             members.forEach(LocalCluster::requireFreePorts);
+            String fingerprint = GraphFolder.fingerprint(graph);
             if (resuming) {
-                folder.requireGraph(graph);
+                for (Member member : members) {
+                    DataStamp.check(folder.dataOf(member), folder.config(), fingerprint);
+                }
             }
             // Built once here, so that the servers only map it.
-            RoadIndexes.open(graph);
+            RoadIndexes.open(graph, fingerprint);
             if (!resuming) {
-                folder.requireGraph(graph);
                 folder.create(settings.newConfig(members));
             }
             startServers(graph, members, threads > 0 ? threads : ServerJvm.fairThreads(members.size()));
@@ -144,7 +149,7 @@ public final class LocalCluster implements AutoCloseable {
             throw new IOException("stopped while starting");
         }
         for (Member member : members) {
-            ServerProcess server = ServerProcess.of(folder, member, graph, members.size(), threads);
+            ServerProcess server = ServerProcess.of(folder, member, graph, members.size(), threads, stint);
             servers.add(server);
             server.start();
         }
@@ -168,7 +173,7 @@ public final class LocalCluster implements AutoCloseable {
                             .formatted(server.member().id(), READY_TIMEOUT.toMinutes(), server.log()));
                 }
                 progress.at(ready);
-                Thread.sleep(50);
+                Thread.sleep(25);
             }
         }
     }

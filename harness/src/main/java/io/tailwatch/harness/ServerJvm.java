@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The Java command of a server that shares this machine with others. */
 final class ServerJvm {
@@ -30,10 +31,11 @@ final class ServerJvm {
     }
 
     /** The command up to the name of the main class. */
-    static List<String> command(int servers, int threads) throws IOException {
+    static List<String> command(int servers, int threads, Stint stint) throws IOException {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(commonFlags());
+        command.addAll(stint == Stint.LIGHT ? lightened(commonFlags()) : commonFlags());
+        command.addAll(archiveFlags());
         command.add("-Xmx" + heapMegabytes(servers) + "m");
         command.add("-XX:ActiveProcessorCount=" + Math.max(2, threads));
         Arrays.stream(System.getenv().getOrDefault("TAILWATCH_JAVA_OPTS", "").split("\\s+"))
@@ -50,6 +52,19 @@ final class ServerJvm {
                     .filter(line -> line.startsWith("-"))
                     .toList();
         }
+    }
+
+    /** Vector code is slow until the optimising compiler has had it, so its scalar twins run instead. */
+    private static List<String> lightened(List<String> flags) {
+        return Stream.concat(
+                        flags.stream().filter(flag -> !flag.contains("jdk.incubator.vector")),
+                        Stream.of("-XX:TieredStopAtLevel=1", "-XX:-UseTransparentHugePages"))
+                .toList();
+    }
+
+    /** The launcher's archive of classes, if it has made one, and the flags that go with it. */
+    private static List<String> archiveFlags() {
+        return System.getProperty("tailwatch.archiveFlags", "").lines().toList();
     }
 
     private static long heapMegabytes(int servers) {

@@ -31,10 +31,10 @@ public final class ServerProcess {
     }
 
     /** A server of the folder's cluster, not yet started, that shares this machine among so many. */
-    public static ServerProcess of(ClusterFolder folder, Member member, Path graph, int servers, int threads)
-            throws IOException {
+    public static ServerProcess of(
+            ClusterFolder folder, Member member, Path graph, int servers, int threads, Stint stint) throws IOException {
         Path data = folder.dataOf(member);
-        List<String> command = ServerJvm.command(servers, threads);
+        List<String> command = ServerJvm.command(servers, threads, stint);
         command.addAll(List.of("server", "--config", folder.configFile().toString()));
         command.addAll(List.of("--id", Integer.toString(member.id())));
         command.addAll(List.of("--graph", graph.toAbsolutePath().normalize().toString()));

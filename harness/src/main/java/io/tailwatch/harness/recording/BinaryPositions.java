@@ -17,6 +17,7 @@ import java.util.TreeMap;
 final class BinaryPositions implements Positions {
     private final TreeMap<Long, Integer> batchesByTick = new TreeMap<>();
     private final InputStream stream;
+    private long count;
 
     BinaryPositions(Path file) throws IOException {
         if (!Files.isRegularFile(file)) {
@@ -57,6 +58,7 @@ final class BinaryPositions implements Positions {
                                 .formatted(count, tick, end - size));
             }
             batchesByTick.merge(tick, 1, Integer::sum);
+            this.count += count;
             at = end;
         }
     }
@@ -68,6 +70,11 @@ final class BinaryPositions implements Positions {
     @Override
     public long[] ticks() {
         return batchesByTick.keySet().stream().mapToLong(Long::longValue).toArray();
+    }
+
+    @Override
+    public long count() {
+        return count;
     }
 
     @Override

@@ -21,6 +21,7 @@ final class CsvPositions implements Positions {
 
     private final Map<Long, PositionBatch.Builder> byTick = new HashMap<>();
     private final long[] ticks;
+    private final long count;
 
     CsvPositions(Path file, RoadGraph graph) {
         try (CsvTable table = CsvTable.open(file)) {
@@ -36,6 +37,7 @@ final class CsvPositions implements Positions {
             }
         }
         ticks = byTick.keySet().stream().mapToLong(Long::longValue).sorted().toArray();
+        count = byTick.values().stream().mapToLong(PositionBatch.Builder::size).sum();
     }
 
     private static Place onEdge(CsvTable table) {
@@ -68,6 +70,11 @@ final class CsvPositions implements Positions {
     @Override
     public long[] ticks() {
         return ticks.clone();
+    }
+
+    @Override
+    public long count() {
+        return count;
     }
 
     @Override

@@ -20,6 +20,9 @@ public interface Positions extends AutoCloseable {
     /** Every tick that the file names, in order. */
     long[] ticks();
 
+    /** How many positions the file holds. */
+    long count();
+
     /** The positions of a tick, perhaps none. Ask for rising ticks, and skip none of {@link #ticks}. */
     PositionBatch read(long tick) throws IOException;
 

@@ -22,17 +22,27 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 
 /**
  * Reading, sending, matching and writing overlap, each a few ticks behind the one before. No tick is closed far ahead
- * of the results written, because a cluster keeps results for only so many ticks.
+ * of the results written, because a cluster keeps results for only so many ticks. Small ticks are sent and closed in
+ * strides of several, which then share their log entries and the round trips of a close.
  */
 public final class Replay {
-    private static final int TICKS_BEING_SENT = 2;
+    private static final int STRIDES_BEING_SENT = 2;
     private static final int MAX_UNWRITTEN_TICKS = 8;
 
-    /** Well inside the 120 ticks whose costs a server remembers. */
-    private static final int TICKS_BETWEEN_COST_POLLS = 50;
+    /** With the two strides before it still unwritten, that is well inside the 60 ticks whose results are kept. */
+    private static final int MAX_STRIDE_TICKS = 12;
+
+    private static final int FULL_STRIDE_POSITIONS = 50_000;
+
+    /** With a stride, inside the 120 ticks whose costs a server remembers. */
+    private static final int TICKS_BETWEEN_COST_POLLS = 80;
+
+    /** With a stride, inside the usual window. Regions that are further behind skip ticks without a query. */
+    private static final int MAX_TICKS_AHEAD_OF_MATCHING = 44;
 
     private static final Duration COST_PATIENCE = Duration.ofSeconds(20);
 
@@ -42,7 +52,8 @@ public final class Replay {
 
     public record Summary(Outcomes positions, long results, long staleResults, List<TickReport> ticks) {}
 
-    private record Sending(long tick, CompletableFuture<Void> stored) {}
+    /** Ticks in a row, among which only the first may start a stretch of queries. */
+    private record Stride(long first, long last, CompletableFuture<Void> stored) {}
 
     private final TailwatchClient client;
     private final Positions positions;
@@ -52,7 +63,7 @@ public final class Replay {
     private final TickSender sender;
     private final ResultWriter writer;
     private final TickCosts costs;
-    private final ArrayDeque<Sending> sending = new ArrayDeque<>();
+    private final ArrayDeque<Stride> sending = new ArrayDeque<>();
     private final ArrayDeque<Long> unwritten = new ArrayDeque<>();
     private final NavigableMap<Long, Long> doneNanos = new ConcurrentSkipListMap<>();
     private long closedThrough = -1;
@@ -74,15 +85,17 @@ public final class Replay {
         long startNanos = System.nanoTime();
         try (Progress progress = new Progress("Replaying", timeline.size())) {
             long done = 0;
-            for (long tick = timeline.first(), previous = -1; tick != Timeline.END; tick = timeline.after(tick)) {
+            for (long tick = timeline.first(), previous = -1; tick != Timeline.END; tick = timeline.after(previous)) {
                 if (previous >= 0 && tick > previous + 1) {
                     skipTo(tick);
                 }
-                sending.add(startSending(positions.read(tick)));
                 // The first tick that the cluster hears of becomes its current one, so none may overtake it.
-                finishSending(previous < 0 ? 0 : TICKS_BEING_SENT);
-                previous = tick;
-                progress.at(++done);
+                Stride stride = startStride(tick, previous < 0 ? 1 : MAX_STRIDE_TICKS);
+                sending.add(stride);
+                finishSending(previous < 0 ? 0 : STRIDES_BEING_SENT);
+                previous = stride.last();
+                done += previous - tick + 1;
+                progress.at(done);
             }
             drain();
         }
@@ -93,7 +106,22 @@ public final class Replay {
         return new Summary(outcomes, writer.lines(), writer.stale(), report(startNanos));
     }
 
-    private Sending startSending(PositionBatch batch) {
+    private Stride startStride(long first, int maxTicks) throws IOException {
+        List<CompletableFuture<Void>> stored = new ArrayList<>();
+        long count = 0;
+        long next = first;
+        do {
+            PositionBatch batch = positions.read(next++);
+            count += batch.size();
+            stored.add(startSending(batch));
+        } while (stored.size() < maxTicks
+                && count < FULL_STRIDE_POSITIONS
+                && timeline.after(next - 1) == next
+                && timeline.stretchFrom(next).isEmpty());
+        return new Stride(first, next - 1, CompletableFuture.allOf(stored.toArray(CompletableFuture<?>[]::new)));
+    }
+
+    private CompletableFuture<Void> startSending(PositionBatch batch) {
         CompletableFuture<Void> stored = new CompletableFuture<>();
         Thread.startVirtualThread(() -> {
             try {
@@ -103,15 +131,15 @@ public final class Replay {
                 stored.completeExceptionally(e);
             }
         });
-        return new Sending(batch.tick(), stored);
+        return stored;
     }
 
     private void finishSending(int leave) throws IOException, InterruptedException {
         while (sending.size() > leave) {
-            Sending oldest = sending.removeFirst();
+            Stride oldest = sending.removeFirst();
             oldest.stored().join();
-            startQueries(oldest.tick());
-            close(oldest.tick());
+            startQueries(oldest.last());
+            close(oldest.first(), oldest.last());
         }
     }
 
@@ -126,7 +154,7 @@ public final class Replay {
     private void drain() throws IOException, InterruptedException {
         finishSending(0);
         awaitWritten(closedThrough);
-        pollCosts();
+        pollCosts(closedThrough);
     }
 
     /** Starts queries only as their tick comes, so that a long recording needs no more room than its busiest tick. */
@@ -136,34 +164,41 @@ public final class Replay {
             due.add(waitingQueries.removeFirst());
         }
         for (StandingQuery standing : client.addQueries(due)) {
-            if (standing.firstTick() != tick) {
+            if (standing.firstTick() != standing.query().fromTick()) {
                 throw new IOException("the cluster started query %d at tick %d instead of %d"
-                        .formatted(standing.query().id(), standing.firstTick(), tick));
+                        .formatted(
+                                standing.query().id(),
+                                standing.firstTick(),
+                                standing.query().fromTick()));
             }
-            resultsDue += standing.lastTick() - tick + 1;
+            resultsDue += standing.lastTick() - standing.firstTick() + 1;
         }
     }
 
-    private void close(long tick) throws IOException, InterruptedException {
-        awaitWritten(tick - MAX_UNWRITTEN_TICKS);
+    private void close(long first, long last) throws IOException, InterruptedException {
+        long awaited = first - Math.max(MAX_UNWRITTEN_TICKS, 2 * (last - first));
+        awaitWritten(awaited);
         if (closedThrough < 0) {
-            costsThrough = tick;
-        } else if (tick - costsThrough > TICKS_BETWEEN_COST_POLLS) {
-            pollCosts();
+            costsThrough = first;
+        } else if (first - costsThrough
+                > (unwritten.isEmpty() ? MAX_TICKS_AHEAD_OF_MATCHING : TICKS_BETWEEN_COST_POLLS)) {
+            pollCosts(Math.min(closedThrough, awaited));
         }
-        OptionalLong lastCovered = timeline.stretchFrom(tick);
+        OptionalLong lastCovered = timeline.stretchFrom(first);
         if (lastCovered.isPresent()) {
             // Each stretch has its own subscription, and only one may write at a time.
-            awaitWritten(tick);
+            awaitWritten(first);
         }
-        client.closeTick(tick);
-        closedThrough = tick;
-        lastCovered.ifPresent(last -> subscribe(tick, last));
-        if (timeline.isCovered(tick)) {
-            unwritten.add(tick);
-        } else {
-            done(tick);
-        }
+        client.closeTick(last);
+        closedThrough = last;
+        lastCovered.ifPresent(until -> subscribe(first, until));
+        LongStream.rangeClosed(first, last).forEach(tick -> {
+            if (timeline.isCovered(tick)) {
+                unwritten.add(tick);
+            } else {
+                done(tick);
+            }
+        });
     }
 
     private void subscribe(long from, long until) {
@@ -182,9 +217,9 @@ public final class Replay {
     }
 
     /** Also keeps the log from running far ahead of the matching where no query's results would. */
-    private void pollCosts() throws InterruptedException {
-        costs.awaitTick(closedThrough, COST_PATIENCE);
-        costsThrough = closedThrough;
+    private void pollCosts(long through) throws InterruptedException {
+        costs.awaitTick(through, COST_PATIENCE);
+        costsThrough = through;
     }
 
     private void done(long tick) {

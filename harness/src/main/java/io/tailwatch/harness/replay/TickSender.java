@@ -19,6 +19,8 @@ import java.util.concurrent.Semaphore;
 final class TickSender {
     private static final int BATCH_SIZE = 16_384;
     private static final int BATCHES_IN_FLIGHT_PER_SERVER = 2;
+    /** What a request counts for among those in flight, in positions, however few it holds. */
+    private static final int LEAST_WEIGHT = BATCH_SIZE / 8;
 
     private final TailwatchClient client;
     private final RoadGraph graph;
@@ -29,7 +31,8 @@ final class TickSender {
         this.client = client;
         this.graph = graph;
         this.outcomes = outcomes;
-        inFlight = new Semaphore(BATCHES_IN_FLIGHT_PER_SERVER * client.servers().size() + 2, true);
+        inFlight =
+                new Semaphore((BATCHES_IN_FLIGHT_PER_SERVER * client.servers().size() + 2) * BATCH_SIZE, true);
     }
 
     /** Returns when every position has its outcome. */
@@ -55,8 +58,9 @@ final class TickSender {
         List<CompletableFuture<Receipt>> receipts = new ArrayList<>();
         for (int from = 0; from < wave.size(); from += BATCH_SIZE) {
             PositionBatch batch = wave.slice(from, Math.min(wave.size(), from + BATCH_SIZE));
-            inFlight.acquire();
-            receipts.add(client.send(batch).whenComplete((_, _) -> inFlight.release()));
+            int weight = Math.max(LEAST_WEIGHT, batch.size());
+            inFlight.acquire(weight);
+            receipts.add(client.send(batch).whenComplete((_, _) -> inFlight.release(weight)));
         }
         for (CompletableFuture<Receipt> pending : receipts) {
             Receipt receipt = pending.join();

@@ -5,6 +5,7 @@ import io.tailwatch.harness.ClusterFolder;
 import io.tailwatch.harness.ClusterSettings;
 import io.tailwatch.harness.Ports;
 import io.tailwatch.harness.ServerProcess;
+import io.tailwatch.harness.Stint;
 import io.tailwatch.harness.faults.history.Event;
 import io.tailwatch.harness.faults.inject.Fault.Kind;
 import io.tailwatch.net.Member;
@@ -84,7 +85,7 @@ public final class Testbed implements AutoCloseable {
             sandbox().mountSmallDisk(folder.dataOf(member));
         }
         environments.put(member.id(), clocks == null ? Map.of() : clocks.environment(member.id()));
-        servers.add(ServerProcess.of(folder, member, graph, MAX_SERVERS, THREADS));
+        servers.add(ServerProcess.of(folder, member, graph, MAX_SERVERS, THREADS, Stint.HEAVY));
         start(member.id());
         return server(member.id());
     }

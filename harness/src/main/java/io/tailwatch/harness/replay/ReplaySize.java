@@ -1,0 +1,47 @@
+package io.tailwatch.harness.replay;
+
+import io.tailwatch.harness.ClusterSettings;
+import io.tailwatch.harness.Stint;
+import io.tailwatch.harness.recording.Positions;
+import io.tailwatch.model.Query;
+import java.util.List;
+
+/**
+ * Fits a replay's cluster to its recording. The limits are measured in journal/starts.md.
+ *
+ * @param work in positions; each match that is written counts as several
+ * @param measured whether the servers' CPU times will be reported
+ */
+public record ReplaySize(double work, long positionsPerTick, boolean measured) {
+    private static final int WORK_OF_A_MATCH = 5;
+
+    /** With less, each server spends more on optimising its code than it gains. */
+    private static final long LIGHT_WORK_PER_SERVER = 15_000_000;
+
+    /** With less, matching takes as much CPU either way. With more, light servers would overstate it. */
+    private static final long LIGHT_WORK_IF_MEASURED = 1_500_000;
+
+    /** With fewer in a tick, a shard's Raft entries and path reads cost more than its positions do. */
+    private static final int POSITIONS_PER_SHARD = 32_768;
+
+    public static ReplaySize of(Positions positions, List<Query> queries, boolean measured) {
+        double matches = queries.stream()
+                .mapToDouble(query -> query.k() * (query.untilTick() - query.fromTick() + 1.0))
+                .sum();
+        return new ReplaySize(
+                positions.count() + WORK_OF_A_MATCH * matches,
+                positions.count() / Math.max(1, positions.ticks().length),
+                measured);
+    }
+
+    public Stint stint(ClusterSettings settings) {
+        long limit = measured ? LIGHT_WORK_IF_MEASURED : LIGHT_WORK_PER_SERVER * settings.serverCount();
+        return work <= limit ? Stint.LIGHT : Stint.HEAVY;
+    }
+
+    /** Measured servers each get a shard, so that their shares of the log are alike. */
+    public ClusterSettings fit(ClusterSettings settings) {
+        long wanted = Math.ceilDiv(positionsPerTick, POSITIONS_PER_SHARD);
+        return settings.withShardsAtMost(Math.max(wanted, measured ? settings.serverCount() : 1));
+    }
+}
