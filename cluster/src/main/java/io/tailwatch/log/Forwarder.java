@@ -25,6 +25,8 @@ final class Forwarder implements Coalescer.Work<List<Parcel>> {
         final int server;
         final List<Parcel> parts;
         final CompletableFuture<Void> landed = new CompletableFuture<>();
+        final long sentAt = System.nanoTime();
+        volatile boolean copied;
 
         Flight(int server, List<Parcel> parts) {
             this.server = server;
@@ -44,6 +46,7 @@ final class Forwarder implements Coalescer.Work<List<Parcel>> {
     /** How long a leader's word that it is crowded holds. */
     private static final long CROWDED_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    private static final long OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
     private static final long TEND_MILLIS = 20;
     private static final Duration TIMEOUT = Save.PATIENCE.multipliedBy(2);
     /** A whole tick of the city through one gateway, in about 40 MB. */
@@ -165,6 +168,8 @@ final class Forwarder implements Coalescer.Work<List<Parcel>> {
             // A paused or cut-off server breaks no connection, so its silence is the only sign.
             if (!shards.liveness().isUp(flight.server)) {
                 land(flight, _ -> Verdict.HIDDEN);
+            } else if (System.nanoTime() - flight.sentAt > OVERDUE_NANOS) {
+                peers.suspect(flight.server);
             }
         }
         var again = new ArrayList<Parcel>();
@@ -192,21 +197,22 @@ final class Forwarder implements Coalescer.Work<List<Parcel>> {
                 .toList();
         byte[] request = new SaveRequest(closings.toldClosed(), items).write();
         flights.add(flight);
-        var _ = peers.call(flight.server, topic, request, TIMEOUT).whenComplete((reply, failure) -> {
-            if (failure == null) {
-                SaveRequest.Reply answer = SaveRequest.Reply.read(reply);
-                if (answer.crowded()) {
-                    crowdedUntil = System.nanoTime() + CROWDED_NANOS;
-                }
-                land(flight, answer.verdicts()::get);
-            } else {
-                land(
-                        flight,
-                        _ -> Failures.cause(failure) instanceof NotSentException
-                                ? Verdict.NOT_PROPOSED
-                                : Verdict.HIDDEN);
-            }
-        });
+        var _ = peers.callRepeatable(flight.server, topic, request, TIMEOUT, () -> flight.copied = true)
+                .whenComplete((reply, failure) -> {
+                    if (failure == null) {
+                        SaveRequest.Reply answer = SaveRequest.Reply.read(reply);
+                        if (answer.crowded()) {
+                            crowdedUntil = System.nanoTime() + CROWDED_NANOS;
+                        }
+                        land(flight, answer.verdicts()::get);
+                    } else {
+                        land(
+                                flight,
+                                _ -> Failures.cause(failure) instanceof NotSentException
+                                        ? Verdict.NOT_PROPOSED
+                                        : Verdict.HIDDEN);
+                    }
+                });
         return flight.landed;
     }
 
@@ -214,7 +220,7 @@ final class Forwarder implements Coalescer.Work<List<Parcel>> {
         if (flights.remove(flight)) {
             flight.landed.complete(null);
             for (int i = 0; i < flight.parts.size(); i++) {
-                settle(flight.parts.get(i), verdicts.apply(i));
+                settle(flight.parts.get(i), flight.copied ? verdicts.apply(i).ofOneCopy() : verdicts.apply(i));
             }
         }
     }

@@ -36,6 +36,10 @@ final class PathReader {
     /** Called every few milliseconds, to notice servers that went down and leaders that changed. */
     void tend() {
         reads.forEach(read -> read.advance(true));
+        // All shards answer at about the same time, so the last few are overdue.
+        if (reads.size() <= Math.ceilDiv(shards.count(), 4)) {
+            reads.forEach(Read::suspect);
+        }
     }
 
     void close() {
@@ -58,11 +62,15 @@ final class PathReader {
         void advance(boolean mayStartOver) {
             int server = choose(mayStartOver);
             if (server != Shards.NOBODY) {
-                var _ = peers.call(server, Topic.READ_PATHS, request, TIMEOUT)
+                var _ = peers.callRepeatable(server, Topic.READ_PATHS, request, TIMEOUT)
                         .whenComplete((reply, failure) -> hear(
                                 server,
                                 failure == null ? PathAnswer.read(reply) : PathAnswer.of(PathAnswer.Kind.ELSEWHERE)));
             }
+        }
+
+        synchronized void suspect() {
+            asked.forEach(peers::suspect);
         }
 
         /** The next server to ask, if one should be. Only the timer starts a new round, so refusals cannot spin. */

@@ -1,5 +1,6 @@
 package io.tailwatch.log;
 
+import io.tailwatch.model.Outcome;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import java.util.ArrayList;
@@ -57,6 +58,16 @@ record Verdict(Kind kind, byte[] outcomes) {
         var out = new ByteWriter(3 * verdicts.size());
         verdicts.forEach(verdict -> out.unsigned(verdict.kind.ordinal()).block(verdict.outcomes));
         return out.toArray();
+    }
+
+    /** What is certain if another copy of the attempt is under way: "not by this attempt" then says nothing. */
+    Verdict ofOneCopy() {
+        for (byte code : outcomes) {
+            if (code == Outcome.UNAVAILABLE.code() || code == Outcome.EXPIRED.code()) {
+                return HIDDEN;
+            }
+        }
+        return kind == Kind.DECIDED ? this : HIDDEN;
     }
 
     byte outcome(int position) {

@@ -217,7 +217,16 @@ final class Heartbeats implements Liveness, Notes {
             links.reopenIfOlderThan(REDIAL_NANOS);
         }
         links.keepOpen();
-        if (peer != null && peer.isUp(awake) && !links.urgent().refused()) {
+        if (peer != null && up.contains(server) && peer.isFading(awake)) {
+            links.detour().suspect();
+        }
+        // A longer stall is a broken link, and must count as one so that one of its ends stands aside.
+        boolean stalled = peer != null
+                && up.contains(server)
+                && links.detour().isOpen()
+                && peer.claimsMajority()
+                && peer.echoedSince(awake - REDIAL_NANOS);
+        if (peer != null && (peer.isUp(awake) || stalled) && !links.urgent().refused()) {
             if (up.add(server)) {
                 LOG.info("Server {} is up", server);
             }

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -24,7 +25,11 @@ final class Link {
     record Dialler(Vertx vertx, NetClient client, Hello hello, Notes notes) {}
 
     /** A request and whoever waits for its reply. */
-    private record Call(Frame request, CompletableFuture<byte[]> reply, long timer) {}
+    private record Call(
+            Frame request,
+            CompletableFuture<byte[]> reply,
+            long timer,
+            @Nullable Runnable copy) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(Link.class);
     private static final long MAX_OUTSTANDING_BYTES = 64 << 20;
@@ -82,7 +87,8 @@ final class Link {
         }
     }
 
-    void call(Topic topic, byte[] request, Duration timeout, CompletableFuture<byte[]> reply) {
+    /** {@code copy} sends the call by a detour, if it may go by one. */
+    void call(Topic topic, byte[] request, Duration timeout, CompletableFuture<byte[]> reply, @Nullable Runnable copy) {
         keepOpen();
         if (connection == null && !dialling) {
             reply.completeExceptionally(new NotSentException("server " + peer.id() + " cannot be reached"));
@@ -95,12 +101,20 @@ final class Link {
             int id = nextCall++;
             long timer = dialler.vertx().setTimer(Math.max(1, timeout.toMillis()), _ -> expire(id));
             var frame = new Frame(Frame.Kind.REQUEST, topic, id, request);
-            calls.put(id, new Call(frame, reply, timer));
+            calls.put(id, new Call(frame, reply, timer, copy));
             outstandingBytes += request.length;
             if (connection != null && connection.trusted()) {
                 connection.send(frame);
             }
         }
+    }
+
+    void copyUnanswered() {
+        calls.values().stream()
+                .map(Call::copy)
+                .filter(Objects::nonNull)
+                .toList()
+                .forEach(Runnable::run);
     }
 
     /** Replaces a connection that has been open for at least this long. */

@@ -3,12 +3,14 @@ package io.tailwatch.net;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** This server's two links to every other member. Network thread only. */
 final class Links {
     /** Bulk replies never queue in front of heartbeats and saves. */
-    record Pair(Link urgent, Link bulk) {
+    record Pair(Link urgent, Link bulk, Detour detour) {
         Link of(Topic topic) {
             return topic.bulk() ? bulk : urgent;
         }
@@ -32,16 +34,29 @@ final class Links {
     }
 
     private final Link.Dialler dialler;
+    private final IntPredicate isUp;
     private final Map<Integer, Pair> byServer = new HashMap<>();
     private List<Member> members = List.of();
 
-    Links(Link.Dialler dialler) {
+    Links(Link.Dialler dialler, IntPredicate isUp) {
+        this.isUp = isUp;
         this.dialler = dialler;
     }
 
     @Nullable
     Pair to(int server) {
         return byServer.get(server);
+    }
+
+    private int anyResponsive() {
+        int[] servers = byServer.entrySet().stream()
+                .filter(other ->
+                        isUp.test(other.getKey()) && !other.getValue().detour().isSuspected())
+                .mapToInt(Map.Entry::getKey)
+                .toArray();
+        return servers.length == 0
+                ? Detour.NOBODY
+                : servers[ThreadLocalRandom.current().nextInt(servers.length)];
     }
 
     void follow(List<Member> current) {
@@ -56,7 +71,11 @@ final class Links {
         for (Member member : current) {
             if (member.id() != dialler.hello().server()) {
                 byServer.computeIfAbsent(
-                        member.id(), _ -> new Pair(new Link(dialler, member, false), new Link(dialler, member, true)));
+                        member.id(),
+                        _ -> new Pair(
+                                new Link(dialler, member, false),
+                                new Link(dialler, member, true),
+                                new Detour(dialler.vertx(), member.id(), this::to, this::anyResponsive)));
             }
         }
         gone.forEach(Pair::retire);

@@ -53,7 +53,7 @@ public final class Network implements AutoCloseable {
                 config, self.id(), dataDir, wall, task -> loop.executeBlocking(Executors.callable(task)));
         server = vertx.createNetServer(SocketOptions.listening(self, keys));
         client = vertx.createNetClient(SocketOptions.dialling(self, keys));
-        links = new Links(new Link.Dialler(vertx, client, hello, heartbeats));
+        links = new Links(new Link.Dialler(vertx, client, hello, heartbeats), heartbeats::isUp);
         callers = new Callers(vertx, task -> loop.runOnContext(_ -> task.run()), hello, handlers, heartbeats);
     }
 
@@ -89,6 +89,7 @@ public final class Network implements AutoCloseable {
             InstantSource wall) {
         var network =
                 new Network(vertx, config, self, dataDir, Hello.of(config, graphFingerprint, self.id()), keys, wall);
+        Detour.serve(network.peers);
         try {
             network.await(network::listen);
         } catch (CompletionException e) {
@@ -157,6 +158,31 @@ public final class Network implements AutoCloseable {
 
         @Override
         public CompletableFuture<byte[]> call(int to, Topic topic, byte[] request, Duration timeout) {
+            return call(to, topic, request, timeout, null);
+        }
+
+        @Override
+        public CompletableFuture<byte[]> callRepeatable(
+                int to, Topic topic, byte[] request, Duration timeout, Runnable beforeCopy) {
+            return call(to, topic, request, timeout, beforeCopy);
+        }
+
+        @Override
+        public void suspect(int server) {
+            try {
+                context.runOnContext(_ -> {
+                    Links.Pair pair = links.to(server);
+                    if (pair != null && heartbeats.isUp(server)) {
+                        pair.detour().suspect();
+                    }
+                });
+            } catch (RejectedExecutionException _) {
+                // The network thread has ended, and with it every call.
+            }
+        }
+
+        private CompletableFuture<byte[]> call(
+                int to, Topic topic, byte[] request, Duration timeout, @Nullable Runnable beforeCopy) {
             if (closed) {
                 return CompletableFuture.failedFuture(new NotSentException("this server is shutting down"));
             }
@@ -165,22 +191,32 @@ public final class Network implements AutoCloseable {
             }
             var reply = new CompletableFuture<byte[]>();
             try {
-                context.runOnContext(_ -> send(to, topic, request, timeout, reply));
+                context.runOnContext(_ -> send(to, topic, request, timeout, beforeCopy, reply));
             } catch (RejectedExecutionException _) {
                 reply.completeExceptionally(new NotSentException("the network thread has ended"));
             }
             return reply;
         }
 
-        private void send(int to, Topic topic, byte[] request, Duration timeout, CompletableFuture<byte[]> reply) {
+        private void send(
+                int to,
+                Topic topic,
+                byte[] request,
+                Duration timeout,
+                @Nullable Runnable beforeCopy,
+                CompletableFuture<byte[]> reply) {
             if (links.to(to) == null && !closed) {
                 links.follow(heartbeats.members());
             }
             Links.Pair pair = links.to(to);
             if (pair == null) {
                 reply.completeExceptionally(new NotSentException("server " + to + " is not a member"));
+            } else if (beforeCopy == null) {
+                pair.of(topic).call(topic, request, timeout, reply, null);
             } else {
-                pair.of(topic).call(topic, request, timeout, reply);
+                Runnable copy = () -> pair.detour().copy(topic, request, timeout, beforeCopy, reply);
+                pair.of(topic).call(topic, request, timeout, reply, copy);
+                copy.run();
             }
         }
     }

@@ -82,8 +82,12 @@ final class PeerHealth {
         return echoed && echoedAwake - awake > 0;
     }
 
+    boolean claimsMajority() {
+        return latest.hasMajority();
+    }
+
     boolean isUp(long awake) {
-        return latest.hasMajority() && awake - heardAwake < SILENCE_NANOS && echoedSince(awake - DEAFNESS_NANOS);
+        return claimsMajority() && awake - heardAwake < SILENCE_NANOS && echoedSince(awake - DEAFNESS_NANOS);
     }
 
     /** Early enough that, for a peer that has died, this is known everywhere by the time it is down anywhere. */

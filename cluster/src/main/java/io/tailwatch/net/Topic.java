@@ -17,7 +17,10 @@ public enum Topic {
     READ_PATHS(true),
     PROBE(true),
     RESULTS(true),
-    RELAY_POSITIONS(false);
+    RELAY_POSITIONS(false),
+    ECHO(false),
+    DETOUR(false),
+    BULK_DETOUR(true);
 
     private final boolean bulk;
 

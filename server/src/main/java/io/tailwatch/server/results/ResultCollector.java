@@ -30,7 +30,7 @@ public final class ResultCollector implements ResultSource {
     private static final long ASK_AGAIN_NANOS = Duration.ofMillis(100).toNanos();
 
     private static final long BACKFILL_AGAIN_NANOS = Duration.ofMillis(250).toNanos();
-    private static final long RECHECK_MILLIS = 20;
+    private static final long RECHECK_MILLIS = 15;
     /** After an outage hundreds of ticks may wait for a backfill at once. */
     private static final long BACKFILL_RECHECK_MILLIS = 100;
 
@@ -120,14 +120,28 @@ public final class ResultCollector implements ResultSource {
                 requestBackfill.accept(tick);
                 backfillAskedNanos = System.nanoTime();
             }
-            var _ = replies.tryAcquire(
-                    Math.min(allPassed ? BACKFILL_RECHECK_MILLIS : RECHECK_MILLIS, leftMillis), TimeUnit.MILLISECONDS);
+            if (!replies.tryAcquire(
+                    Math.min(allPassed ? BACKFILL_RECHECK_MILLIS : RECHECK_MILLIS, leftMillis),
+                    TimeUnit.MILLISECONDS)) {
+                suspectLast(polls);
+            }
+        }
+    }
+
+    /** All regions finish at about the same time, so the last few are overdue. */
+    private void suspectLast(Map<Integer, Poll> polls) {
+        List<Integer> silent = polls.entrySet().stream()
+                .filter(poll -> poll.getValue().waiting && poll.getValue().seen == 0)
+                .map(Map.Entry::getKey)
+                .toList();
+        if (silent.size() <= Math.ceilDiv(polls.size(), 4)) {
+            silent.forEach(peers::suspect);
         }
     }
 
     private void ask(int server, Poll poll, byte[] request, Gathering gathering, Runnable replied) {
         poll.waiting = true;
-        var _ = peers.call(server, Topic.RESULTS, request, TIMEOUT)
+        var _ = peers.callRepeatable(server, Topic.RESULTS, request, TIMEOUT)
                 .thenApplyAsync(bytes -> gathering.accept(server, bytes), executor)
                 .whenComplete((reply, failure) -> {
                     // A server that broke off may come back with an empty store, so what was seen is forgotten.

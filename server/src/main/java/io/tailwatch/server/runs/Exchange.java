@@ -99,20 +99,25 @@ final class Exchange {
         return answer;
     }
 
+    void overdue(ProbeBatch batch) {
+        peers.suspect(batch.server());
+    }
+
     private void send(int server, byte[] request, CompletableFuture<Optional<byte[]>> answer) {
         if (answer.isDone()) {
             return;
         }
-        var _ = peers.call(server, Topic.PROBE, request, PROBE_TIMEOUT).whenComplete((reply, failure) -> {
-            ByteReader in = new ByteReader(failure == null ? reply : verdict(TOO_SOON));
-            switch (in.unsignedInt()) {
-                case ANSWERED -> answer.complete(Optional.of(in.block()));
-                case TOO_LATE -> answer.complete(Optional.empty());
-                default ->
-                    CompletableFuture.delayedExecutor(RETRY_MILLIS, TimeUnit.MILLISECONDS)
-                            .execute(() -> send(server, request, answer));
-            }
-        });
+        var _ = peers.callRepeatable(server, Topic.PROBE, request, PROBE_TIMEOUT)
+                .whenComplete((reply, failure) -> {
+                    ByteReader in = new ByteReader(failure == null ? reply : verdict(TOO_SOON));
+                    switch (in.unsignedInt()) {
+                        case ANSWERED -> answer.complete(Optional.of(in.block()));
+                        case TOO_LATE -> answer.complete(Optional.empty());
+                        default ->
+                            CompletableFuture.delayedExecutor(RETRY_MILLIS, TimeUnit.MILLISECONDS)
+                                    .execute(() -> send(server, request, answer));
+                    }
+                });
     }
 
     private static byte[] verdict(int code) {

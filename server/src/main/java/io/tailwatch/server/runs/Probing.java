@@ -76,6 +76,8 @@ final class Probing implements AutoCloseable {
             answer.matches().ifPresent(matches -> send(search.accept(answer.batch(), matches, workers)));
         } else if (search.hasUnsearched()) {
             send(search.advance(workers));
+        } else if (news == null) {
+            awaited.keySet().stream().filter(batch -> !batch.costly()).forEach(exchange::overdue);
         }
     }
 
