@@ -31,7 +31,8 @@ final class RatisSettings {
                         // Proposals are never retried under the same id.
                         Map.entry("retrycache.expirytime", "1s"),
                         Map.entry("log.segment.size.max", tuning.segmentBytes()),
-                        Map.entry("log.segment.cache.num.max", 2),
+                        // What the cache holds, the collector copies. The newest closed segment still stays.
+                        Map.entry("log.segment.cache.num.max", 0),
                         Map.entry("log.segment.cache.size.max", "16MB"),
                         Map.entry("log.preallocated.size", "4KB"),
                         Map.entry("log.appender.buffer.byte-limit", MAX_RECORD_BYTES),

@@ -3,7 +3,6 @@ package io.tailwatch.log;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -17,10 +16,8 @@ record Entry(long sealThrough, long published, List<PackedPositions> batches) {
     /** Of entries and of checkpoints. */
     static final int FORMAT = 1;
 
-    static Entry read(ByteBuffer buffer) {
-        byte[] bytes = new byte[buffer.remaining()];
-        buffer.get(buffer.position(), bytes);
-        var in = new ByteReader(bytes);
+    /** Reads to the array's end. The batches are views of it. */
+    static Entry read(ByteReader in) {
         checkFormat(in);
         long sealThrough = in.signed();
         long published = in.signed();
@@ -39,8 +36,8 @@ record Entry(long sealThrough, long published, List<PackedPositions> batches) {
     }
 
     byte[] write() {
-        var out = new ByteWriter(
-                32 + batches.stream().mapToInt(PackedPositions::bytes).sum());
+        var out = ByteWriter.ofSize(ByteWriter.unsignedBytes(FORMAT) + ByteWriter.signedBytes(sealThrough) + ByteWriter.signedBytes(published)
+                + batches.stream().mapToInt(PackedPositions::bytes).sum());
         out.unsigned(FORMAT).signed(sealThrough).signed(published);
         batches.forEach(batch -> batch.write(out));
         return out.toArray();

@@ -63,6 +63,9 @@ final class FloodGate {
     /** The batch without what is refused of it, and a verdict to complete for that; empty if all is refused. */
     Optional<Proposer.Offer> admit(Proposer.Offer offer, PositionTable table) {
         PackedPositions batch = offer.batch();
+        if (batch.continues(table)) {
+            return Optional.of(offer);
+        }
         long[] vehicles = new long[batch.count()];
         long[] points = new long[batch.count()];
         batch.unpack(vehicles, points);

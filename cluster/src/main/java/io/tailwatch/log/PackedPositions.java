@@ -4,128 +4,105 @@ import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.PositionTable;
 import io.tailwatch.roads.Point;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * The positions of one request for one shard, packed once at the gateway and unpacked only by the replicas.
+ * The positions of one request for one shard, packed once at the gateway and unpacked only by the replicas. It is a view
+ * of {@code length} bytes of the message or entry that brought it.
  *
- * <p>Vehicles, edges and offsets are three columns. Each is its minimum, a width in bits, and every value's excess over
- * the minimum at that width. Rising vehicle ids are stored as gaps. The city takes 5 to 7 bytes a position, and nothing
- * takes more than 125 bits, so the largest request takes under 1 MiB.
+ * <p>Vehicles, edges and offsets are a {@link BitColumn} each. Rising vehicle ids are stored as gaps. The city takes 5
+ * to 7 bytes a position, and nothing takes more than 125 bits, so the largest request takes under 1 MiB.
  */
-record PackedPositions(long tick, int count, byte[] columns) {
+record PackedPositions(long tick, int count, byte[] source, int from, int length) {
     static final int MAX_COUNT = 65_536;
-
-    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     /** Packs the positions at the given indexes, of which there is at least one. */
     static PackedPositions pack(long tick, long[] vehicles, long[] points, int[] indexes) {
         int count = indexes.length;
-        var out = new ByteWriter(32 + 7 * count);
-        long[] values = new long[count];
+        Workspace space = Workspace.ofThisThread(count);
+        var out = new ByteWriter(24 + 6 * count);
+        long[] values = space.values;
         boolean rising = true;
-        long first = vehicles[indexes[0]];
+        values[0] = 0;
         for (int i = 1; i < count && rising; i++) {
             values[i] = vehicles[indexes[i]] - vehicles[indexes[i - 1]];
             rising = values[i] >= 0;
         }
         out.unsigned(rising ? 1 : 0);
         if (rising) {
-            out.unsigned(first);
-        } else {
-            Arrays.setAll(values, i -> vehicles[indexes[i]]);
+            out.unsigned(vehicles[indexes[0]]);
         }
-        writeColumn(out, values);
+        for (int i = 0; i < count && !rising; i++) {
+            values[i] = vehicles[indexes[i]];
+        }
+        BitColumn.write(out, values, count, space.bytes);
         for (int i = 0; i < count; i++) {
             values[i] = Point.edge(points[indexes[i]]);
         }
-        writeColumn(out, values);
+        BitColumn.write(out, values, count, space.bytes);
         for (int i = 0; i < count; i++) {
             values[i] = Point.offset(points[indexes[i]]);
         }
-        writeColumn(out, values);
-        return new PackedPositions(tick, count, out.toArray());
+        BitColumn.write(out, values, count, space.bytes);
+        return new PackedPositions(tick, count, out.array(), 0, out.size());
     }
 
     static PackedPositions read(ByteReader in) {
-        return new PackedPositions(in.signed(), in.unsignedInt(), in.block());
+        long tick = in.signed();
+        int count = in.unsignedInt();
+        int length = in.unsignedInt();
+        return new PackedPositions(tick, count, in.array(), in.skip(length), length);
     }
 
     void write(ByteWriter out) {
-        out.signed(tick).unsigned(count).block(columns);
+        out.signed(tick).unsigned(count).unsigned(length).raw(source, from, length);
     }
 
-    /** About what {@link #write} adds. */
+    /** What {@link #write} adds. */
     int bytes() {
-        return columns.length + 16;
+        return ByteWriter.signedBytes(tick) + ByteWriter.unsignedBytes(count) + ByteWriter.unsignedBytes(length) + length;
+    }
+
+    /** The same in an array of its own. */
+    PackedPositions copy() {
+        return new PackedPositions(tick, count, Arrays.copyOfRange(source, from, from + length), 0, length);
     }
 
     /** Stores the positions in the table and gives their outcomes. */
-    byte[] storeIn(PositionTable table) {
-        long[] vehicles = new long[count];
-        long[] points = new long[count];
-        unpack(vehicles, points);
-        byte[] outcomes = new byte[count];
-        table.store(tick, vehicles, points, count, outcomes);
-        return outcomes;
+    Verdict storeIn(PositionTable table) {
+        Workspace space = Workspace.ofThisThread(count);
+        unpack(space.vehicles, space.points);
+        table.store(tick, space.vehicles, space.points, count, space.bytes);
+        return Verdict.decided(space.bytes, count);
     }
 
-    /** The arrays must hold zeros. */
+    /** Whether every position is the next one of a vehicle that the table knows. */
+    boolean continues(PositionTable table) {
+        long[] vehicles = Workspace.ofThisThread(count).vehicles;
+        unpackVehicles(vehicles);
+        return table.areNextPositions(tick, vehicles, count);
+    }
+
     void unpack(long[] vehicles, long[] points) {
-        var in = new ByteReader(columns);
+        ByteReader in = unpackVehicles(vehicles);
+        long[] edges = Workspace.ofThisThread(count).values;
+        BitColumn.read(in, edges, count);
+        BitColumn.read(in, points, count);
+        for (int i = 0; i < count; i++) {
+            points[i] |= edges[i] << Integer.SIZE;
+        }
+    }
+
+    /** Returns the reader, at the next column. */
+    private ByteReader unpackVehicles(long[] vehicles) {
+        var in = new ByteReader(source, from);
         boolean rising = in.unsigned() == 1;
         long vehicle = rising ? in.unsigned() : 0;
-        addColumn(in, vehicles, 0);
+        BitColumn.read(in, vehicles, count);
         for (int i = 0; rising && i < count; i++) {
             vehicle += vehicles[i];
             vehicles[i] = vehicle;
         }
-        addColumn(in, points, Integer.SIZE);
-        addColumn(in, points, 0);
-    }
-
-    private static void writeColumn(ByteWriter out, long[] values) {
-        long min = Long.MAX_VALUE;
-        long max = 0;
-        for (long value : values) {
-            min = Math.min(min, value);
-            max = Math.max(max, value);
-        }
-        int width = Long.SIZE - Long.numberOfLeadingZeros(max - min);
-        int length = Math.ceilDiv(width * values.length, Byte.SIZE);
-        byte[] packed = new byte[length + Long.BYTES];
-        long word = 0;
-        int used = 0;
-        int at = 0;
-        for (long value : values) {
-            word |= (value - min) << used;
-            used += width;
-            if (used >= Long.SIZE) {
-                LONGS.set(packed, at, word);
-                at += Long.BYTES;
-                used -= Long.SIZE;
-                word = (value - min) >>> (width - used);
-            }
-        }
-        LONGS.set(packed, at, word);
-        out.unsigned(min).unsigned(width).unsigned(length).raw(packed, 0, length);
-    }
-
-    private void addColumn(ByteReader in, long[] values, int shift) {
-        long min = in.unsigned();
-        int width = in.unsignedInt();
-        byte[] exact = in.block();
-        byte[] packed = Arrays.copyOf(exact, exact.length + 2 * Long.BYTES);
-        long mask = (1L << width) - 1;
-        for (int i = 0, bit = 0; i < count; i++, bit += width) {
-            int at = (bit >>> 6) * Long.BYTES;
-            long low = (long) LONGS.get(packed, at) >>> bit;
-            // Two shifts, since Java takes a shift by 64 as one by 0.
-            long high = ((long) LONGS.get(packed, at + Long.BYTES) << 1) << ~bit;
-            values[i] |= (min + ((low | high) & mask)) << shift;
-        }
+        return in;
     }
 }

@@ -184,7 +184,7 @@ final class Proposer implements Coalescer.Work<List<Proposer.Offer>> {
             if (closings.schedule().manual()
                     || gates.get(offer.shard).admitsRepeats(offer.batch.count(), machine.table())) {
                 var _ = offer.verdict.completeAsync(
-                        () -> Verdict.decided(offer.batch.storeIn(machine.table())), lookups);
+                        () -> offer.batch.storeIn(machine.table()), lookups);
             } else {
                 offer.verdict.complete(Verdict.TOO_MANY_REPEATS);
             }

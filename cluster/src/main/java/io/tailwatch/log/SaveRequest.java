@@ -35,8 +35,8 @@ record SaveRequest(long toldClosed, List<Item> items) {
     }
 
     byte[] write() {
-        var out = new ByteWriter(
-                        items.stream().mapToInt(item -> item.batch().bytes()).sum())
+        var out = ByteWriter.ofSize(ByteWriter.signedBytes(toldClosed) +
+                        items.stream().mapToInt(item -> ByteWriter.unsignedBytes(item.shard()) + item.batch().bytes()).sum())
                 .signed(toldClosed);
         items.forEach(item -> item.batch().write(out.unsigned(item.shard())));
         return out.toArray();

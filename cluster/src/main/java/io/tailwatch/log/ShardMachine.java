@@ -41,6 +41,9 @@ final class ShardMachine implements Machine {
     private final NavigableMap<Long, Mark> markOfTick = new TreeMap<>();
     private final List<Stray> strays = new ArrayList<>();
     private final AtomicLong strayBytes = new AtomicLong();
+    /** The entry being applied lies at its end. */
+    private byte[] entryBytes = {};
+
     private long applied = -1;
     /** A checkpoint's retention is newer than its mark, so it already allows for the entries up to here. */
     private long retentionIndex = -1;
@@ -73,7 +76,7 @@ final class ShardMachine implements Machine {
 
     @Override
     public byte[] apply(long index, ByteBuffer bytes) {
-        Entry entry = Entry.read(bytes);
+        Entry entry = read(bytes);
         var before = new Mark(applied, table.sealed());
         if (entry.sealThrough() > before.sealed()) {
             table.seal(entry.sealThrough());
@@ -87,11 +90,11 @@ final class ShardMachine implements Machine {
         var verdicts = new ArrayList<Verdict>(entry.batches().size());
         for (PackedPositions batch : entry.batches()) {
             if (batch.tick() - STRAY_TICKS > table.sealed()) {
-                keepStray(new Stray(index, batch));
+                keepStray(new Stray(index, batch.copy()));
             } else if (batch.tick() > table.sealed() && batch.tick() >= retention.keepFrom()) {
                 markOfTick.putIfAbsent(batch.tick(), before);
             }
-            verdicts.add(Verdict.decided(batch.storeIn(table)));
+            verdicts.add(batch.storeIn(table));
         }
         applied = index;
         return Verdict.writeAll(verdicts);
@@ -127,7 +130,7 @@ final class ShardMachine implements Machine {
         retention.read(in);
         dropExpired();
         while (in.hasMore()) {
-            var stray = new Stray(applied, PackedPositions.read(in));
+            var stray = new Stray(applied, PackedPositions.read(in).copy());
             keepStray(stray);
             stray.batch().storeIn(table);
         }
@@ -137,6 +140,15 @@ final class ShardMachine implements Machine {
     @Override
     public void close() {
         closed = true;
+    }
+
+    private Entry read(ByteBuffer bytes) {
+        if (entryBytes.length < bytes.remaining()) {
+            entryBytes = new byte[bytes.remaining() + bytes.remaining() / 2];
+        }
+        int from = entryBytes.length - bytes.remaining();
+        bytes.get(bytes.position(), entryBytes, from, bytes.remaining());
+        return Entry.read(new ByteReader(entryBytes, from));
     }
 
     private void keepStray(Stray stray) {

@@ -40,9 +40,13 @@ record Verdict(Kind kind, byte[] outcomes) {
     }
 
     static Verdict decided(byte[] outcomes) {
-        int last = outcomes.length - 1;
-        boolean allAlike = Arrays.equals(outcomes, 0, last, outcomes, 1, last + 1);
-        return new Verdict(Kind.DECIDED, allAlike ? new byte[] {outcomes[0]} : outcomes);
+        return decided(outcomes, outcomes.length);
+    }
+
+    /** Copies the first {@code count} outcomes. */
+    static Verdict decided(byte[] outcomes, int count) {
+        boolean allAlike = Arrays.equals(outcomes, 0, count - 1, outcomes, 1, count);
+        return new Verdict(Kind.DECIDED, Arrays.copyOf(outcomes, allAlike ? 1 : count));
     }
 
     static List<Verdict> readAll(byte[] bytes) {

@@ -33,7 +33,7 @@ class FloodGateTest {
             var verdict = new CompletableFuture<Verdict>();
             gate.admit(new Proposer.Offer(0, batch, verdict), table)
                     .ifPresent(kept ->
-                            kept.verdict().complete(Verdict.decided(kept.batch().storeIn(table))));
+                            kept.verdict().complete(kept.batch().storeIn(table)));
             last = verdict.join();
             admitted += (int) IntStream.range(0, size)
                     .filter(i -> last.kind() == Verdict.Kind.DECIDED && last.outcome(i) == Outcome.ACCEPTED.code())

@@ -101,6 +101,10 @@ final class Column {
         return true;
     }
 
+    boolean has(int slot) {
+        return filled.get(slot);
+    }
+
     /** Adds every slot that has a position to the set. */
     void addSlotsTo(BitSet set) {
         set.or(filled);

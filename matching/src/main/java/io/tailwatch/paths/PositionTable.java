@@ -76,10 +76,7 @@ public final class PositionTable {
      * of a vehicle and tick wins, and repeating it is accepted until the tick expires. {@code Point.NONE} is invalid.
      */
     public synchronized void store(long tick, long[] vehicles, long[] points, int count, byte[] outcomes) {
-        if (batchSlots.length < count) {
-            batchSlots = new int[count];
-        }
-        slots.findAll(vehicles, count, batchSlots);
+        findSlots(vehicles, count);
         if (tick > sealed && tick >= retainedFrom) {
             storeOpen(tick, vehicles, points, count, outcomes);
             return;
@@ -137,17 +134,28 @@ public final class PositionTable {
         return columns.getOrDefault(tick, Column.EMPTY).size();
     }
 
+    /** Whether each of the first {@code count} vehicles' positions would be a {@link Novelty#NEXT_POSITION}. */
+    public synchronized boolean areNextPositions(long tick, long[] vehicles, int count) {
+        findSlots(vehicles, count);
+        Column column = columns.getOrDefault(tick, Column.EMPTY);
+        for (int i = 0; i < count; i++) {
+            if (batchSlots[i] == VehicleSlots.ABSENT || column.has(batchSlots[i])) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** What positions of these vehicles for this tick would be to the table. */
     public synchronized Novelty[] novelties(long tick, long[] vehicles) {
-        int[] found = new int[vehicles.length];
-        slots.findAll(vehicles, vehicles.length, found);
+        findSlots(vehicles, vehicles.length);
         Column column = columns.getOrDefault(tick, Column.EMPTY);
         Novelty[] novelties = new Novelty[vehicles.length];
-        for (int i = 0; i < found.length; i++) {
-            if (found[i] == VehicleSlots.ABSENT) {
+        for (int i = 0; i < vehicles.length; i++) {
+            if (batchSlots[i] == VehicleSlots.ABSENT) {
                 novelties[i] = Novelty.NEW_VEHICLE;
             } else {
-                novelties[i] = column.point(found[i]) == Point.NONE ? Novelty.NEXT_POSITION : Novelty.REPEAT;
+                novelties[i] = column.has(batchSlots[i]) ? Novelty.REPEAT : Novelty.NEXT_POSITION;
             }
         }
         return novelties;
@@ -216,6 +224,13 @@ public final class PositionTable {
         }
         pinned.add(from);
         return new SealedTicks(window, from, lastRead, slots.vehicles(), slots.limit(), () -> unpin(from));
+    }
+
+    private void findSlots(long[] vehicles, int count) {
+        if (batchSlots.length < count) {
+            batchSlots = new int[count];
+        }
+        slots.findAll(vehicles, count, batchSlots);
     }
 
     private synchronized void unpin(long tick) {

@@ -19,6 +19,11 @@ final class VehicleSlots {
     /** The lines fetched at once must still be cached when they are searched. */
     private static final int FETCH = 256;
 
+    /** Lookups one at a time wait for each miss in turn, and cost about this many that overlap. */
+    private static final int HITS_PER_MISS = 4;
+
+    private static final int FREE_MISSES = 2;
+
     /** Open addressing over pairs of (id, slot). A bucket is named by the index of its id. */
     private long[] buckets = emptyBuckets(FIRST_SIZE);
 
@@ -28,7 +33,7 @@ final class VehicleSlots {
 
     /** Finds the slots of a batch, or {@link #ABSENT}. */
     void findAll(long[] ids, int count, int[] slots) {
-        for (int from = 0; from < count; from += FETCH) {
+        for (int from = findInOrder(ids, count, slots); from < count; from += FETCH) {
             int to = Math.min(count, from + FETCH);
             for (int i = from; i < to; i++) {
                 slots[i] = home(ids[i]);
@@ -41,6 +46,26 @@ final class VehicleSlots {
                 slots[i] = find(ids[i]);
             }
         }
+    }
+
+    /**
+     * Slots are given in order of arrival, and a fleet tends to report in the same order every tick. So the slot after
+     * the last one is tried first, which needs no cache miss. Returns how far it got before that stopped paying.
+     */
+    private int findInOrder(long[] ids, int count, int[] slots) {
+        int next = 0;
+        int misses = 0;
+        for (int i = 0; i < count; i++) {
+            if (next < limit && vehicles[next] == ids[i] && ids[i] != FREE) {
+                slots[i] = next++;
+            } else if (misses++ > FREE_MISSES + i / HITS_PER_MISS) {
+                return i;
+            } else {
+                slots[i] = find(ids[i]);
+                next = slots[i] == ABSENT ? next : slots[i] + 1;
+            }
+        }
+        return count;
     }
 
     int find(long vehicle) {

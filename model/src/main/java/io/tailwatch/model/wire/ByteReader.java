@@ -10,7 +10,12 @@ public final class ByteReader {
     private int at;
 
     public ByteReader(byte[] bytes) {
+        this(bytes, 0);
+    }
+
+    public ByteReader(byte[] bytes, int from) {
         this.bytes = bytes;
+        at = from;
     }
 
     public long unsigned() {
@@ -34,10 +39,19 @@ public final class ByteReader {
     }
 
     public byte[] block() {
-        int length = unsignedInt();
+        int from = skip(unsignedInt());
+        return Arrays.copyOfRange(bytes, from, at);
+    }
+
+    /** Passes over so many bytes, and says where in {@link #array} they start. */
+    public int skip(int length) {
         Objects.checkFromIndexSize(at, length, bytes.length);
         at += length;
-        return Arrays.copyOfRange(bytes, at - length, at);
+        return at - length;
+    }
+
+    public byte[] array() {
+        return bytes;
     }
 
     public String text() {

@@ -14,9 +14,28 @@ public final class ByteWriter {
         bytes = new byte[expectedBytes + MAX_VARINT_BYTES];
     }
 
+    private ByteWriter(byte[] bytes) {
+        this.bytes = bytes;
+    }
+
+    /** If exactly this much is written, {@link #toArray} copies nothing. */
+    public static ByteWriter ofSize(int size) {
+        return new ByteWriter(new byte[size]);
+    }
+
+    public static int unsignedBytes(long value) {
+        return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(value | 1), 7);
+    }
+
+    public static int signedBytes(long value) {
+        return unsignedBytes(zigzag(value));
+    }
+
     /** Seven bits a byte, low bits first. Negative values take ten bytes. */
     public ByteWriter unsigned(long value) {
-        reserve(MAX_VARINT_BYTES);
+        if (bytes.length - size < MAX_VARINT_BYTES) {
+            reserve(unsignedBytes(value));
+        }
         byte[] out = bytes;
         int at = size;
         long rest = value;
@@ -31,7 +50,7 @@ public final class ByteWriter {
 
     /** Zigzag coded, so that small values of either sign are short. */
     public ByteWriter signed(long value) {
-        return unsigned((value << 1) ^ (value >> 63));
+        return unsigned(zigzag(value));
     }
 
     /** A length, then the bytes. */
@@ -54,8 +73,18 @@ public final class ByteWriter {
         return size;
     }
 
+    /** Without a copy: what has been written is its first {@link #size} bytes. */
+    public byte[] array() {
+        return bytes;
+    }
+
+    /** A full array is handed over as it is: any later write outgrows it. */
     public byte[] toArray() {
-        return Arrays.copyOf(bytes, size);
+        return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
+    }
+
+    private static long zigzag(long value) {
+        return (value << 1) ^ (value >> 63);
     }
 
     private void reserve(int more) {

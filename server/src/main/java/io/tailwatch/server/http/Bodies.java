@@ -1,5 +1,7 @@
 package io.tailwatch.server.http;
 
+import io.vertx.core.Vertx;
+import io.tailwatch.net.Failures;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.vertx.core.buffer.Buffer;
@@ -11,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
@@ -38,10 +40,13 @@ final class Bodies implements AutoCloseable {
     <T> CompletableFuture<T> read(RoutingContext context, int maxBytes, Function<byte[], CompletableFuture<T>> answer) {
         Upload upload = new Upload(maxBytes);
         upload.start(context.request());
+        // On the event loop's own timer, which wakes no other thread.
+        Vertx vertx = context.vertx();
+        long timer = vertx.setTimer(MAX_UPLOAD_MILLIS, _ -> upload.body.completeExceptionally(new TimeoutException()));
         return upload.body
-                .orTimeout(MAX_UPLOAD_MILLIS, TimeUnit.MILLISECONDS)
+                .whenComplete((_, _) -> vertx.cancelTimer(timer))
                 .exceptionally(failure -> {
-                    throw failure instanceof Refusal refusal
+                    throw Failures.cause(failure) instanceof Refusal refusal
                             ? refusal
                             : new Refusal(408, "the body did not arrive in full within a minute");
                 })

@@ -16,18 +16,24 @@ final class CheckedPositions {
     private final Map<Integer, String> details = new HashMap<>();
 
     CheckedPositions(EdgeEnds ends, int expected) {
-        this.ends = ends;
-        vehicles = new LongArrayList(expected);
-        points = new LongArrayList(expected);
+        this(ends, new long[expected], new long[expected]);
     }
 
+    private CheckedPositions(EdgeEnds ends, long[] roomForVehicles, long[] roomForPoints) {
+        this.ends = ends;
+        vehicles = LongArrayList.wrap(roomForVehicles, 0);
+        points = LongArrayList.wrap(roomForPoints, 0);
+    }
+
+    /** Takes over the batch's array of vehicles. */
     static CheckedPositions of(PositionBatch batch, EdgeEnds ends) {
-        CheckedPositions checked = new CheckedPositions(ends, batch.size());
         // A loop of nothing but loads lets their cache misses overlap.
         long[] edgeEnds = new long[batch.size()];
         for (int i = 0; i < edgeEnds.length; i++) {
             edgeEnds[i] = ends.of(Integer.toUnsignedLong(batch.edgeIds()[i]));
         }
+        // Each result is written over the place that it was read from.
+        CheckedPositions checked = new CheckedPositions(ends, batch.vehicles(), edgeEnds);
         for (int i = 0; i < batch.size(); i++) {
             long vehicle = batch.vehicles()[i];
             if (vehicle < 0) {
@@ -77,16 +83,20 @@ final class CheckedPositions {
     }
 
     long[] vehicles() {
-        return vehicles.toLongArray();
+        return whole(vehicles);
     }
 
     long[] points() {
-        return points.toLongArray();
+        return whole(points);
     }
 
     /** Why the position is invalid, or null if it is valid. */
     @Nullable
     String detail(int index) {
         return details.get(index);
+    }
+
+    private static long[] whole(LongArrayList list) {
+        return list.size() == list.elements().length ? list.elements() : list.toLongArray();
     }
 }
