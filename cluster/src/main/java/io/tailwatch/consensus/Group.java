@@ -25,11 +25,13 @@ final class Group {
     private final int number;
     private final ThreadPoolExecutor thread;
     private final Slot slot;
+    private final Directory directory;
     private final Voucher voucher;
     private final Failover failover;
     private final Steering steering;
     private final AtomicBoolean tending = new AtomicBoolean();
     private volatile long tendedAt = Host.millis() - CALM_MILLIS;
+    private volatile boolean elsewhere;
     private volatile boolean closed;
     private @Nullable Replica tended;
 
@@ -43,6 +45,7 @@ final class Group {
             Path acceptLoss) {
         this.number = number;
         this.slot = slot;
+        this.directory = directory;
         thread = new ThreadPoolExecutor(
                 0,
                 1,
@@ -81,7 +84,12 @@ final class Group {
         boolean calm = replica == null
                 || replica.info().isLeader()
                 || slot.gate().silentMillis() <= 2 * Appender.HEARTBEAT_MILLIS;
-        if ((!calm || Host.millis() - tendedAt >= CALM_MILLIS) && tending.compareAndSet(false, true)) {
+        // Most groups of a large cluster are elsewhere, and then need no thread here.
+        if (slot.isEmpty()
+                && directory.leader(number).isPresent()
+                && voucher.problem().isEmpty()) {
+            elsewhere = true;
+        } else if ((!calm || Host.millis() - tendedAt >= CALM_MILLIS) && tending.compareAndSet(false, true)) {
             if (!submit(this::tend)) {
                 tending.set(false);
             }
@@ -112,8 +120,9 @@ final class Group {
             }
             slot.tend();
             Replica replica = slot.replica();
-            if (replica != tended) {
+            if (replica != tended || elsewhere) {
                 tended = replica;
+                elsewhere = false;
                 voucher.restartWait();
             }
             voucher.tend();

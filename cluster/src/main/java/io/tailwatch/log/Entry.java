@@ -36,7 +36,9 @@ record Entry(long sealThrough, long published, List<PackedPositions> batches) {
     }
 
     byte[] write() {
-        var out = ByteWriter.ofSize(ByteWriter.unsignedBytes(FORMAT) + ByteWriter.signedBytes(sealThrough) + ByteWriter.signedBytes(published)
+        var out = ByteWriter.ofSize(ByteWriter.unsignedBytes(FORMAT)
+                + ByteWriter.signedBytes(sealThrough)
+                + ByteWriter.signedBytes(published)
                 + batches.stream().mapToInt(PackedPositions::bytes).sum());
         out.unsigned(FORMAT).signed(sealThrough).signed(published);
         batches.forEach(batch -> batch.write(out));

@@ -93,13 +93,28 @@ final class Forwarder implements Coalescer.Work<List<Parcel>> {
         var save = new Save(shards, tick, vehicles, points);
         var _ = save.result().whenComplete((_, _) -> waiting.addAndGet(-weight));
         boolean urgent = closings.isClosing(tick);
-        int relay = !urgent && !closed && expectsCompany() && !save.parts().isEmpty() ? slots.relay() : peers.self();
-        if (relay == peers.self()) {
+        int[] relays = !urgent && !closed && expectsCompany() ? slots.relays() : new int[0];
+        if (relays.length == 0) {
             enqueue(save.parts(), urgent);
         } else {
-            var _ = fly(new Flight(relay, save.parts()), Topic.RELAY_POSITIONS);
+            passOn(save.parts(), relays);
         }
         return save.result();
+    }
+
+    private void passOn(List<Parcel> parts, int[] relays) {
+        var byRelay = new HashMap<Integer, List<Parcel>>();
+        for (Parcel part : parts) {
+            int relay = relays[Math.floorMod(shards.leader(part.shard()), relays.length)];
+            byRelay.computeIfAbsent(relay, _ -> new ArrayList<>()).add(part);
+        }
+        byRelay.forEach((relay, hand) -> {
+            if (relay == peers.self()) {
+                enqueue(hand, false);
+            } else {
+                var _ = fly(new Flight(relay, hand), Topic.RELAY_POSITIONS);
+            }
+        });
     }
 
     /** Takes another gateway's batches to their leaders, along with this one's. */

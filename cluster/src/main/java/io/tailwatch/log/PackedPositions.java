@@ -60,7 +60,10 @@ record PackedPositions(long tick, int count, byte[] source, int from, int length
 
     /** What {@link #write} adds. */
     int bytes() {
-        return ByteWriter.signedBytes(tick) + ByteWriter.unsignedBytes(count) + ByteWriter.unsignedBytes(length) + length;
+        return ByteWriter.signedBytes(tick)
+                + ByteWriter.unsignedBytes(count)
+                + ByteWriter.unsignedBytes(length)
+                + length;
     }
 
     /** The same in an array of its own. */

@@ -1,6 +1,7 @@
 package io.tailwatch.log;
 
 import io.tailwatch.consensus.Groups;
+import io.tailwatch.net.Deadlines;
 import io.tailwatch.net.Failures;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -35,6 +36,7 @@ final class Proposer implements Coalescer.Work<List<Proposer.Offer>> {
     private final LocalReplicas replicas;
     private final Room room;
     private final Executor lookups;
+    private final Deadlines deadlines;
     private final Coalescer<List<Offer>> coalescer;
     private final List<Progress> progress;
     private final List<FloodGate> gates;
@@ -47,12 +49,19 @@ final class Proposer implements Coalescer.Work<List<Proposer.Offer>> {
         volatile long published = -1;
     }
 
-    Proposer(Shards shards, Closings closings, LocalReplicas replicas, Room room, Executor lookups) {
+    Proposer(
+            Shards shards,
+            Closings closings,
+            LocalReplicas replicas,
+            Room room,
+            Executor lookups,
+            Deadlines deadlines) {
         this.shards = shards;
         this.closings = closings;
         this.replicas = replicas;
         this.room = room;
         this.lookups = lookups;
+        this.deadlines = deadlines;
         coalescer = new Coalescer<>("log-propose", this);
         progress = Stream.generate(Progress::new).limit(shards.count()).toList();
         gates = Stream.generate(
@@ -91,15 +100,16 @@ final class Proposer implements Coalescer.Work<List<Proposer.Offer>> {
         if (!queued.isEmpty() && !coalescer.add(queued, urgent)) {
             queued.forEach(offer -> offer.verdict.complete(Verdict.NOT_PROPOSED));
         }
+        var decided = CompletableFuture.allOf(verdicts.toArray(CompletableFuture<?>[]::new));
         // One shard that cannot commit must not hide what the others have decided.
-        return CompletableFuture.allOf(verdicts.toArray(CompletableFuture<?>[]::new))
-                .completeOnTimeout(null, Save.PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
-                .thenApply(_ -> new SaveRequest.Reply(
-                                coalescer.crowded(),
-                                verdicts.stream()
-                                        .map(verdict -> verdict.getNow(Verdict.HIDDEN))
-                                        .toList())
-                        .write());
+        deadlines.add(decided, Save.PATIENCE, () -> decided.complete(null));
+        boolean merged = Slots.hasRelays(shards.liveness()) && request.isMerged();
+        return decided.thenApply(_ -> new SaveRequest.Reply(
+                        merged || coalescer.crowded(),
+                        verdicts.stream()
+                                .map(verdict -> verdict.getNow(Verdict.HIDDEN))
+                                .toList())
+                .write());
     }
 
     /** Commits an entry, after which this replica holds every position acknowledged before the call. */
@@ -134,9 +144,9 @@ final class Proposer implements Coalescer.Work<List<Proposer.Offer>> {
         if (closings.schedule().manual()) {
             return GATHER_NANOS / 2;
         }
-        // Relays are too few to straggle much.
+        // A relay's message is all that a slot brings. Only those that come directly need spacing out.
         return Slots.hasRelays(shards.liveness())
-                ? GATHER_NANOS
+                ? GATHER_NANOS - sinceLastLotNanos
                 : Math.max(GATHER_NANOS, SPACING_NANOS - sinceLastLotNanos);
     }
 
@@ -183,8 +193,7 @@ final class Proposer implements Coalescer.Work<List<Proposer.Offer>> {
             // A sealed tick never changes, so late positions and repeats need no entry and cannot fill the disk.
             if (closings.schedule().manual()
                     || gates.get(offer.shard).admitsRepeats(offer.batch.count(), machine.table())) {
-                var _ = offer.verdict.completeAsync(
-                        () -> offer.batch.storeIn(machine.table()), lookups);
+                var _ = offer.verdict.completeAsync(() -> offer.batch.storeIn(machine.table()), lookups);
             } else {
                 offer.verdict.complete(Verdict.TOO_MANY_REPEATS);
             }

@@ -34,9 +34,19 @@ record SaveRequest(long toldClosed, List<Item> items) {
         return new SaveRequest(toldClosed, items);
     }
 
+    /** Whether it holds the batches of several requests. */
+    boolean isMerged() {
+        return items.stream()
+                .skip(1)
+                .anyMatch(item -> item.shard() == items.getFirst().shard());
+    }
+
     byte[] write() {
-        var out = ByteWriter.ofSize(ByteWriter.signedBytes(toldClosed) +
-                        items.stream().mapToInt(item -> ByteWriter.unsignedBytes(item.shard()) + item.batch().bytes()).sum())
+        var out = ByteWriter.ofSize(ByteWriter.signedBytes(toldClosed)
+                        + items.stream()
+                                .mapToInt(item -> ByteWriter.unsignedBytes(item.shard())
+                                        + item.batch().bytes())
+                                .sum())
                 .signed(toldClosed);
         items.forEach(item -> item.batch().write(out.unsigned(item.shard())));
         return out.toArray();

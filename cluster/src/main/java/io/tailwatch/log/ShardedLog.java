@@ -3,6 +3,7 @@ package io.tailwatch.log;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine;
 import io.tailwatch.net.ClusterConfig;
+import io.tailwatch.net.Deadlines;
 import io.tailwatch.net.Liveness;
 import io.tailwatch.net.Peers;
 import io.tailwatch.net.Topic;
@@ -42,6 +43,7 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
     private final ExecutorService lookups = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("log-lookup").daemon().factory());
 
+    private final Deadlines deadlines = new Deadlines();
     private final Shards shards;
     private final Closings closings;
     private final Room room;
@@ -77,7 +79,7 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
         closings = new Closings(config.schedule(), liveness, manual);
         room = new Room(shards, replicas, disk);
         forwarder = new Forwarder(shards, closings, peers);
-        proposer = new Proposer(shards, closings, replicas, room, lookups);
+        proposer = new Proposer(shards, closings, replicas, room, lookups, deadlines);
         pathReader = new PathReader(shards, peers);
         pathService = new PathService(replicas, closings);
         vehicleReads = new VehicleReads(shards, closings, replicas, proposer, peers, lookups, config.window());
@@ -99,6 +101,7 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
         proposer.start();
         repeat(ROOM_MILLIS, room::check);
         repeat(TEND_MILLIS, () -> {
+            deadlines.check();
             pathService.tend();
             pathReader.tend();
         });
@@ -157,6 +160,7 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
         timer.shutdownNow();
         forwarder.close();
         proposer.close();
+        deadlines.close();
         pathReader.close();
         pathService.close();
         lookups.shutdownNow();

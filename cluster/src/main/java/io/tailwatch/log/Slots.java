@@ -11,18 +11,19 @@ import java.util.concurrent.TimeUnit;
  * <p>All send at the same moments of the majority's time. A leader then has nearly all it will get within a few
  * milliseconds, so a position waits for company once and not at each hop.
  *
- * <p>Every batch has positions for every leader, so N gateways would send N² messages a slot. In a large cluster they
- * form about √N / 2 teams instead. Each slot one member of a team, in turn, is its relay: the others hand it their
- * batches as they come, and it alone writes to the leaders. Servers need not agree on the relay; it only saves messages.
+ * <p>Every batch has positions for every leader, so N gateways would send N² messages a slot. In a large cluster the
+ * leaders are dealt into about √N / 2 hands instead. Each slot one server, in turn, is a hand's relay: gateways pass it
+ * that share of their batches as they come, and it alone writes to those leaders. So a leader gets one message a slot,
+ * and waits for no other. Servers need not agree on the relays; they only save messages.
  */
 record Slots(Liveness liveness, boolean manual, int self) {
     private static final long SLOT_MILLIS = 30;
     /** Relays make slots cheap, and their extra hop has to be won back. */
-    private static final long RELAYED_SLOT_MILLIS = 20;
+    private static final long RELAYED_SLOT_MILLIS = 15;
     /** On the manual clock a client waits for its replies, so every wait slows it. */
     private static final long MANUAL_SLOT_MILLIS = 4;
     /** A batch that could miss the end of a slot on its way goes to the next slot's relay. */
-    private static final long HOP_MILLIS = 4;
+    private static final long HOP_MILLIS = 3;
 
     private static final int MOST_SERVERS_WITHOUT_RELAYS = 7;
 
@@ -31,27 +32,24 @@ record Slots(Liveness liveness, boolean manual, int self) {
         return TimeUnit.MILLISECONDS.toNanos(slot - Math.floorMod(liveness.nowMillis(), slot));
     }
 
-    /** The server to hand a batch to now, which may be this one. */
-    int relay() {
+    /** The relay of each hand for a batch that is passed on now. None if this server is to write to the leaders. */
+    int[] relays() {
         if (!hasRelays() || !liveness.isUp(self)) {
-            return self;
+            return new int[0];
         }
         int[] up = liveness.members().stream()
                 .mapToInt(Member::id)
                 .filter(liveness::isUp)
-                .sorted()
                 .toArray();
-        return relay(up, self, Math.floorDiv(liveness.nowMillis() + HOP_MILLIS, RELAYED_SLOT_MILLIS));
+        return relays(up, Math.floorDiv(liveness.nowMillis() + HOP_MILLIS, RELAYED_SLOT_MILLIS));
     }
 
-    static int relay(int[] sortedServers, int self, long slot) {
-        int place = Arrays.binarySearch(sortedServers, self);
-        if (place < 0) {
-            return self;
-        }
-        int teams = (int) Math.round(Math.sqrt(sortedServers.length) / 2);
-        int team = place % teams;
-        return sortedServers[team + teams * Math.floorMod(slot, Math.ceilDiv(sortedServers.length - team, teams))];
+    static int[] relays(int[] servers, long slot) {
+        int[] relays = new int[(int) Math.round(Math.sqrt(servers.length) / 2)];
+        // Every server takes every hand in turn, as the hands may differ in size.
+        Arrays.setAll(
+                relays, hand -> servers[Math.floorMod(slot + hand * servers.length / relays.length, servers.length)]);
+        return relays;
     }
 
     private boolean hasRelays() {

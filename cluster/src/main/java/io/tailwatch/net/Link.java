@@ -22,13 +22,12 @@ import org.slf4j.LoggerFactory;
 /** One outgoing connection to a server, dialled again when it breaks, and the calls on it. Network thread only. */
 final class Link {
     /** What all of a server's links share. */
-    record Dialler(Vertx vertx, NetClient client, Hello hello, Notes notes) {}
+    record Dialler(Vertx vertx, NetClient client, Hello hello, Notes notes, Deadlines deadlines) {}
 
     /** A request and whoever waits for its reply. */
     private record Call(
             Frame request,
             CompletableFuture<byte[]> reply,
-            long timer,
             @Nullable Runnable copy) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(Link.class);
@@ -99,10 +98,10 @@ final class Link {
             reply.completeExceptionally(new NotSentException("too much is waiting for server " + peer.id()));
         } else {
             int id = nextCall++;
-            long timer = dialler.vertx().setTimer(Math.max(1, timeout.toMillis()), _ -> expire(id));
             var frame = new Frame(Frame.Kind.REQUEST, topic, id, request);
-            calls.put(id, new Call(frame, reply, timer, copy));
+            calls.put(id, new Call(frame, reply, copy));
             outstandingBytes += request.length;
+            dialler.deadlines().add(reply, timeout, () -> expire(id));
             if (connection != null && connection.trusted()) {
                 connection.send(frame);
             }
@@ -237,7 +236,6 @@ final class Link {
         Call call = calls.remove(id);
         if (call != null) {
             outstandingBytes -= call.request().body().length;
-            dialler.vertx().cancelTimer(call.timer());
         }
         return call;
     }

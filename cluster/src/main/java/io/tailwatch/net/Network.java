@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +33,7 @@ public final class Network implements AutoCloseable {
     private final Links links;
     private final Callers callers;
     private final Peers peers = new TcpPeers();
+    private final Deadlines deadlines = new Deadlines();
     private long stepTimer = -1;
     private volatile boolean closed;
 
@@ -53,7 +54,7 @@ public final class Network implements AutoCloseable {
                 config, self.id(), dataDir, wall, task -> loop.executeBlocking(Executors.callable(task)));
         server = vertx.createNetServer(SocketOptions.listening(self, keys));
         client = vertx.createNetClient(SocketOptions.dialling(self, keys));
-        links = new Links(new Link.Dialler(vertx, client, hello, heartbeats), heartbeats::isUp);
+        links = new Links(new Link.Dialler(vertx, client, hello, heartbeats, deadlines), heartbeats::isUp);
         callers = new Callers(vertx, task -> loop.runOnContext(_ -> task.run()), hello, handlers, heartbeats);
     }
 
@@ -123,6 +124,7 @@ public final class Network implements AutoCloseable {
             vertx.cancelTimer(stepTimer);
             heartbeats.stop();
             links.follow(List.of());
+            deadlines.close();
             return server.close().eventually(client::close).onComplete(_ -> callers.closeAll());
         });
     }
@@ -133,7 +135,10 @@ public final class Network implements AutoCloseable {
                 .listen()
                 .map(_ -> {
                     heartbeats.step(links);
-                    stepTimer = vertx.setPeriodic(Heartbeats.STEP_MILLIS, _ -> heartbeats.step(links));
+                    stepTimer = vertx.setPeriodic(Heartbeats.STEP_MILLIS, _ -> {
+                        heartbeats.step(links);
+                        deadlines.check();
+                    });
                     return stepTimer;
                 });
     }
@@ -187,7 +192,9 @@ public final class Network implements AutoCloseable {
                 return CompletableFuture.failedFuture(new NotSentException("this server is shutting down"));
             }
             if (to == self.id()) {
-                return handlers.handle(to, topic, request).orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+                CompletableFuture<byte[]> own = handlers.handle(to, topic, request);
+                deadlines.add(own, timeout, () -> own.completeExceptionally(new TimeoutException()));
+                return own;
             }
             var reply = new CompletableFuture<byte[]>();
             try {

@@ -32,8 +32,7 @@ class FloodGateTest {
                     tick, vehicles, new long[size], IntStream.range(0, size).toArray());
             var verdict = new CompletableFuture<Verdict>();
             gate.admit(new Proposer.Offer(0, batch, verdict), table)
-                    .ifPresent(kept ->
-                            kept.verdict().complete(kept.batch().storeIn(table)));
+                    .ifPresent(kept -> kept.verdict().complete(kept.batch().storeIn(table)));
             last = verdict.join();
             admitted += (int) IntStream.range(0, size)
                     .filter(i -> last.kind() == Verdict.Kind.DECIDED && last.outcome(i) == Outcome.ACCEPTED.code())

@@ -11,15 +11,11 @@ class SlotsTest {
     void fewServersRelayInASlotAndAllTakeTurns() {
         int[] servers = IntStream.range(0, 40).map(i -> 3 * i).toArray();
         int[] turns = new int[120];
-        for (long slot = 0; slot < 14 * 13; slot++) {
-            long now = slot;
-            int[] relays = Arrays.stream(servers)
-                    .map(self -> Slots.relay(servers, self, now))
-                    .distinct()
-                    .toArray();
-            assertThat(relays).hasSize(3);
+        for (long slot = 0; slot < 5 * 40; slot++) {
+            int[] relays = Slots.relays(servers, slot);
+            assertThat(relays).hasSize(3).doesNotHaveDuplicates();
             Arrays.stream(relays).forEach(relay -> turns[relay]++);
         }
-        assertThat(Arrays.stream(servers).map(server -> turns[server])).containsOnly(13, 14);
+        assertThat(Arrays.stream(servers).map(server -> turns[server])).containsOnly(15);
     }
 }

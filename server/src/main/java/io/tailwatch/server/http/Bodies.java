@@ -1,9 +1,9 @@
 package io.tailwatch.server.http;
 
-import io.vertx.core.Vertx;
-import io.tailwatch.net.Failures;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
+import io.tailwatch.net.Failures;
+import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
