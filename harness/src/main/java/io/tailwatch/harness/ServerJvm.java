@@ -18,10 +18,15 @@ import java.util.stream.Stream;
 final class ServerJvm {
     private static final String MAIN_CLASS = "io.tailwatch.cli.Main";
     private static final long MIN_HEAP_MB = 512;
-    private static final long MAX_HEAP_MB = 6144;
+    private static final long MAX_HEAP_MB = 5632;
 
     /** Leaves the rest for the index, the servers' native memory and a load generator. */
     private static final double HEAPS_SHARE_OF_MEMORY = 0.5;
+
+    /** This much may be taken before it is needed. */
+    private static final double SPARE_SHARE_OF_MEMORY = 0.25;
+
+    private static final long CITY_EDGES_BYTES = 10_000_000;
 
     private ServerJvm() {}
 
@@ -31,12 +36,15 @@ final class ServerJvm {
     }
 
     /** The command up to the name of the main class. */
-    static List<String> command(int servers, int threads, Stint stint) throws IOException {
+    static List<String> command(Path graph, int servers, int threads, Stint stint) throws IOException {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(stint == Stint.LIGHT ? lightened(commonFlags()) : commonFlags());
         command.addAll(archiveFlags());
         command.add("-Xmx" + heapMegabytes(servers) + "m");
+        if (stint != Stint.LIGHT && takesHeapAtStart(graph, servers)) {
+            command.addAll(List.of("-XX:InitialRAMPercentage=100", "-XX:+AlwaysPreTouch"));
+        }
         command.add("-XX:ActiveProcessorCount=" + Math.max(2, threads));
         Arrays.stream(System.getenv().getOrDefault("TAILWATCH_JAVA_OPTS", "").split("\\s+"))
                 .filter(flag -> !flag.isEmpty())
@@ -67,10 +75,19 @@ final class ServerJvm {
         return System.getProperty("tailwatch.archiveFlags", "").lines().toList();
     }
 
+    /** A collection that is first to touch a page pauses many times longer. Only a city's load would fill the heaps. */
+    private static boolean takesHeapAtStart(Path graph, int servers) {
+        return graph.resolve("edges.csv").toFile().length() > CITY_EDGES_BYTES
+                && (double) ((servers * heapMegabytes(servers)) << 20) <= SPARE_SHARE_OF_MEMORY * memoryBytes();
+    }
+
     private static long heapMegabytes(int servers) {
-        long memory =
+        return Math.clamp((long) (memoryBytes() * HEAPS_SHARE_OF_MEMORY / servers) >> 20, MIN_HEAP_MB, MAX_HEAP_MB);
+    }
+
+    private static double memoryBytes() {
+        return (double)
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        return Math.clamp((long) (memory * HEAPS_SHARE_OF_MEMORY / servers) >> 20, MIN_HEAP_MB, MAX_HEAP_MB);
     }
 
     /** The launcher names its libraries with a wildcard, which keeps the command short enough to read. */
