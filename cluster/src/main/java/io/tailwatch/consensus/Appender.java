@@ -33,7 +33,7 @@ final class Appender extends LogAppenderBase {
     /** A replica that is only moving house is fed slowly, so that it makes no tick late. */
     private static final int MOVE_BYTES_PER_MILLI = 32_000;
     /** Followers hear at once of the commit of an entry this small, such as a seal; of others, with the next append. */
-    private static final int URGENT_ENTRY_BYTES = 4096;
+    private static final int URGENT_ENTRY_BYTES = 256;
 
     private static final int KEPT_UP_MILLIS = 1_500;
     private static final int GONE_MILLIS = 2_000;

@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
 record Slots(Liveness liveness, boolean manual, int self) {
     private static final long SLOT_MILLIS = 30;
     /** Relays make slots cheap, and their extra hop has to be won back. */
-    private static final long RELAYED_SLOT_MILLIS = 15;
+    static final long RELAYED_SLOT_MILLIS = 15;
     /** On the manual clock a client waits for its replies, so every wait slows it. */
     private static final long MANUAL_SLOT_MILLIS = 4;
     /** A batch that could miss the end of a slot on its way goes to the next slot's relay. */
@@ -27,21 +27,30 @@ record Slots(Liveness liveness, boolean manual, int self) {
 
     private static final int MOST_SERVERS_WITHOUT_RELAYS = 7;
 
+    /** How long a lot that starts here now waits for company. */
     long nanosLeft() {
-        long slot = manual ? MANUAL_SLOT_MILLIS : hasRelays() ? RELAYED_SLOT_MILLIS : SLOT_MILLIS;
-        return TimeUnit.MILLISECONDS.toNanos(slot - Math.floorMod(liveness.nowMillis(), slot));
+        long now = liveness.nowMillis();
+        long slot = manual ? MANUAL_SLOT_MILLIS : SLOT_MILLIS;
+        return TimeUnit.MILLISECONDS.toNanos(
+                hasRelays() ? millisLeft(upServers(), self, now) : slot - Math.floorMod(now, slot));
+    }
+
+    /** A relay sends as its own slot ends, even if a batch came before it began. Stragglers do not wait for a slot. */
+    static long millisLeft(int[] servers, int self, long now) {
+        long current = Math.floorDiv(now, RELAYED_SLOT_MILLIS);
+        for (long slot = current; slot <= current + 1; slot++) {
+            if (Arrays.stream(relays(servers, slot)).anyMatch(relay -> relay == self)) {
+                return (slot + 1) * RELAYED_SLOT_MILLIS - now;
+            }
+        }
+        return HOP_MILLIS;
     }
 
     /** The relay of each hand for a batch that is passed on now. None if this server is to write to the leaders. */
     int[] relays() {
-        if (!hasRelays() || !liveness.isUp(self)) {
-            return new int[0];
-        }
-        int[] up = liveness.members().stream()
-                .mapToInt(Member::id)
-                .filter(liveness::isUp)
-                .toArray();
-        return relays(up, Math.floorDiv(liveness.nowMillis() + HOP_MILLIS, RELAYED_SLOT_MILLIS));
+        return hasRelays() && liveness.isUp(self)
+                ? relays(upServers(), Math.floorDiv(liveness.nowMillis() + HOP_MILLIS, RELAYED_SLOT_MILLIS))
+                : new int[0];
     }
 
     static int[] relays(int[] servers, long slot) {
@@ -50,6 +59,13 @@ record Slots(Liveness liveness, boolean manual, int self) {
         Arrays.setAll(
                 relays, hand -> servers[Math.floorMod(slot + hand * servers.length / relays.length, servers.length)]);
         return relays;
+    }
+
+    private int[] upServers() {
+        return liveness.members().stream()
+                .mapToInt(Member::id)
+                .filter(liveness::isUp)
+                .toArray();
     }
 
     private boolean hasRelays() {

@@ -2,8 +2,12 @@ package io.tailwatch.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.roads.Point;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -42,6 +46,27 @@ class PackedPositionsTest {
                 .mapToLong(edge -> Point.of(edge, random.nextInt(8000)))
                 .toArray();
         assertThat(pack(vehicles, points).bytes()).isLessThanOrEqualTo(7 * 170);
+    }
+
+    @Test
+    void readsAndWritesAnEntryAsTheFirstReleaseStoredIt() {
+        byte[] stored = HexFormat.of()
+                .parseHex("0180c8ceb40d0182c8ceb40d03270105000a04000c003e111f0c00000080c7dd0680fbffff1f001f0c7b000000"
+                        + "000000c0ffffff1f84c8ceb40d033a00003f18ffffffffffffff7f00000000000000401300000000000000111f"
+                        + "0c00000080c7dd0680fbffff1f001f0c7b000000000000c0ffffff1f");
+        long[][] vehicles = {{5, 8, 1000}, {Long.MAX_VALUE, 0, 77}};
+        long[] points = {Point.of(17, 123), Point.of(900_000, 0), Point.of(Integer.MAX_VALUE, Integer.MAX_VALUE)};
+        List<PackedPositions> read = Entry.read(new ByteReader(stored)).batches();
+        var packed = new ArrayList<PackedPositions>();
+        for (int batch = 0; batch < vehicles.length; batch++) {
+            long[] vehiclesBack = new long[3];
+            long[] pointsBack = new long[3];
+            read.get(batch).unpack(vehiclesBack, pointsBack);
+            assertThat(vehiclesBack).isEqualTo(vehicles[batch]);
+            assertThat(pointsBack).isEqualTo(points);
+            packed.add(PackedPositions.pack(1_800_000_001L + batch, vehicles[batch], points, new int[] {0, 1, 2}));
+        }
+        assertThat(new Entry(1_800_000_000L, -1, packed).write()).isEqualTo(stored);
     }
 
     static PackedPositions pack(long[] vehicles, long[] points) {

@@ -18,4 +18,17 @@ class SlotsTest {
         }
         assertThat(Arrays.stream(servers).map(server -> turns[server])).containsOnly(15);
     }
+
+    @Test
+    void aRelaySendsOnceWhetherABatchComesEarlyOrOnTime() {
+        int[] servers = IntStream.range(0, 40).toArray();
+        long start = 100 * Slots.RELAYED_SLOT_MILLIS;
+        long end = start + Slots.RELAYED_SLOT_MILLIS;
+        for (int relay : Slots.relays(servers, 100)) {
+            for (long now = start - 3; now < end; now++) {
+                assertThat(now + Slots.millisLeft(servers, relay, now)).isEqualTo(end);
+            }
+            assertThat(Slots.millisLeft(servers, relay, end)).isLessThan(Slots.RELAYED_SLOT_MILLIS / 3);
+        }
+    }
 }
