@@ -17,6 +17,12 @@ import java.util.stream.IntStream;
 public final class Snapper {
     public static final double REACH_METRES = 50;
 
+    /** Most positions are this near their road, and a search so narrow looks at a fraction of the lines. */
+    private static final double FIRST_REACH_METRES = 8;
+
+    /** Far more than rounding can take from a difference of coordinates. */
+    private static final double SLACK_DEGREES = 1e-9;
+
     private static final int FAN_OUT = 8;
     /** Distances are compared in these steps, so that rounding errors do not decide between lines that overlap. */
     private static final double STEPS_PER_METRE = 1e6;
@@ -24,31 +30,54 @@ public final class Snapper {
     private static final double LONG_LINE_DEGREES = 0.01;
 
     private final RoadGraph graph;
-    private final int[] edges;
+    /**
+     * Each line's edge, above a byte for each side of its box: south, west, north, east, as {@link #part}s of the
+     * enclosing box. That rules out most lines without reading the graph, where each costs several cache misses.
+     */
+    private final long[] lines;
     /** By level, from the boxes round lines up to the single root. Four values a box: south, west, north, east. */
     private final double[][] boxes;
 
     public Snapper(RoadGraph graph) {
         this.graph = graph;
         // Edges are already in map order. Long ones go last, where they do not swell the boxes of the others.
-        edges = IntStream.concat(
+        int[] edges = IntStream.concat(
                         IntStream.range(0, graph.edgeCount()).filter(edge -> !isLong(edge)),
                         IntStream.range(0, graph.edgeCount()).filter(this::isLong))
                 .toArray();
-        List<double[]> levels = new ArrayList<>(List.<double[]>of(enclose(4 * edges.length, this::lineCorner)));
+        List<double[]> levels =
+                new ArrayList<>(List.<double[]>of(enclose(4 * edges.length, i -> corner(edges[i / 4], i % 4))));
         while (levels.getLast().length > 4) {
             double[] inner = levels.getLast();
             levels.add(enclose(inner.length, i -> inner[i]));
         }
         boxes = levels.toArray(double[][]::new);
+        lines = new long[edges.length];
+        Arrays.setAll(lines, line -> pack(edges[line], line / FAN_OUT));
+    }
+
+    private long pack(int edge, int box) {
+        long packed = (long) edge << 32;
+        for (int axis = 0; axis < 2; axis++) {
+            long start = part(box, axis, corner(edge, axis));
+            long end = part(box, axis, corner(edge, axis + 2));
+            packed |= (Math.min(start, end) << (8 * axis)) | (Math.max(start, end) << (8 * axis + 16));
+        }
+        return packed;
+    }
+
+    /** Which 256th of a box round lines a coordinate is in. It never falls as that rises, so overlaps survive it. */
+    private int part(int box, int axis, double degrees) {
+        double low = boxes[0][4 * box + axis];
+        int part = (int) ((degrees - low) * 256 / (boxes[0][4 * box + axis + 2] - low + SLACK_DEGREES));
+        return Math.clamp(part, 0, 255);
     }
 
     /** Four values a line: the latitude and longitude of its lower node, then those of its other node. */
-    private double lineCorner(int value) {
-        int edge = edges[value / 4];
+    private double corner(int edge, int value) {
         int start = Math.min(graph.from(edge), graph.to(edge));
         int end = Math.max(graph.from(edge), graph.to(edge));
-        return switch (value % 4) {
+        return switch (value) {
             case 0 -> graph.lat(start);
             case 1 -> graph.lon(start);
             case 2 -> graph.lat(end);
@@ -85,11 +114,8 @@ public final class Snapper {
             return Point.NONE;
         }
         Search search = new Search(lat);
-        for (int turns = -1; turns <= 1; turns++) {
-            search.lon = lon + 360 * turns;
-            search.visit(boxes.length - 1, 0);
-        }
-        return search.best;
+        long near = search.within(FIRST_REACH_METRES, lon);
+        return near != Point.NONE ? near : search.within(REACH_METRES, lon);
     }
 
     /** Measures in a flat map centred on the position, which is true to a millimetre within the reach below 80°. */
@@ -98,35 +124,69 @@ public final class Snapper {
         final double metresPerDegreeEast;
         double lon;
         long best = Point.NONE;
-        double bestSteps = REACH_METRES * STEPS_PER_METRE;
+        double bestSteps;
         /** Anything further away than the root of this can neither beat the best nor tie with it. */
-        double squaredLimit = squaredLimit(bestSteps);
+        double squaredLimit;
+        // That same distance in degrees.
+        double limitNorth;
+        double limitEast;
 
         Search(double lat) {
             this.lat = lat;
             metresPerDegreeEast = Earth.metresPerDegreeEast(lat);
         }
 
-        void visit(int level, int first) {
+        long within(double metres, double givenLon) {
+            limitTo(metres * STEPS_PER_METRE);
+            for (int turns = -1; turns <= 1; turns++) {
+                lon = givenLon + 360 * turns;
+                visit(boxes.length - 1, 0);
+            }
+            return best;
+        }
+
+        private void limitTo(double steps) {
+            double metres = (steps + 1) / STEPS_PER_METRE;
+            bestSteps = steps;
+            squaredLimit = metres * metres;
+            limitNorth = metres / Earth.METRES_PER_DEGREE + SLACK_DEGREES;
+            limitEast = metres / metresPerDegreeEast + SLACK_DEGREES;
+        }
+
+        private void visit(int level, int first) {
             double[] row = boxes[level];
             for (int box = first; box < Math.min(first + FAN_OUT, row.length / 4); box++) {
-                double north = outside(lat, row[4 * box], row[4 * box + 2]) * Earth.METRES_PER_DEGREE;
-                double east = outside(lon, row[4 * box + 1], row[4 * box + 3]) * metresPerDegreeEast;
-                if (north * north + east * east > squaredLimit) {
+                if (row[4 * box] - lat > limitNorth
+                        || lat - row[4 * box + 2] > limitNorth
+                        || row[4 * box + 1] - lon > limitEast
+                        || lon - row[4 * box + 3] > limitEast) {
                     continue;
                 }
                 if (level > 0) {
                     visit(level - 1, box * FAN_OUT);
                 } else {
-                    for (int line = box * FAN_OUT; line < Math.min((box + 1) * FAN_OUT, edges.length); line++) {
-                        consider(line);
-                    }
+                    visitLines(box);
                 }
             }
         }
 
-        private void consider(int line) {
-            int edge = edges[line];
+        private void visitLines(int box) {
+            int south = part(box, 0, lat - limitNorth);
+            int west = part(box, 1, lon - limitEast);
+            int north = part(box, 0, lat + limitNorth);
+            int east = part(box, 1, lon + limitEast);
+            for (int line = box * FAN_OUT; line < Math.min((box + 1) * FAN_OUT, lines.length); line++) {
+                int sides = (int) lines[line];
+                if ((sides & 0xFF) <= north
+                        && ((sides >>> 8) & 0xFF) <= east
+                        && ((sides >>> 16) & 0xFF) >= south
+                        && (sides >>> 24) >= west) {
+                    consider((int) (lines[line] >>> 32));
+                }
+            }
+        }
+
+        private void consider(int edge) {
             int start = Math.min(graph.from(edge), graph.to(edge));
             int end = Math.max(graph.from(edge), graph.to(edge));
             double startLon = graph.lon(start);
@@ -151,18 +211,8 @@ public final class Snapper {
                             && (best == Point.NONE || graph.edgeId(edge) < graph.edgeId(Point.edge(best))))) {
                 boolean reversed = squaredLength > 0 && graph.from(edge) > graph.to(edge);
                 best = Point.of(edge, (int) Math.round((reversed ? 1 - share : share) * graph.lengthDm(edge)));
-                bestSteps = steps;
-                squaredLimit = squaredLimit(steps);
+                limitTo(steps);
             }
-        }
-
-        private static double outside(double value, double low, double high) {
-            return Math.max(0, Math.max(low - value, value - high));
-        }
-
-        private static double squaredLimit(double steps) {
-            double metres = (steps + 1) / STEPS_PER_METRE;
-            return metres * metres;
         }
     }
 }

@@ -5,9 +5,11 @@ import io.tailwatch.model.csv.CsvTable;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.Snapper;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.nio.file.Path;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 
 /** Reads {@code positions.csv}. Its rows may come in any order, so all are held in memory, 16 to 32 bytes each. */
@@ -15,11 +17,11 @@ final class CsvPositions implements Positions {
     /** Stands for a place that is on no road. A server refuses it as invalid. */
     private static final int NOWHERE = -1;
 
-    private interface Place {
-        void addTo(PositionBatch.Builder batch, long vehicle);
-    }
+    private static final int ROWS_SNAPPED_TOGETHER = 1 << 16;
 
-    private final Map<Long, PositionBatch.Builder> byTick = new HashMap<>();
+    private record Fix(long tick, long vehicle, double lat, double lon) {}
+
+    private final Long2ObjectMap<PositionBatch.Builder> byTick = new Long2ObjectOpenHashMap<>();
     private final long[] ticks;
     private final long count;
 
@@ -27,44 +29,68 @@ final class CsvPositions implements Positions {
         try (CsvTable table = CsvTable.open(file)) {
             int tick = table.column("tick");
             int vehicle = table.column("vehicle");
-            boolean coordinates =
-                    !(table.has("edge") && table.has("offset_m")) && (table.has("lat") || table.has("lon"));
-            Place place = coordinates ? snapped(table, graph) : onEdge(table);
-            while (table.next()) {
-                place.addTo(
-                        byTick.computeIfAbsent(table.integer(tick, 0, MAX_TICK), PositionBatch.Builder::new),
-                        table.integer(vehicle, 0, Long.MAX_VALUE));
+            if (!(table.has("edge") && table.has("offset_m")) && (table.has("lat") || table.has("lon"))) {
+                readCoordinates(table, tick, vehicle, graph);
+            } else {
+                readOnEdges(table, tick, vehicle);
             }
         }
-        ticks = byTick.keySet().stream().mapToLong(Long::longValue).sorted().toArray();
+        ticks = byTick.keySet().longStream().sorted().toArray();
         count = byTick.values().stream().mapToLong(PositionBatch.Builder::size).sum();
     }
 
-    private static Place onEdge(CsvTable table) {
+    private PositionBatch.Builder batchOf(long tick) {
+        return byTick.computeIfAbsent(tick, PositionBatch.Builder::new);
+    }
+
+    private void readOnEdges(CsvTable table, int tick, int vehicle) {
         int edge = table.column("edge");
         int offset = table.column("offset_m");
-        return (batch, vehicle) -> batch.add(
-                vehicle,
-                orNowhere(table.integer(edge, Long.MIN_VALUE, Long.MAX_VALUE)),
-                orNowhere(table.decimetres(offset)));
+        while (table.next()) {
+            batchOf(table.integer(tick, 0, MAX_TICK))
+                    .add(
+                            table.integer(vehicle, 0, Long.MAX_VALUE),
+                            orNowhere(table.integer(edge, Long.MIN_VALUE, Long.MAX_VALUE)),
+                            orNowhere(table.decimetres(offset)));
+        }
     }
 
     private static int orNowhere(long value) {
         return value < 0 || value > Integer.MAX_VALUE ? NOWHERE : (int) value;
     }
 
-    private static Place snapped(CsvTable table, RoadGraph graph) {
+    /** Snapping a row takes longer than parsing it, so rows are gathered and snapped on all cores. */
+    private void readCoordinates(CsvTable table, int tick, int vehicle, RoadGraph graph) {
         int lat = table.column("lat");
         int lon = table.column("lon");
         Snapper snapper = new Snapper(graph);
-        return (batch, vehicle) -> {
-            long point = snapper.snap(table.decimal(lat, -90, 90), table.decimal(lon, -180, 180));
-            if (point == Point.NONE) {
-                batch.add(vehicle, NOWHERE, NOWHERE);
-            } else {
-                batch.add(vehicle, graph.edgeId(Point.edge(point)), Point.offset(point));
+        List<Fix> fixes = new ArrayList<>();
+        while (table.next()) {
+            fixes.add(new Fix(
+                    table.integer(tick, 0, MAX_TICK),
+                    table.integer(vehicle, 0, Long.MAX_VALUE),
+                    table.decimal(lat, -90, 90),
+                    table.decimal(lon, -180, 180)));
+            if (fixes.size() == ROWS_SNAPPED_TOGETHER) {
+                addSnapped(fixes, snapper, graph);
+                fixes.clear();
             }
-        };
+        }
+        addSnapped(fixes, snapper, graph);
+    }
+
+    private void addSnapped(List<Fix> fixes, Snapper snapper, RoadGraph graph) {
+        long[] points = fixes.parallelStream()
+                .mapToLong(fix -> snapper.snap(fix.lat(), fix.lon()))
+                .toArray();
+        for (int i = 0; i < points.length; i++) {
+            Fix fix = fixes.get(i);
+            if (points[i] == Point.NONE) {
+                batchOf(fix.tick()).add(fix.vehicle(), NOWHERE, NOWHERE);
+            } else {
+                batchOf(fix.tick()).add(fix.vehicle(), graph.edgeId(Point.edge(points[i])), Point.offset(points[i]));
+            }
+        }
     }
 
     @Override

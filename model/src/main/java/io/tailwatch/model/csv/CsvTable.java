@@ -1,5 +1,6 @@
 package io.tailwatch.model.csv;
 
+import com.fasterxml.jackson.core.io.NumberInput;
 import de.siegmar.fastcsv.reader.CloseableIterator;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
@@ -173,7 +174,7 @@ public final class CsvTable implements AutoCloseable {
     public double decimal(int column, double min, double max) {
         String text = withDecimalPoint(column);
         try {
-            double value = Double.parseDouble(text);
+            double value = NumberInput.parseDouble(text, true);
             // Java also parses 12d, 12f and 0x1p3, which no CSV writer means as numbers.
             boolean plain = text.charAt(text.length() - 1) <= '9' && text.indexOf('x') < 0 && text.indexOf('X') < 0;
             if (plain && value >= min && value <= max) {
