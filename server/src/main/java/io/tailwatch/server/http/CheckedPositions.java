@@ -49,8 +49,15 @@ final class CheckedPositions {
         return checked;
     }
 
-    void addOnEdge(long vehicle, long edgeId, long offsetDm) {
-        addBefore(ends.of(edgeId), vehicle, edgeId, offsetDm);
+    /** Adds positions given as vehicle, edge id and offset in turn. Together, their cache misses overlap. */
+    void addOnEdges(long[] triples, int count) {
+        long[] edgeEnds = new long[count];
+        for (int i = 0; i < count; i++) {
+            edgeEnds[i] = ends.of(triples[3 * i + 1]);
+        }
+        for (int i = 0; i < count; i++) {
+            addBefore(edgeEnds[i], triples[3 * i], triples[3 * i + 1], triples[3 * i + 2]);
+        }
     }
 
     private void addBefore(long end, long vehicle, long edgeId, long offsetDm) {

@@ -2,6 +2,7 @@ package io.tailwatch.server.http;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.io.NumberInput;
 import io.tailwatch.model.Metres;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.wire.Json;
@@ -18,10 +19,15 @@ final class PositionsJson {
 
     private static final long ABSENT = Long.MIN_VALUE;
     private static final int USUAL_POSITION_BYTES = 48;
+    private static final int MOST_HELD = 64;
 
     private final JsonParser in;
     private final Snapper snapper;
     private final CheckedPositions positions;
+
+    // Positions on edges that wait to be checked together.
+    private final long[] held = new long[3 * MOST_HELD];
+    private int heldCount;
 
     // The position being read.
     private long vehicle;
@@ -69,7 +75,7 @@ final class PositionsJson {
         if (!listed) {
             throw new Refusal(400, "positions is missing");
         }
-        return new Body(Numbers.tick("tick", tick), positions);
+        return new Body(Numbers.tick("tick", tick), flushed());
     }
 
     private void list() throws IOException {
@@ -77,14 +83,14 @@ final class PositionsJson {
             throw new Refusal(400, "positions must be an array");
         }
         while (in.nextToken() != JsonToken.END_ARRAY) {
-            if (positions.size() == PositionBatch.MAX_SIZE) {
+            if (positions.size() + heldCount == PositionBatch.MAX_SIZE) {
                 throw new Refusal(413, "a request takes at most " + PositionBatch.MAX_SIZE + " positions");
             }
             if (in.hasToken(JsonToken.START_OBJECT)) {
                 position();
             } else {
                 in.skipChildren();
-                positions.addInvalid("a position must be a JSON object");
+                flushed().addInvalid("a position must be a JSON object");
             }
         }
     }
@@ -107,21 +113,39 @@ final class PositionsJson {
             }
         }
         if (fault != null) {
-            positions.addInvalid(fault);
+            flushed().addInvalid(fault);
         } else if (vehicle == ABSENT) {
-            positions.addInvalid("vehicle is missing");
+            flushed().addInvalid("vehicle is missing");
         } else if (edge != ABSENT && offsetDm != ABSENT) {
-            positions.addOnEdge(vehicle, edge, offsetDm);
+            hold();
         } else if (!Double.isNaN(lat) && !Double.isNaN(lon)) {
             long point = snapper.snap(lat, lon);
             if (point == Point.NONE) {
-                positions.addInvalid("no road within 50 m of lat " + lat + ", lon " + lon);
+                flushed().addInvalid("no road within 50 m of lat " + lat + ", lon " + lon);
             } else {
-                positions.add(vehicle, point);
+                flushed().add(vehicle, point);
             }
         } else {
-            positions.addInvalid("a position needs edge and offset_m, or lat and lon");
+            flushed().addInvalid("a position needs edge and offset_m, or lat and lon");
         }
+    }
+
+    private void hold() {
+        held[3 * heldCount] = vehicle;
+        held[3 * heldCount + 1] = edge;
+        held[3 * heldCount + 2] = offsetDm;
+        if (++heldCount == MOST_HELD) {
+            flushed();
+        }
+    }
+
+    /** The positions, once the held ones have taken their places. */
+    private CheckedPositions flushed() {
+        if (heldCount > 0) {
+            positions.addOnEdges(held, heldCount);
+            heldCount = 0;
+        }
+        return positions;
     }
 
     private void field(String name) throws IOException {
@@ -149,7 +173,7 @@ final class PositionsJson {
     }
 
     private double degrees(String name, int limit) throws IOException {
-        double degrees = Double.parseDouble(decimal(name));
+        double degrees = NumberInput.parseDouble(decimal(name), true);
         if (Math.abs(degrees) > limit) {
             throw new Refusal(400, "%s must be from -%d to %d, not %s".formatted(name, limit, limit, degrees));
         }

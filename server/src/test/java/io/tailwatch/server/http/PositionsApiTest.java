@@ -65,6 +65,25 @@ class PositionsApiTest {
     }
 
     @Test
+    void aLongMixedBatchKeepsItsOrder() {
+        List<String> positions = IntStream.range(0, 300)
+                .mapToObj(i -> switch (i) {
+                    case 70 -> "{'vehicle':69,'lat':10.00025,'lon':19.9998}";
+                    case 71 -> "{'vehicle':71,'edge':4,'offset_m':1}";
+                    case 200 -> "7";
+                    case 299 -> "{'vehicle':250,'edge':3,'offset_m':1}";
+                    default -> "{'vehicle':" + i + ",'edge':17,'offset_m':1}";
+                })
+                .toList();
+        post("{'tick':1,'positions':" + positions + "}").assertJson("""
+                {'tick':1,'accepted':296,'rejected':[\
+                {'index':70,'reason':'conflict'},\
+                {'index':71,'reason':'invalid','detail':'unknown edge 4'},\
+                {'index':200,'reason':'invalid','detail':'a position must be a JSON object'},\
+                {'index':299,'reason':'conflict'}]}""");
+    }
+
+    @Test
     void aBadPositionHarmsNoOther() {
         Map<String, String> details = new LinkedHashMap<>();
         details.put("{'vehicle':5,'edge':4,'offset_m':1}", "unknown edge 4");
