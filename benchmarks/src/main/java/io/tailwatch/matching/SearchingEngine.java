@@ -32,8 +32,8 @@ public final class SearchingEngine implements Engine {
         horizon = Horizon.of(window);
         paths = new PathStore(window.size());
         index = new PathIndex(roads, horizon, paths);
-        scratches = ThreadLocal.withInitial(
-                () -> new Scratch(new Search(roads, paths, index, horizon, GUARD), new Forecast(horizon, new long[0])));
+        scratches = ThreadLocal.withInitial(() -> new Scratch(
+                new Search(roads, paths, index, horizon, GUARD), new Forecast(paths, horizon, new long[0])));
     }
 
     @Override
@@ -59,7 +59,7 @@ public final class SearchingEngine implements Engine {
                 forecast.setStrays(strays);
                 forecast.expected = expected;
                 forecast.leftOut = leftOut;
-                search.rider().become(riderSlot, riderPoints);
+                forecast.rider.become(riderSlot, riderPoints);
                 Matches matches = Objects.requireNonNull(search.run(forecast, k, limitDm, Budget.unlimited()));
                 expected = forecast.expected;
                 strays = forecast.strays;

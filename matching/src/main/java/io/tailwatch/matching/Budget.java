@@ -43,6 +43,12 @@ public final class Budget {
         return spent;
     }
 
+    /** Starts again. */
+    Budget renewed() {
+        spent = 0;
+        return this;
+    }
+
     long work() {
         return work;
     }

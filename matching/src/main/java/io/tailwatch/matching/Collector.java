@@ -9,6 +9,8 @@ final class Collector {
     /** A collection keeps at least this many sleepers before it lowers the guard. */
     private static final int LEAST_ROOM = 512;
 
+    private static final int USUAL_PAIRS = 96;
+
     private final PathStore paths;
     private final PathIndex index;
     private final Sketches sketches;
@@ -45,7 +47,7 @@ final class Collector {
         room = LEAST_ROOM + 4 * forecast.pairs.size();
         found.clear();
         paired.clear();
-        paired.trim(LEAST_ROOM);
+        paired.trim(USUAL_PAIRS);
         batch.size = 0;
         try {
             for (; forecast.gridsSeen < index.grids().size(); forecast.gridsSeen++) {
@@ -116,13 +118,8 @@ final class Collector {
         if ((forecast.strays != null || forecast.distant) && batch.size > 0) {
             strayBounds.raise(forecast, batch, guard);
         }
-        long words = 0;
         for (int i = 0; i < batch.size; i++) {
-            words += paths.latest(batch.slots[i]);
-        }
-        prefetch.keep(words);
-        for (int i = 0; i < batch.size; i++) {
-            if (batch.floors[i] <= guard && paths.holds(batch.slots[i]) && !isPaired(batch.slots[i], forecast.pairs)) {
+            if (batch.floors[i] <= guard && paths.holds(batch.slots[i]) && !isKnown(batch.slots[i], forecast)) {
                 found.add(Sleepers.key(batch.floors[i], batch.slots[i]));
             }
         }
@@ -147,7 +144,12 @@ final class Collector {
         batch.size = kept;
     }
 
-    private boolean isPaired(int slot, Pairs pairs) {
+    /** Whether the path is a pair already, or the rider's own and left out. */
+    private boolean isKnown(int slot, Forecast forecast) {
+        Pairs pairs = forecast.pairs;
+        if (slot == forecast.rider.slot() && forecast.leavesOut(paths.vehicle(slot))) {
+            return true;
+        }
         if (paired.isEmpty()) {
             for (int pair = 0; pair < pairs.size(); pair++) {
                 paired.add(pairs.slot(pair));

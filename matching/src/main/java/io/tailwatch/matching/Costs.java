@@ -32,8 +32,8 @@ final class Costs {
         Pairs pairs = forecast.pairs;
         float upkeep = WATCH + EXAMINED * forecast.examined / (forecast.distant ? 1 : horizon.period());
         float each = PAIR;
-        if (tracker.riderSlot() != Engine.ABSENT) {
-            costs[tracker.riderSlot()] += upkeep;
+        if (forecast.rider.slot() != Engine.ABSENT) {
+            costs[forecast.rider.slot()] += upkeep;
         } else if (pairs.size() > 0) {
             each += upkeep / pairs.size();
         }

@@ -29,7 +29,7 @@ public interface Engine extends PathSink {
     /** A new watch, whose results leave out the given vehicles: the rider, and at most a query's excluded ids. */
     Watch watch(int k, long[] leftOut);
 
-    /** Says that the caller is about to search these watches, so that their cache misses can overlap. */
+    /** Says that the caller is about to search these watches, on this thread, so that their work can overlap. */
     default void expect(List<Watch> watches) {}
 
     /** The slot of a vehicle's path, or {@link #ABSENT}. */

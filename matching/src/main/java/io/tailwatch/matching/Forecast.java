@@ -15,8 +15,11 @@ final class Forecast {
     /** Margins stop growing with the score at this distance a tick: a far score moves no faster than a near one. */
     private static final long MARGIN_BASE_DM = 5000;
 
+    private static final int MOST_ORDINARY = 1000;
+
     private final long marginBase;
     long[] leftOut;
+    final Rider rider;
     final Pairs pairs;
     final Sleepers sleepers = new Sleepers();
     final Sketch sketch;
@@ -48,7 +51,8 @@ final class Forecast {
     /** How many sketches the last collection compared. */
     int examined;
 
-    Forecast(Horizon horizon, long[] leftOut) {
+    Forecast(PathStore paths, Horizon horizon, long[] leftOut) {
+        rider = new Rider(paths);
         this.leftOut = leftOut;
         marginBase = MARGIN_BASE_DM * horizon.window();
         pairs = new Pairs(horizon);
@@ -79,6 +83,11 @@ final class Forecast {
     /** A score raised by a share of the part that the strays do not explain. */
     long above(long score, double share) {
         return Math.min(HIGHEST, score + (long) (Math.clamp(score - strayWeight, 0, marginBase) * share));
+    }
+
+    /** Whether its next round is sure to be cheap, so that it can be made together with others. */
+    boolean ordinary() {
+        return expected != UNKNOWN && !distant && pairs.size() + sleepers.size() <= MOST_ORDINARY;
     }
 
     /** Whether the floors of the sleepers, and of the paths beyond the guard, count their points at this newest tick. */

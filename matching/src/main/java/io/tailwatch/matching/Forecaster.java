@@ -1,7 +1,7 @@
 package io.tailwatch.matching;
 
 import io.tailwatch.roads.distance.RoadIndex;
-import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 
 /** Keeps a {@link Forecast} true as the index, the window and the rider move on. */
 final class Forecaster {
@@ -12,30 +12,24 @@ final class Forecaster {
     private final PathStore paths;
     private final PathIndex index;
     private final Horizon horizon;
-    private final Rider rider;
     private final TermReader reader;
     private final Sketcher sketcher;
     private final StrayBounds strayBounds;
     private final Collector collector;
     private final double guardMargin;
-    private int[] carried = {};
+    private final Listing carried = new Listing();
+    private final Forecast[] alone = new Forecast[1];
+    private long[] scratch = {};
 
     Forecaster(
-            RoadIndex roads,
-            PathStore paths,
-            PathIndex index,
-            Horizon horizon,
-            Rider rider,
-            TermReader reader,
-            double guardMargin) {
+            RoadIndex roads, PathStore paths, PathIndex index, Horizon horizon, TermReader reader, double guardMargin) {
         this.guardMargin = guardMargin;
         this.paths = paths;
         this.index = index;
         this.horizon = horizon;
-        this.rider = rider;
         this.reader = reader;
         sketcher = new Sketcher(roads, horizon.period(), horizon.blocks());
-        strayBounds = new StrayBounds(roads, paths, index, horizon, rider, reader);
+        strayBounds = new StrayBounds(roads, paths, index, horizon, reader);
         collector = new Collector(paths, index, strayBounds, reader);
     }
 
@@ -43,7 +37,8 @@ final class Forecaster {
     void catchUp(Forecast forecast) {
         Strays strays = forecast.strays;
         if (forecast.generation != index.generation()) {
-            nextGeneration(forecast);
+            alone[0] = forecast;
+            nextGeneration(alone, 1);
         } else if (strays != null && strayBounds.anyLeft(strays)) {
             inspectRider(forecast);
         } else if (forecast.distant && forecast.collectedTick != paths.tick()) {
@@ -57,45 +52,59 @@ final class Forecaster {
         }
     }
 
-    private void nextGeneration(Forecast forecast) {
-        if (forecast.generation == index.generation() - 1 && forecast.epoch == index.epoch() - horizon.period()) {
-            carryPairs(forecast);
-        } else {
-            forecast.pairs.clear();
+    /** For forecasts that belong to an earlier build of the index. */
+    void nextGeneration(Forecast[] forecasts, int count) {
+        carried.clear();
+        for (int i = 0; i < count; i++) {
+            listCarried(forecasts[i]);
         }
-        if (rider.slot() == Engine.ABSENT) {
-            rider.copy(index.tail(), horizon.keyTicks(), sketcher.points(), 0);
-            index.sketches().draw(forecast.sketch, index.epoch(), sketcher);
-        } else {
-            index.sketches().copy(rider.slot(), forecast.sketch);
-        }
-        forecast.generation = index.generation();
-        forecast.epoch = index.epoch();
-        forecast.dropSleepers();
-        if (forecast.strays != null) {
-            inspectRider(forecast);
+        reader.readLastHeads(carried);
+        for (int i = 0; i < count; i++) {
+            Forecast forecast = forecasts[i];
+            scratch = LongArrays.grow(scratch, forecast.pairs.size());
+            forecast.pairs.nextEpoch(carried.pairs, carried.start(i), carried.end(i), scratch);
+            sketchRider(forecast);
+            forecast.generation = index.generation();
+            forecast.epoch = index.epoch();
+            forecast.dropSleepers();
+            if (forecast.strays != null) {
+                inspectRider(forecast);
+            }
         }
     }
 
-    private void carryPairs(Forecast forecast) {
+    @SuppressWarnings("ShortCircuitBoolean") // A branch here would often be mispredicted.
+    private void listCarried(Forecast forecast) {
         Pairs pairs = forecast.pairs;
-        carried = IntArrays.grow(carried, pairs.size());
-        long worthKeeping = forecast.above(forecast.expected, guardMargin);
-        int count = 0;
-        for (int pair = 0; pair < pairs.size(); pair++) {
-            if (pairs.keyRead(pair) && pairs.nextFloor(pair) <= worthKeeping && paths.holds(pairs.slot(pair))) {
-                carried[count++] = pair;
+        carried.reserve(pairs.size());
+        if (forecast.generation == index.generation() - 1 && forecast.epoch == index.epoch() - horizon.period()) {
+            long worthKeeping = forecast.above(forecast.expected, guardMargin);
+            for (int pair = 0; pair < pairs.size(); pair++) {
+                carried.pairs[carried.size] = pair;
+                boolean kept =
+                        pairs.keyRead(pair) & pairs.nextFloor(pair) <= worthKeeping & paths.holds(pairs.slot(pair));
+                carried.size += kept ? 1 : 0;
             }
         }
+        carried.close(forecast);
+    }
 
-        reader.readLastHeads(forecast, carried, count);
-        pairs.nextEpoch(carried, count);
+    private void sketchRider(Forecast forecast) {
+        if (forecast.rider.slot() == Engine.ABSENT) {
+            forecast.rider.copy(index.tail(), horizon.keyTicks(), sketcher.points(), 0);
+            index.sketches().draw(forecast.sketch, index.epoch(), sketcher);
+        } else {
+            index.sketches().copy(forecast.rider.slot(), forecast.sketch);
+        }
     }
 
     /** Looks for strays afresh. A steady rider never pays for this: it is done when a guard fails or strays change. */
     void inspectRider(Forecast forecast) {
 
-        forecast.setStrays(strayBounds.find(sketcher));
+        Strays found = strayBounds.find(forecast.rider, sketcher);
+        if (found != null || forecast.strays != null) {
+            forecast.setStrays(found);
+        }
     }
 
     /** Collects sleepers for a k-th score that the guard does not reach. */

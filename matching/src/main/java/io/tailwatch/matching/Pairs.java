@@ -1,5 +1,7 @@
 package io.tailwatch.matching;
 
+import java.util.Arrays;
+
 /**
  * The paths that a watch has read distances for. A pair's floor is its key, plus the head terms read so far, plus the
  * tail terms that have not yet left. The key starts as a floor from the sketches, and is read only if the pair stays
@@ -11,6 +13,9 @@ package io.tailwatch.matching;
 final class Pairs {
     /** Above any score, and safe to add to. */
     static final long NEVER = Long.MAX_VALUE / 4;
+
+    /** No vehicle's id. */
+    static final long LEFT_OUT = -1;
 
     /** The slot, the two flags below, and above them how many head terms have been read. */
     private static final int STATE = 0;
@@ -40,10 +45,6 @@ final class Pairs {
         return size;
     }
 
-    void clear() {
-        size = 0;
-    }
-
     /** Makes room for this many more pairs. */
     void reserve(int count) {
         int needed = size + count;
@@ -53,13 +54,11 @@ final class Pairs {
     }
 
     /** The caller must read its tail before asking for its floor. */
-    int add(int slot, long vehicle, long keyFloor) {
+    int add(int slot, long keyFloor) {
         table.set(STATE, size, slot);
 
         table.set(KEY_AND_HEAD, size, keyFloor);
         table.set(firstBlock, size, keyFloor);
-        table.set(VEHICLE_LOW, size, vehicle & 0xFFFF_FFFFL);
-        table.set(VEHICLE_HIGH, size, vehicle >>> 32);
         return size++;
     }
 
@@ -68,20 +67,22 @@ final class Pairs {
         return table.get(KEY_AND_HEAD, pair) + table.get(FIRST_TAIL + head, pair);
     }
 
-    /** Lists the pairs whose floor is at most the bar, and returns how many there are. */
-    int listDue(int head, long bar, int[] due) {
-        int count = 0;
+    /** Lists the pairs whose floor is at most the bar. */
+    void listDue(int head, long bar, Listing listing) {
+        int[] due = listing.pairs;
+        int count = listing.size;
         for (int pair = 0; pair < size; pair++) {
             due[count] = pair;
             count += (int) ((floor(pair, head) - bar - 1) >>> 63);
         }
-        return count;
+        listing.size = count;
     }
 
     int slot(int pair) {
         return (int) (table.get(STATE, pair) & (TAIL_READ - 1));
     }
 
+    /** Known once the key has been read; {@link #LEFT_OUT} if it can be in no result. */
     long vehicle(int pair) {
         return table.get(VEHICLE_HIGH, pair) << 32 | table.get(VEHICLE_LOW, pair);
     }
@@ -98,9 +99,9 @@ final class Pairs {
         return (table.get(STATE, pair) & KEY_READ) != 0;
     }
 
-    /** Adds the terms that bring the head to this many ticks. */
-    void extendHead(int pair, int head, long sum) {
-        table.add(STATE, pair, (long) (head - headRead(pair)) << HEAD_SHIFT);
+    /** Adds the head's next {@code count} terms. */
+    void extendHead(int pair, int count, long sum) {
+        table.add(STATE, pair, (long) count << HEAD_SHIFT);
         table.add(KEY_AND_HEAD, pair, sum);
     }
 
@@ -112,12 +113,13 @@ final class Pairs {
     /** Takes the {@code count} terms of the tail, oldest first, as it is when the head holds this many ticks. */
     void setTail(int pair, int head, long[] terms, int at, int count) {
         long sum = 0;
-        for (int i = count; i >= 0; i--) {
-            sum += i < count ? terms[at + i] : 0;
+        for (int i = count; i > 0; i--) {
             if (FIRST_TAIL + head + i < firstBlock) {
                 table.set(FIRST_TAIL + head + i, pair, sum);
             }
+            sum += terms[at + i - 1];
         }
+        table.set(FIRST_TAIL + head, pair, sum);
         table.add(STATE, pair, TAIL_READ);
     }
 
@@ -131,7 +133,9 @@ final class Pairs {
     }
 
     /** Replaces the key's floor with its terms. */
-    void setKey(int pair, long[] terms, int at, int period) {
+    void setKey(int pair, long vehicle, long[] terms, int at, int period) {
+        table.set(VEHICLE_LOW, pair, vehicle & 0xFFFF_FFFFL);
+        table.set(VEHICLE_HIGH, pair, vehicle >>> 32);
         long change = -table.get(firstBlock, pair);
         for (int row = firstBlock; row < rows; row++) {
             long sum = 0;
@@ -151,35 +155,52 @@ final class Pairs {
     }
 
     /**
-     * Starts the next epoch with only the listed pairs, in rising order, whose keys and whole heads have been read.
-     * The head becomes the newest block. The oldest block becomes the tail, and is read again if the pair comes due:
-     * that is cheaper than keeping every term.
+     * Starts the next epoch with only the listed pairs, whose keys and whole heads have been read. The head becomes the
+     * newest block. The oldest block becomes the tail, and is read again if the pair comes due: that is cheaper than
+     * keeping every term. The best go first, so that ranking them seldom mispredicts a branch.
+     *
+     * @param scratch as long as the list
      */
-    void nextEpoch(int[] kept, int count) {
-        for (int to = 0; to < count; to++) {
-            int from = kept[to];
-            long head = nextFloor(from);
-            table.set(KEY_AND_HEAD, to, head);
+    void nextEpoch(int[] kept, int from, int to, long[] scratch) {
+        int count = to - from;
+        for (int i = 0; i < count; i++) {
+            scratch[i] = Sleepers.key(table.get(KEY_AND_HEAD, kept[from + i]), kept[from + i]);
+        }
+        Arrays.sort(scratch, 0, count);
+        for (int i = 0; i < count; i++) {
+            kept[from + i] = Sleepers.slotOf(scratch[i]);
+        }
+        for (int row = STATE; row < FIRST_TAIL; row++) {
+            table.gather(row, kept, from, count, scratch);
+        }
+        for (int row = firstBlock; row < rows; row++) {
+            table.gather(row, kept, from, count, scratch);
+        }
+        for (int pair = 0; pair < count; pair++) {
+            long head = nextFloor(pair);
+            table.set(KEY_AND_HEAD, pair, head);
             for (int row = firstBlock; row < rows - 1; row++) {
-                long block = table.get(row + 1, from);
-                table.set(row, to, block);
+                long block = table.get(row + 1, pair);
+                table.set(row, pair, block);
                 head -= block;
             }
-            table.set(rows - 1, to, head);
-            table.set(VEHICLE_LOW, to, table.get(VEHICLE_LOW, from));
-            table.set(VEHICLE_HIGH, to, table.get(VEHICLE_HIGH, from));
-
-            table.set(STATE, to, slot(from) | KEY_READ);
+            table.set(rows - 1, pair, head);
+            table.set(STATE, pair, slot(pair) | KEY_READ);
         }
         if (table.columns() > 3 * size + 32) {
             table.resize(size + 16, count);
         }
         size = count;
-        for (int row = FIRST_TAIL; row < firstBlock; row++) {
-            for (int pair = 0; pair < size; pair++) {
-                table.set(row, pair, 0);
-            }
+        table.clear(FIRST_TAIL, firstBlock);
+    }
+
+    /** Starts loading the rows that {@link #nextEpoch} will use. */
+    long touchBlocks() {
+        long sum = 0;
+        for (int row = firstBlock; row < rows; row++) {
+            sum += table.touch(row, size);
         }
+        return sum;
     }
 
     /** Starts loading the table itself; see {@link Prefetch}. */

@@ -29,6 +29,9 @@ final class PathStore implements PathSink {
      */
     private long[] latest = {};
 
+    /** The slots in use, small enough to stay in the cache. */
+    private final BitSet held = new BitSet();
+
     private final IntArrayList free = new IntArrayList();
     private final IntArrayList removedLately = new IntArrayList();
     private final IntArrayList removedEarlier = new IntArrayList();
@@ -75,6 +78,7 @@ final class PathStore implements PathSink {
     public void remove(int slot) {
         slotByVehicle.remove(vehicle(slot));
         latest[slot] = Point.NONE;
+        held.clear(slot);
         removedLately.add(slot);
         if (reloaded()) {
             revised.set(slot);
@@ -148,6 +152,7 @@ final class PathStore implements PathSink {
         }
         for (int i = 0; i < added.size(); i++) {
             latest[added.getInt(i)] = point(added.getInt(i), window - 1);
+            held.set(added.getInt(i));
         }
         for (int i = 0; i < amended.size(); i++) {
             latest[amended.getInt(i)] = point(amended.getInt(i), window - 1);
@@ -169,14 +174,16 @@ final class PathStore implements PathSink {
         removedLately.clear();
     }
 
-    /** Copies {@code count} points of a path, starting at {@code from}, where 0 is the window's oldest tick. */
+    /** Copies {@code count} points of a path, starting at {@code from}, where 0 is the window's oldest tick. The oldest follows the newest. */
     void copy(int slot, int from, int count, long[] out, int at) {
         long[] rings = points[chunk(slot)];
         int ring = within(slot) * window;
         int place = place(from);
         int straight = Math.min(count, window - place);
         System.arraycopy(rings, ring + place, out, at, straight);
-        System.arraycopy(rings, ring, out, at + straight, count - straight);
+        if (straight < count) {
+            System.arraycopy(rings, ring, out, at + straight, count - straight);
+        }
     }
 
     long point(int slot, int index) {
@@ -212,7 +219,7 @@ final class PathStore implements PathSink {
     }
 
     boolean holds(int slot) {
-        return latest[slot] != Point.NONE;
+        return held.get(slot);
     }
 
     /** Copies the slots' newest points, {@link Point#NONE} for a removed path. */

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +36,7 @@ public final class PredictingEngine implements Engine {
     private final LongAdder lookups = new LongAdder();
 
     /** Not a ThreadLocal, through which a pool's threads would keep a dropped engine's paths in memory. */
-    private final Map<Thread, Search> searches = new ConcurrentHashMap<>();
+    private final Map<Thread, Convoy> convoys = new ConcurrentHashMap<>();
 
     public PredictingEngine(RoadIndex roads, Window window) {
         horizon = Horizon.of(window);
@@ -46,14 +45,14 @@ public final class PredictingEngine implements Engine {
         this.roads = roads;
     }
 
-    private Search ownSearch() {
-        Search search = searches.get(Thread.currentThread());
-        if (search == null) {
-            searches.keySet().removeIf(thread -> !thread.isAlive());
-            search = new Search(roads, paths, index, horizon, GUARD);
-            searches.put(Thread.currentThread(), search);
+    private Convoy ownConvoy() {
+        Convoy convoy = convoys.get(Thread.currentThread());
+        if (convoy == null) {
+            convoys.keySet().removeIf(thread -> !thread.isAlive());
+            convoy = new Convoy(paths, index, horizon.window(), new Search(roads, paths, index, horizon, GUARD));
+            convoys.put(Thread.currentThread(), convoy);
         }
-        return search;
+        return convoy;
     }
 
     @Override
@@ -85,7 +84,13 @@ public final class PredictingEngine implements Engine {
     public void endLoad(Workers workers) {
         index.update(workers);
         if (paths.reloaded()) {
-            forEach(searchedTrackers(), workers, () -> false, Tracker::followLoad);
+            Tracker[] searched = searchedTrackers();
+            inRuns(searched.length, workers, (convoy, from, to) -> {
+                convoy.touch(searched, from, to, index.head());
+                for (int i = from; i < to; i++) {
+                    searched[i].followLoad(convoy.search());
+                }
+            });
         }
     }
 
@@ -101,7 +106,7 @@ public final class PredictingEngine implements Engine {
         Arrays.sort(order);
         Tracker[] ordered = new Tracker[active.length];
         Arrays.setAll(ordered, i -> active[(int) order[i] & Integer.MAX_VALUE]);
-        forEach(ordered, workers, hurry, (tracker, search) -> tracker.plan(search, hurry));
+        inRuns(ordered.length, workers, (convoy, from, to) -> convoy.plan(ordered, from, to, hurry));
     }
 
     private Tracker[] searchedTrackers() {
@@ -110,15 +115,15 @@ public final class PredictingEngine implements Engine {
                 .toArray(Tracker[]::new);
     }
 
-    private void forEach(Tracker[] ordered, Workers workers, BooleanSupplier hurry, BiConsumer<Tracker, Search> step) {
-        workers.run(Math.ceilDiv(ordered.length, WATCHES_PER_TASK), task -> {
-            Search search = ownSearch();
-            int end = Math.min(ordered.length, (task + 1) * WATCHES_PER_TASK);
-            search.expect(ordered, task * WATCHES_PER_TASK, end);
-            for (int i = task * WATCHES_PER_TASK; i < end && !hurry.getAsBoolean(); i++) {
-                step.accept(ordered[i], search);
-            }
-            lookups.add(search.takeLookups());
+    private interface Run {
+        void take(Convoy convoy, int from, int to);
+    }
+
+    private void inRuns(int count, Workers workers, Run run) {
+        workers.run(Math.ceilDiv(count, WATCHES_PER_TASK), task -> {
+            Convoy convoy = ownConvoy();
+            run.take(convoy, task * WATCHES_PER_TASK, Math.min(count, (task + 1) * WATCHES_PER_TASK));
+            lookups.add(convoy.search().takeLookups());
         });
     }
 
@@ -141,7 +146,9 @@ public final class PredictingEngine implements Engine {
         for (int i = 0; i < coming.length; i++) {
             coming[i] = ((SharedWatch) watches.get(i)).tracker;
         }
-        ownSearch().expect(coming, 0, coming.length);
+        Convoy convoy = ownConvoy();
+        convoy.searchAhead(coming);
+        lookups.add(convoy.search().takeLookups());
     }
 
     @Override
@@ -205,7 +212,7 @@ public final class PredictingEngine implements Engine {
 
         @Override
         public @Nullable Matches search(int riderSlot, long limitDm, Budget budget) {
-            return search(riderSlot, Tracker.NO_POINTS, limitDm, budget);
+            return search(riderSlot, Rider.NO_POINTS, limitDm, budget);
         }
 
         @Override
@@ -214,9 +221,14 @@ public final class PredictingEngine implements Engine {
         }
 
         private @Nullable Matches search(int riderSlot, long[] riderPoints, long limitDm, Budget budget) {
-            Search search = ownSearch();
-            Matches matches = tracker.search(search, riderSlot, riderPoints, limitDm, budget);
-            lookups.add(search.takeLookups());
+            Convoy convoy = ownConvoy();
+            Matches matches = riderSlot == ABSENT ? null : convoy.take(tracker, riderSlot);
+            if (matches == null) {
+                matches = tracker.search(convoy.search(), riderSlot, riderPoints, limitDm, budget);
+                lookups.add(convoy.search().takeLookups());
+            } else {
+                matches = matches.within(limitDm);
+            }
             if (matches != null) {
                 answeredLoad = paths.loads();
                 int k = tracker.k();

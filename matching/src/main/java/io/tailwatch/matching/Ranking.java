@@ -18,7 +18,7 @@ final class Ranking {
     }
 
     void offer(long vehicle, long score) {
-        if (score > bar()) {
+        if (score > bar() || vehicle == Pairs.LEFT_OUT) {
             return;
         }
         int at = size;

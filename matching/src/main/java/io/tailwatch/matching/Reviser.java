@@ -12,15 +12,13 @@ final class Reviser {
 
     private final PathStore paths;
     private final PathIndex index;
-    private final Rider rider;
     private final TermReader reader;
     private final Forecaster forecaster;
     private int[] wrong = {};
 
-    Reviser(PathStore paths, PathIndex index, Rider rider, TermReader reader, Forecaster forecaster) {
+    Reviser(PathStore paths, PathIndex index, TermReader reader, Forecaster forecaster) {
         this.paths = paths;
         this.index = index;
-        this.rider = rider;
         this.reader = reader;
         this.forecaster = forecaster;
     }
@@ -31,8 +29,8 @@ final class Reviser {
      * {@link Forecast#floorsCount}. So an answer whose k-th score is lower still stands.
      */
     long followLoad(Forecast forecast) {
-        int slot = rider.slot();
-        if (forecast.generation != index.generation() || (slot != Engine.ABSENT && !paths.holds(slot))) {
+        int slot = forecast.rider.slot();
+        if (forecast.generation != index.generation() || forecast.rider.gone()) {
             return EVERYTHING;
         }
         if (slot != Engine.ABSENT && paths.revised(slot)) {
@@ -63,8 +61,9 @@ final class Reviser {
                 wrong[count++] = pair;
             }
         }
-        reader.correctNewest(pairs, wrong, count, before, pathsToo);
+        reader.correctNewest(forecast, wrong, count, before, pathsToo);
         if (forecast.floorsCount(paths.tick())) {
+            forecast.dropSleepers();
             forecaster.inspectRider(forecast);
         }
     }
@@ -83,7 +82,7 @@ final class Reviser {
             }
         }
         if (count > 0) {
-            reader.correctNewest(pairs, wrong, count, rider.latest(), true);
+            reader.correctNewest(forecast, wrong, count, forecast.rider.latest(), true);
         }
         for (int i = 0; i < count; i++) {
             lowest = Math.min(lowest, pairs.floor(wrong[i], index.head()));

@@ -1,7 +1,6 @@
 package io.tailwatch.matching;
 
 import io.tailwatch.roads.distance.RoadIndex;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * under the guess, and is done if the k-th score found is too. If not it guesses higher, so a bad guess costs only time.
  */
 final class Search {
+    /** As many forecasts as keep each other's state in the cache. */
+    static final int MOST_TOGETHER = 32;
+
     /** How much a k-th score is expected to rise in a tick. */
     private static final double RISE = 0.02;
     /** Each later guess is higher by this share and, as scores can be 0, by this much for each tick of the window. */
@@ -26,51 +28,52 @@ final class Search {
     /** Terms are kept only once their whole read is done, so this bounds what an abandoned search loses. */
     private static final int MOST_KEYS_AT_ONCE = 2048;
 
-    private final PathStore paths;
+    /** A forecast that needs more is searched alone, with longer steps. */
+    private static final int MOST_ROUNDS_TOGETHER = 4;
+
     private final PathIndex index;
     private final long stepDm;
-    private final Rider rider;
     private final TermReader reader;
     private final Forecaster forecaster;
     private final Reviser reviser;
     private final Ranking ranking = new Ranking();
-    private final Prefetch prefetch = new Prefetch();
     private final LongArrayList unread = new LongArrayList();
-    private int[] due = {};
-    private int dueCount;
+    private final Listing due = new Listing();
+    private final Listing keys = new Listing();
+    private final long[] guesses = new long[MOST_TOGETHER];
+    private final int[] unanswered = new int[MOST_TOGETHER];
     /** The last k-th score that this thread found. Riders come in order of place, so it is a cold watch's best guess. */
     private long neighbourScore;
 
     Search(RoadIndex roads, PathStore paths, PathIndex index, Horizon horizon, double guardMargin) {
-        this.paths = paths;
         this.index = index;
         stepDm = STEP_DM * horizon.window();
-        rider = new Rider(paths);
-        reader = new TermReader(paths, index, horizon, roads.newDistances(), rider);
-        forecaster = new Forecaster(roads, paths, index, horizon, rider, reader, guardMargin);
-        reviser = new Reviser(paths, index, rider, reader, forecaster);
+        reader = new TermReader(paths, index, horizon, roads.newDistances());
+        forecaster = new Forecaster(roads, paths, index, horizon, reader, guardMargin);
+        reviser = new Reviser(paths, index, reader, forecaster);
     }
 
-    /** The caller sets this before each call below. */
-    Rider rider() {
-        return rider;
-    }
-
-    /** Starts loading the trackers' state. Each loop follows one step of the way to it, for all of them. */
-    void expect(Tracker[] trackers, int from, int to) {
-        long words = 0;
-        for (int i = from; i < to; i++) {
-            Forecast forecast = trackers[i].forecast();
-            words += forecast.guard + forecast.leftOut.length + forecast.sleepers.touch() + forecast.pairs.touch();
+    /**
+     * Does the part of the next search that needs no new point, for {@link Forecast#ordinary} forecasts at the end of
+     * their epoch. Each gets the budget afresh, and one that runs out is left to its next search.
+     */
+    void planTogether(Forecast[] forecasts, int count, Budget each) {
+        reader.chargeTo(Budget.unlimited());
+        forecaster.nextGeneration(forecasts, count);
+        due.clear();
+        for (int i = 0; i < count; i++) {
+            reader.chargeTo(each.renewed());
+            try {
+                listDue(forecasts[i], forecasts[i].expected);
+            } catch (Budget.Exhausted stopped) {
+                forecasts[i].dropSleepers();
+            }
         }
-        int head = index.head();
-        for (int i = from; i < to; i++) {
-            words += trackers[i].forecast().pairs.touch(head) + paths.touchLatest(trackers[i].riderSlot());
-        }
-        prefetch.keep(words);
+        reader.chargeTo(Budget.unlimited());
+        reader.readEnds(due);
     }
 
-    /** Does the part of the next search that needs no new point. */
+    /** The same for any one forecast. */
     void plan(Forecast forecast, Budget budget) {
         reader.chargeTo(budget);
         try {
@@ -80,6 +83,50 @@ final class Search {
             }
         } catch (Budget.Exhausted stopped) {
             abandon(forecast);
+        }
+    }
+
+    /**
+     * Searches several {@link Forecast#ordinary} forecasts at once, round by round, so that their cache misses overlap.
+     * Gives the k best of each, or null where they are not under its guard or the budget of one step is too small.
+     */
+    void runTogether(Forecast[] forecasts, int[] ks, int count, Budget each, @Nullable Matches[] answers) {
+        Arrays.fill(answers, null);
+        int open = 0;
+        for (int i = 0; i < count; i++) {
+            reader.chargeTo(each.renewed());
+            try {
+                forecaster.catchUp(forecasts[i]);
+                guesses[i] = firstGuess(forecasts[i]);
+                unanswered[open++] = i;
+            } catch (Budget.Exhausted stopped) {
+                abandon(forecasts[i]);
+            }
+        }
+        for (int round = 0; round < MOST_ROUNDS_TOGETHER && open > 0; round++) {
+            reader.chargeTo(Budget.unlimited());
+            due.clear();
+            for (int owner = 0; owner < open; owner++) {
+                int i = unanswered[owner];
+                guesses[i] = listDue(forecasts[i], Math.min(guesses[i], forecasts[i].guard));
+            }
+            reader.readEnds(due);
+            open = 0;
+            for (int owner = 0; owner < due.ownerCount(); owner++) {
+                int i = unanswered[owner];
+                reader.chargeTo(each.renewed());
+                try {
+                    rank(owner, guesses[i], ks[i], Forecast.HIGHEST);
+                } catch (Budget.Exhausted stopped) {
+                    continue;
+                }
+                if (ranking.bar() <= guesses[i]) {
+                    answers[i] = conclude(forecasts[i]);
+                } else if (guesses[i] < forecasts[i].guard) {
+                    guesses[i] = Math.min(ranking.bar(), forecasts[i].above(guesses[i], 2 * RISE) + 1);
+                    unanswered[open++] = i;
+                }
+            }
         }
     }
 
@@ -125,7 +172,6 @@ final class Search {
 
     private Matches findBest(Forecast forecast, int k, long limitDm) {
         long limit = Math.min(limitDm, Forecast.HIGHEST);
-        prefetch.keep(forecast.pairs.touch(index.head()));
         forecaster.catchUp(forecast);
         boolean inspected = forecast.expected == Forecast.UNKNOWN;
         if (inspected) {
@@ -134,14 +180,11 @@ final class Search {
         long guess = Math.min(limit, firstGuess(forecast));
         while (true) {
             long settled = wake(forecast, guess);
-            rank(forecast, settled, k, limit);
+            rank(0, settled, k, limit);
             long bar = ranking.bar();
             long unsettled = bar <= settled ? Pairs.NEVER : lowestFloorAbove(forecast, settled);
             if (unsettled > bar) {
-                forecast.expected = bar == Forecast.HIGHEST ? Forecast.UNKNOWN : bar;
-
-                neighbourScore = bar - forecast.strayWeight;
-                return ranking.matches();
+                return conclude(forecast);
             }
             // From afar every round scans much of the city, so it goes straight to a score that is sure to do.
             boolean leap = forecast.distant && ranking.vacancies() == 0;
@@ -152,6 +195,13 @@ final class Search {
                 guess = Math.min(bar, Math.max(guess, firstGuess(forecast)));
             }
         }
+    }
+
+    private Matches conclude(Forecast forecast) {
+        long bar = ranking.bar();
+        forecast.expected = bar == Forecast.HIGHEST ? Forecast.UNKNOWN : bar;
+        neighbourScore = bar - forecast.strayWeight;
+        return ranking.matches();
     }
 
     private long step(Forecast forecast, long guess) {
@@ -165,11 +215,19 @@ final class Search {
                 : forecast.above(forecast.expected, RISE);
     }
 
+    /** Lists the due pairs and reads their heads and tails. */
+    private long wake(Forecast forecast, long guess) {
+        due.clear();
+        long settled = listDue(forecast, guess);
+        reader.readEnds(due);
+        return settled;
+    }
+
     /**
      * Lists the pairs and sleepers whose floor is at most the guess, or at most some lower score if too many come due
-     * at once, and reads their heads and tails. Returns that score.
+     * at once. Returns that score.
      */
-    private long wake(Forecast forecast, long guess) {
+    private long listDue(Forecast forecast, long guess) {
         Pairs pairs = forecast.pairs;
         Sleepers sleepers = forecast.sleepers;
         if (guess > forecast.guard && sleepers.floor(0) > forecast.guard) {
@@ -177,30 +235,31 @@ final class Search {
         }
         long bar = Math.min(Math.min(guess, forecast.guard), sleepers.floor(LEAST_WAKE + pairs.size()));
         int woken = 0;
-        for (; sleepers.floor(woken) <= bar; woken++) {
-            prefetch.keep(paths.vehicle(sleepers.slot(woken)));
+        while (sleepers.floor(woken) <= bar) {
+            woken++;
         }
-        due = IntArrays.grow(due, pairs.size() + woken + 1);
-        int listed = pairs.listDue(index.head(), bar, due);
+        due.reserve(pairs.size() + woken);
+        pairs.listDue(index.head(), bar, due);
         pairs.reserve(woken);
         for (; woken > 0; woken--, sleepers.removeFirst()) {
-            long vehicle = paths.vehicle(sleepers.slot(0));
-            if (!forecast.leavesOut(vehicle)) {
-                due[listed++] = pairs.add(sleepers.slot(0), vehicle, forecaster.keyFloorOfFirst(forecast));
-            }
+            due.pairs[due.size++] = pairs.add(sleepers.slot(0), forecaster.keyFloorOfFirst(forecast));
         }
-        dueCount = reader.readEnds(forecast, due, listed);
+        due.close(forecast);
         return bar;
     }
 
-    /** Ranks the due pairs, reading the keys of those that can still enter, lowest floor first. */
-    private void rank(Forecast forecast, long settled, int k, long limit) {
+    /** Ranks one owner's due pairs, reading the keys of those that can still enter, lowest floor first. */
+    private void rank(int owner, long settled, int k, long limit) {
+        Forecast forecast = due.owner(owner);
         Pairs pairs = forecast.pairs;
         int head = index.head();
         ranking.reset(k, limit);
         unread.clear();
-        for (int i = 0; i < dueCount; i++) {
-            int pair = due[i];
+        for (int i = due.start(owner); i < due.end(owner); i++) {
+            int pair = due.pairs[i];
+            if (pair == Listing.STRUCK) {
+                continue;
+            }
             long floor = pairs.floor(pair, head);
             if (pairs.keyRead(pair)) {
                 ranking.offer(pairs.vehicle(pair), floor);
@@ -212,16 +271,20 @@ final class Search {
         // Few at a time, so that the bar falls as soon as it can; but far distances are much cheaper in bulk.
         for (int next = 0; next < unread.size(); ) {
             int most = forecast.distant ? Math.min(k + next, MOST_KEYS_AT_ONCE) : Math.max(1, ranking.vacancies());
-            int count = 0;
-            while (count < most && next < unread.size() && Sleepers.floorOf(unread.getLong(next)) <= ranking.bar()) {
-                due[count++] = Sleepers.slotOf(unread.getLong(next++));
+            keys.clear();
+            keys.reserve(most);
+            while (keys.size < most
+                    && next < unread.size()
+                    && Sleepers.floorOf(unread.getLong(next)) <= ranking.bar()) {
+                keys.pairs[keys.size++] = Sleepers.slotOf(unread.getLong(next++));
             }
-            if (count == 0) {
+            if (keys.size == 0) {
                 return;
             }
-            reader.readKeys(forecast, due, count);
-            for (int i = 0; i < count; i++) {
-                ranking.offer(pairs.vehicle(due[i]), pairs.floor(due[i], head));
+            keys.close(forecast);
+            reader.readKeys(keys);
+            for (int i = 0; i < keys.size; i++) {
+                ranking.offer(pairs.vehicle(keys.pairs[i]), pairs.floor(keys.pairs[i], head));
             }
         }
     }

@@ -1,10 +1,8 @@
 package io.tailwatch.matching;
 
-import io.tailwatch.roads.Point;
 import io.tailwatch.roads.distance.Landmarks;
 import io.tailwatch.roads.distance.Plane;
 import io.tailwatch.roads.distance.RoadIndex;
-import java.util.Arrays;
 
 /** Sums lanes and places over blocks of points, many blocks at a time. One thread at a time. */
 final class Sketcher {
@@ -12,7 +10,6 @@ final class Sketcher {
     private final Plane plane;
     private final int period;
     private final long[] points;
-    private final int[] edges;
     private final int[] laneSums;
     private final Prefetch prefetch = new Prefetch();
 
@@ -21,7 +18,6 @@ final class Sketcher {
         plane = roads.plane();
         this.period = period;
         points = new long[maxBlocks * period];
-        edges = new int[points.length + 1];
         laneSums = new int[maxBlocks * Landmarks.LANES];
     }
 
@@ -31,29 +27,17 @@ final class Sketcher {
     }
 
     void sum(int blocks) {
-        int count = 0;
-        int previous = -1;
-        for (int i = 0; i < blocks * period; i++) {
-            int edge = Point.edge(points[i]);
-            edges[count] = edge;
-            count += ((edge - previous) | (previous - edge)) >>> 31;
-            previous = edge;
-        }
-        // A first pass over the edges alone brings them into the cache.
+        // A block's points lie on few edges, and its first and last points bring most of them into the cache.
         long words = 0;
-        for (int i = 0; i < count; i++) {
-            words += plane.locate(Point.of(edges[i], 0));
+        for (int first = 0; first < blocks * period; first += period) {
+            long last = points[first + period - 1];
+            words += landmarks.touch(points[first])
+                    + landmarks.touch(last)
+                    + plane.locate(points[first])
+                    + plane.locate(last);
         }
         prefetch.keep(words);
-        for (int i = 0; i < count; i++) {
-            landmarks.add(Point.of(edges[i], 0), laneSums, 0);
-        }
-        Arrays.fill(laneSums, 0, blocks * Landmarks.LANES, 0);
-        for (int block = 0; block < blocks; block++) {
-            for (int i = block * period; i < (block + 1) * period; i++) {
-                landmarks.add(points[i], laneSums, block * Landmarks.LANES);
-            }
-        }
+        landmarks.sum(points, blocks, period, laneSums);
     }
 
     int laneSum(int block, int lane) {

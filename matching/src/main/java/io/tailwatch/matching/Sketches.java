@@ -95,6 +95,11 @@ final class Sketches {
                 + chunk[PathStore.within(slot) * size + size + 2];
     }
 
+    /** The same for a rider, whose places are wanted too. The slot may be {@link Engine#ABSENT}. */
+    int touchWhole(int slot) {
+        return slot < 0 ? 0 : touch(slot) + places[PathStore.chunk(slot)][PathStore.within(slot) * blocks];
+    }
+
     /** The path's mean place over the key. */
     int centre(int slot) {
         int[] blockPlaces = places[PathStore.chunk(slot)];

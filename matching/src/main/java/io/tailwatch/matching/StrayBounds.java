@@ -17,7 +17,6 @@ final class StrayBounds {
     private final Horizon horizon;
     private final Plane plane;
     private final Landmarks landmarks;
-    private final Rider rider;
     private final TermReader reader;
     private final long[] points = new long[Batch.SIZE];
     private final long[] toAnchor = new long[Batch.SIZE];
@@ -26,8 +25,7 @@ final class StrayBounds {
     private final long[] keyByAnchor = new long[Batch.SIZE];
     private final int[] lanes = new int[(Batch.SIZE + 1) * Landmarks.LANES];
 
-    StrayBounds(RoadIndex roads, PathStore paths, PathIndex index, Horizon horizon, Rider rider, TermReader reader) {
-        this.rider = rider;
+    StrayBounds(RoadIndex roads, PathStore paths, PathIndex index, Horizon horizon, TermReader reader) {
         plane = roads.plane();
         landmarks = roads.landmarks();
         this.paths = paths;
@@ -37,7 +35,7 @@ final class StrayBounds {
     }
 
     @Nullable
-    Strays find(Sketcher sketcher) {
+    Strays find(Rider rider, Sketcher sketcher) {
         long[] window = new long[horizon.window()];
         rider.copy(0, window.length, window, 0);
         boolean[] stray = markStrays(window);
@@ -121,7 +119,7 @@ final class StrayBounds {
             long tick = oldestTick() + at;
             if (!inKey(tick)
                     && (forecast.distant || (strays != null && Arrays.binarySearch(strays.ticks(), tick) >= 0))) {
-                addLaneGaps(at, batch);
+                addLaneGaps(forecast.rider, at, batch);
                 dropAbove(guard, batch);
             }
         }
@@ -159,7 +157,7 @@ final class StrayBounds {
     }
 
     /** The widest gap in any lane is a looser floor for one term, but it needs no distance. */
-    private void addLaneGaps(int at, Batch batch) {
+    private void addLaneGaps(Rider rider, int at, Batch batch) {
         reader.budget().note(batch.size);
         gather(at, batch);
         int own = batch.size * Landmarks.LANES;

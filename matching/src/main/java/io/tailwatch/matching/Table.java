@@ -1,5 +1,6 @@
 package io.tailwatch.matching;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Rows of longs that take four bytes each until one of them needs more, which on a city's roads none does. */
@@ -44,6 +45,23 @@ final class Table {
 
     void add(int row, int column, long change) {
         set(row, column, get(row, column) + change);
+    }
+
+    /** Moves a row's cells from the listed columns to the first ones. */
+    void gather(int row, int[] listed, int from, int count, long[] scratch) {
+        for (int i = 0; i < count; i++) {
+            scratch[i] = get(row, listed[from + i]);
+        }
+        for (int i = 0; i < count; i++) {
+            set(row, i, scratch[i]);
+        }
+    }
+
+    void clear(int fromRow, int toRow) {
+        Arrays.fill(low, fromRow * columns, toRow * columns, 0);
+        if (high != null) {
+            Arrays.fill(high, fromRow * columns, toRow * columns, 0);
+        }
     }
 
     /** Changes the width, keeping the first {@code kept} columns. */

@@ -13,33 +13,52 @@ import java.util.Arrays;
  * before it asks for any distance, so that their cache misses overlap.
  */
 final class TermReader {
+    // What a pair lacks: its tail or not, and above that how many head terms.
+    private static final int LACKS_TAIL = 1;
+    private static final int ONE_TERM = 2;
+
     private final PathStore paths;
     private final PathIndex index;
     private final Horizon horizon;
     private final Distances distances;
-    private final Rider rider;
     private final Prefetch prefetch = new Prefetch();
     private long[] riderPoints = new long[1024];
     private long[] pathPoints = new long[1024];
     private long[] terms = new long[1024];
-    private int[] slots = new int[64];
-    private int[] behind = new int[64];
-    private long[] latest = new long[64];
+
+    // By listed pair.
+    private int[] slots = {};
+    private int[] owners = {};
+    private int[] lacks = {};
+    private long[] latest = {};
+
+    /** The listed pairs that lack only the newest term, and those that lack more. */
+    private int[] current = {};
+
+    private int[] behind = {};
+    private int currentCount;
+    private int behindCount;
+
+    /** The paths whose rings are about to be read. */
+    private int[] rings = {};
+
     private int queued;
     private long lookups;
     private Budget budget = Budget.unlimited();
 
-    TermReader(PathStore paths, PathIndex index, Horizon horizon, Distances distances, Rider rider) {
+    TermReader(PathStore paths, PathIndex index, Horizon horizon, Distances distances) {
         this.paths = paths;
         this.index = index;
         this.horizon = horizon;
         this.distances = distances;
-        this.rider = rider;
     }
 
     /** The budget of the search that is starting. */
     void chargeTo(Budget next) {
-        budget = next;
+        // Storing a reference costs a memory fence, which would keep the cache misses on each side of it apart.
+        if (!next.equals(budget)) {
+            budget = next;
+        }
         queued = 0;
     }
 
@@ -47,70 +66,89 @@ final class TermReader {
         return budget;
     }
 
-    /**
-     * Brings the listed pairs' heads and tails up to the loaded tick. Pairs whose paths have been removed are struck
-     * from the list, and the number left is returned.
-     */
-    int readEnds(Forecast forecast, int[] listed, int listedCount) {
-        Pairs pairs = forecast.pairs;
+    /** Brings the listed pairs' heads and tails up to the loaded tick, and strikes those whose paths were removed. */
+    void readEnds(Listing due) {
         int head = index.head();
         int tail = index.tail();
-        int behindCount = listSlots(pairs, listed, listedCount, head - 1);
-        long riderLatest = rider.latest();
-        paths.latest(slots, listedCount, latest);
-        touchEnds(behindCount);
-        int count = 0;
-        for (int i = 0; i < listedCount; i++) {
-            int pair = listed[i];
-            if (latest[i] != Point.NONE) {
-                listed[count++] = pair;
-                int missing = head - pairs.headRead(pair);
-                if (missing == 1) {
-                    reserve(1);
-                    riderPoints[queued] = riderLatest;
-                    pathPoints[queued++] = latest[i];
-                } else {
-                    queue(slots[i], horizon.window() - missing, missing);
-                }
-                queue(slots[i], 0, pairs.tailRead(pair) ? 0 : tail);
+        int window = horizon.window();
+        survey(due, head, LACKS_TAIL);
+        paths.latest(slots, due.size, latest);
+        for (int i = 0; i < due.size; i++) {
+            if (latest[i] == Point.NONE) {
+                due.pairs[i] = Listing.STRUCK;
+                lacks[i] = 0;
             }
         }
-        read(forecast);
-        int at = 0;
-        for (int i = 0; i < count; i++) {
-            int pair = listed[i];
-            at = takeHead(pairs, pair, head, at);
-            if (!pairs.tailRead(pair)) {
-                pairs.setTail(pair, head, terms, at, tail);
+        sortByLack(due.size, ONE_TERM);
+        // In a ring the head and the tail are next to each other.
+        touchRings(due, window - Math.max(1, head), Math.max(0, tail - 1));
+        reserve(currentCount + behindCount * (head + tail));
+        for (int n = 0; n < currentCount; n++) {
+            riderPoints[n] = due.owner(owners[current[n]]).rider.latest();
+            pathPoints[n] = latest[current[n]];
+        }
+        queued = currentCount;
+        for (int n = 0; n < behindCount; n++) {
+            int i = behind[n];
+            int missing = lacks[i] / ONE_TERM;
+            queue(due.owner(owners[i]), slots[i], window - missing, missing + (lacks[i] & LACKS_TAIL) * tail);
+        }
+        read(due);
+        for (int n = 0; n < currentCount; n++) {
+            due.owner(owners[current[n]]).pairs.extendHead(due.pairs[current[n]], 1, terms[n]);
+        }
+        for (int n = 0, at = currentCount; n < behindCount; n++) {
+            int i = behind[n];
+            at = takeHead(due, i, at);
+            if ((lacks[i] & LACKS_TAIL) != 0) {
+                due.owner(owners[i]).pairs.setTail(due.pairs[i], head, terms, at, tail);
                 at += tail;
             }
         }
-        return count;
     }
 
     /** Completes the heads of pairs left from the epoch before, which are now the key's newest block. */
-    void readLastHeads(Forecast forecast, int[] listed, int count) {
-        Pairs pairs = forecast.pairs;
-        touchEnds(listSlots(pairs, listed, count, horizon.period()));
-        for (int i = 0; i < count; i++) {
-            int missing = horizon.period() - pairs.headRead(listed[i]);
-            queue(pairs.slot(listed[i]), index.tail() + horizon.keyTicks() - missing, missing);
+    void readLastHeads(Listing carried) {
+        int end = index.tail() + horizon.keyTicks();
+        survey(carried, horizon.period(), 0);
+        sortByLack(carried.size, 0);
+        touchRings(carried, end - horizon.period(), end - 1);
+        reserve(behindCount * horizon.period());
+        for (int n = 0; n < behindCount; n++) {
+            int i = behind[n];
+            queue(carried.owner(owners[i]), slots[i], end - lacks[i] / ONE_TERM, lacks[i] / ONE_TERM);
         }
-        read(forecast);
-        int at = 0;
-        for (int i = 0; i < count; i++) {
-            at = takeHead(pairs, listed[i], horizon.period(), at);
+        read(carried);
+        for (int n = 0, at = 0; n < behindCount; n++) {
+            at = takeHead(carried, behind[n], at);
+        }
+    }
+
+    /** For one owner's pairs. It also names their vehicles. */
+    void readKeys(Listing unread) {
+        Forecast forecast = unread.owner(0);
+        survey(unread, 0, 0);
+        touchKeys(unread);
+        reserve(unread.size * horizon.keyTicks());
+        for (int i = 0; i < unread.size; i++) {
+            queue(forecast, slots[i], index.tail(), horizon.keyTicks());
+        }
+        read(unread);
+        for (int i = 0; i < unread.size; i++) {
+            long vehicle = forecast.leavesOut(paths.vehicle(slots[i])) ? Pairs.LEFT_OUT : paths.vehicle(slots[i]);
+            forecast.pairs.setKey(unread.pairs[i], vehicle, terms, i * horizon.keyTicks(), horizon.period());
         }
     }
 
     /** Corrects the listed pairs' newest terms, which were read before the last load, from this point of the rider. */
-    void correctNewest(Pairs pairs, int[] listed, int count, long riderBefore, boolean pathsToo) {
+    void correctNewest(Forecast forecast, int[] listed, int count, long riderBefore, boolean pathsToo) {
+        Pairs pairs = forecast.pairs;
         reserve(2 * count);
         for (int i = 0; i < count; i++) {
             int slot = pairs.slot(listed[i]);
             riderPoints[i] = riderBefore;
             pathPoints[i] = pathsToo ? paths.latestBeforeLoad(slot) : paths.latest(slot);
-            riderPoints[count + i] = rider.latest();
+            riderPoints[count + i] = forecast.rider.latest();
             pathPoints[count + i] = paths.latest(slot);
         }
         between(riderPoints, pathPoints, 2 * count, terms);
@@ -119,64 +157,89 @@ final class TermReader {
         }
     }
 
-    void readKeys(Forecast forecast, int[] listed, int count) {
-        listSlots(forecast.pairs, listed, count, 0);
-        for (int at = 0; at < horizon.window(); at += 2 * Prefetch.LONGS_PER_LINE) {
-            int next = Math.min(at + Prefetch.LONGS_PER_LINE, horizon.window() - 1);
-            prefetch.keep(paths.touch(slots, count, at, next) + rider.point(at) + rider.point(next));
+    /** Notes each listed pair's slot and owner, and what it lacks of a head this long and, if wanted, of its tail. */
+    private void survey(Listing listing, int head, int tailWanted) {
+        int room = listing.size + listing.ownerCount() + 1;
+        if (room > slots.length) {
+            slots = new int[2 * room];
+            owners = new int[2 * room];
+            lacks = new int[2 * room];
+            latest = new long[2 * room];
+            current = new int[2 * room];
+            behind = new int[2 * room];
+            rings = new int[2 * room];
         }
-        for (int i = 0; i < count; i++) {
-            queue(forecast.pairs.slot(listed[i]), index.tail(), horizon.keyTicks());
-        }
-        read(forecast);
-        for (int i = 0; i < count; i++) {
-            forecast.pairs.setKey(listed[i], terms, i * horizon.keyTicks(), horizon.period());
+        for (int owner = 0; owner < listing.ownerCount(); owner++) {
+            Pairs pairs = listing.owner(owner).pairs;
+            for (int i = listing.start(owner); i < listing.end(owner); i++) {
+                int pair = listing.pairs[i];
+                slots[i] = pairs.slot(pair);
+                owners[i] = owner;
+                lacks[i] = (head - pairs.headRead(pair)) * ONE_TERM + (pairs.tailRead(pair) ? 0 : tailWanted);
+            }
         }
     }
 
-    /** Fills {@link #slots}, and {@link #behind} with those that lack the tail or this much of the head. */
-    private int listSlots(Pairs pairs, int[] listed, int count, int head) {
-        if (count >= slots.length) {
-            slots = new int[2 * count];
-            behind = new int[2 * count];
-            latest = new long[2 * count];
-        }
-        int behindCount = 0;
+    /** Without branches, as they would often be mispredicted. */
+    private void sortByLack(int count, int lackOfCurrent) {
+        int currents = 0;
+        int behinds = 0;
         for (int i = 0; i < count; i++) {
-            slots[i] = pairs.slot(listed[i]);
-            behind[behindCount] = slots[i];
-            behindCount += pairs.headRead(listed[i]) < head || !pairs.tailRead(listed[i]) ? 1 : 0;
+            int differs = -(lacks[i] ^ lackOfCurrent) >>> 31;
+            current[currents] = i;
+            behind[behinds] = i;
+            currents += 1 - differs;
+            behinds += differs & -lacks[i] >>> 31;
         }
-        return behindCount;
+        currentCount = currents;
+        behindCount = behinds;
     }
 
-    /** In a ring the head and the tail are next to each other. */
-    private void touchEnds(int behindCount) {
+    private void touchRings(Listing listing, int first, int last) {
         if (behindCount > 0) {
-            int firstOfHead = horizon.window() - Math.max(1, index.head());
-            int lastOfTail = Math.max(0, index.tail() - 1);
-            long words = rider.point(firstOfHead) + rider.point(lastOfTail);
-            prefetch.keep(words + paths.touch(behind, behindCount, firstOfHead, lastOfTail));
+            for (int n = 0; n < behindCount; n++) {
+                rings[n] = slots[behind[n]];
+            }
+            prefetch.keep(paths.touch(rings, withRiders(listing, behindCount), first, last));
         }
     }
 
-    private int takeHead(Pairs pairs, int pair, int head, int at) {
-        int missing = head - pairs.headRead(pair);
-        long sum = 0;
-        for (int i = at; i < at + missing; i++) {
-            sum += terms[i];
+    private void touchKeys(Listing unread) {
+        long words = 0;
+        for (int i = 0; i < unread.size; i++) {
+            rings[i] = slots[i];
+            words += paths.vehicle(slots[i]);
         }
-        pairs.extendHead(pair, head, sum);
+        int count = withRiders(unread, unread.size);
+        for (int at = 0; at < horizon.window(); at += 2 * Prefetch.LONGS_PER_LINE) {
+            words += paths.touch(rings, count, at, Math.min(at + Prefetch.LONGS_PER_LINE, horizon.window() - 1));
+        }
+        prefetch.keep(words);
+    }
+
+    /** Adds the owners' riders to this many {@link #rings}, and returns the new number. */
+    private int withRiders(Listing listing, int count) {
+        for (int owner = 0; owner < listing.ownerCount(); owner++) {
+            rings[count] = listing.owner(owner).rider.slot();
+            count += rings[count] == Engine.ABSENT ? 0 : 1;
+        }
+        return count;
+    }
+
+    private int takeHead(Listing listing, int i, int at) {
+        int missing = lacks[i] / ONE_TERM;
+        long sum = 0;
+        for (int term = at; term < at + missing; term++) {
+            sum += terms[term];
+        }
+        listing.owner(owners[i]).pairs.extendHead(listing.pairs[i], missing, sum);
         return at + missing;
     }
 
-    private void queue(int slot, int from, int count) {
-        if (count > 0) {
-            reserve(count);
-            rider.copy(from, count, riderPoints, queued);
-            paths.copy(slot, from, count, pathPoints, queued);
-            queued += count;
-        }
+    private void queue(Forecast forecast, int slot, int from, int count) {
+        forecast.rider.copy(from, count, riderPoints, queued);
+        paths.copy(slot, from, count, pathPoints, queued);
+        queued += count;
     }
 
     private void reserve(int count) {
@@ -187,9 +250,9 @@ final class TermReader {
         }
     }
 
-    private void read(Forecast forecast) {
+    private void read(Listing listing) {
         budget.spend(queued);
-        if (forecast.distant) {
+        if (listing.ownerCount() == 1 && listing.owner(0).distant) {
             readBySource();
         } else if (queued > 0) {
             distances.between(riderPoints, 0, pathPoints, 0, queued, terms);

@@ -1,7 +1,7 @@
 package io.tailwatch.matching;
 
 import java.util.Arrays;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,15 +9,13 @@ import org.jspecify.annotations.Nullable;
  * continues the one that the forecast is for. Sharing is safe because any sequence of searches gives exact answers.
  */
 final class Tracker {
-    static final long[] NO_POINTS = {};
-
     private final PathStore paths;
     private final int window;
     private final int k;
     private final Forecast forecast;
+    private final Rider rider;
+    private final ReentrantLock lock = new ReentrantLock();
     private long searchedTick = Long.MIN_VALUE;
-    private int riderSlot = Engine.ABSENT;
-    private long[] remoteRider = NO_POINTS;
 
     // The last answer, which stands until the next load, and its work; or null, and the budget that was too small.
     private @Nullable Matches answer;
@@ -35,11 +33,15 @@ final class Tracker {
     /** How many open watches share it. */
     int watches;
 
+    /** Where the last {@link Convoy} that it joined keeps its answer. */
+    int seat;
+
     Tracker(PathStore paths, Horizon horizon, int k, long[] leftOut) {
         this.paths = paths;
         window = horizon.window();
         this.k = k;
-        forecast = new Forecast(horizon, leftOut);
+        forecast = new Forecast(paths, horizon, leftOut);
+        rider = forecast.rider;
     }
 
     /** The points are used only if the slot is {@link Engine#ABSENT}. Null if the budget runs out. */
@@ -49,37 +51,43 @@ final class Tracker {
         if (workUnderWay > budget.work()) {
             return null;
         }
-        synchronized (this) {
+        lock.lock();
+        try {
             if (slot == Engine.ABSENT) {
                 followRemote(search, riderPoints);
-            } else if (slot != riderSlot) {
+            } else if (slot != rider.slot()) {
                 startOver(slot, 0);
             }
             return watches > 1 ? sharedAnswer(search, limitDm, budget) : answer(search, limitDm, budget);
+        } finally {
+            lock.unlock();
         }
     }
 
     private void followRemote(Search search, long[] points) {
         if (!continues(points)) {
             startOver(Engine.ABSENT, window);
-        } else if (searchedTick == paths.tick() && points[window - 1] != remoteRider[window - 1]) {
-            search.rider().become(Engine.ABSENT, points);
-            search.followRider(forecast, remoteRider[window - 1]);
+            System.arraycopy(points, 0, rider.remotePoints(), 0, window);
+            return;
+        }
+        long before = rider.latest();
+        System.arraycopy(points, 0, rider.remotePoints(), 0, window);
+        if (searchedTick == paths.tick() && rider.latest() != before) {
+            search.followRider(forecast, before);
             answerLoad = Forecast.UNKNOWN;
             fragile = true;
         }
-        System.arraycopy(points, 0, remoteRider, 0, window);
     }
 
     private void startOver(int slot, int remotePoints) {
         fragile = true;
         forecast.forget();
         answerLoad = Forecast.UNKNOWN;
-        riderSlot = slot;
-        remoteRider = new long[remotePoints];
+        rider.become(slot, new long[remotePoints]);
     }
 
     private boolean continues(long[] points) {
+        long[] remoteRider = rider.remotePoints();
         if (remoteRider.length == 0 || searchedTick > paths.tick() || searchedTick <= paths.tick() - window) {
             return false;
         }
@@ -106,20 +114,59 @@ final class Tracker {
     }
 
     private @Nullable Matches answer(Search search, long limitDm, Budget budget) {
-        if (searchedTick != paths.tick()) {
-            searchedTick = paths.tick();
-            standsBelow = Pairs.NEVER;
-            fragile = false;
-        }
-        search.rider().become(riderSlot, remoteRider);
+        enterTick();
         Matches matches = search.run(forecast, k, limitDm, budget);
         fragile |= forecast.floorsCount(searchedTick);
         return matches;
     }
 
+    private void enterTick() {
+        if (searchedTick != paths.tick()) {
+            searchedTick = paths.tick();
+            standsBelow = Pairs.NEVER;
+            fragile = false;
+        }
+    }
+
+    /**
+     * Locks it for a {@link Convoy}, if this is the tick's first search for an ordinary rider in this region and nobody
+     * else is making it. Then call {@link #leaveConvoy}.
+     */
+    boolean joinConvoy(long generation) {
+        if (!lock.tryLock()) {
+            return false;
+        }
+        boolean local = rider.slot() != Engine.ABSENT && !rider.gone();
+        if (awaitsSearch() && local && forecast.generation == generation && forecast.ordinary()) {
+            enterTick();
+            return true;
+        }
+        lock.unlock();
+        return false;
+    }
+
+    void leaveConvoy() {
+        fragile |= forecast.floorsCount(searchedTick);
+        lock.unlock();
+    }
+
+    /** Whether it was searched in the tick before, and not yet in this one. */
+    boolean awaitsSearch() {
+        return searchedTick == paths.tick() - 1;
+    }
+
+    /** Starts loading its state; see {@link Prefetch}. Safe while another thread searches. */
+    long touch() {
+        return (lock.isLocked() ? 1 : 0)
+                + forecast.guard
+                + forecast.sleepers.touch()
+                + forecast.pairs.touch()
+                + forecast.sketch.centre()
+                + rider.slot();
+    }
+
     /** Only for a tracker that was searched in the tick that has just been loaded again. */
     void followLoad(Search search) {
-        search.rider().become(riderSlot, remoteRider);
         long lowest = search.followLoad(forecast, new Budget(Budget.ordinaryWork(k, window), () -> false));
         standsBelow = fragile ? Reviser.EVERYTHING : Math.min(standsBelow, lowest);
     }
@@ -132,21 +179,13 @@ final class Tracker {
         return standsBelow;
     }
 
-    /** Only for a tracker that was searched in the loaded tick. A costly plan is left to the next search. */
-    void plan(Search search, BooleanSupplier hurry) {
+    /** Its forecast is about to move on to the next epoch. */
+    void leaveEpoch() {
         fragile = true;
-        if (riderSlot == Engine.ABSENT || paths.holds(riderSlot)) {
-            search.rider().become(riderSlot, remoteRider);
-            search.plan(forecast, new Budget(Budget.ordinaryWork(k, window), hurry));
-        }
     }
 
     long searchedTick() {
         return searchedTick;
-    }
-
-    int riderSlot() {
-        return riderSlot;
     }
 
     Forecast forecast() {

@@ -1,6 +1,5 @@
 package io.tailwatch.matching;
 
-import io.tailwatch.roads.distance.Landmarks;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
@@ -16,23 +15,37 @@ final class VectorLaneGaps implements LaneGaps {
     public int sum(short[] rider, int riderAt, short[] paths, int at, int blocks) {
         int sum = 0;
         for (int block = 0; block < blocks; block += BLOCKS.length()) {
-            ShortVector highest = ShortVector.zero(BLOCKS);
-            ShortVector lowest = highest;
-            for (int lane = 0; lane < Landmarks.LANES; lane++) {
-                int i = lane * blocks + block;
-                ShortVector gaps = ShortVector.fromArray(BLOCKS, rider, riderAt + i)
-                        .sub(ShortVector.fromArray(BLOCKS, paths, at + i));
-                highest = highest.max(gaps);
-                lowest = lowest.min(gaps);
-            }
-            ShortVector widest =
-                    highest.max(lowest.max((short) -Short.MAX_VALUE).neg());
-
-            int unused = Math.max(0, block + BLOCKS.length() - blocks);
-            IntVector twos = widest.and(ShortVector.fromArray(BLOCKS, ONES_THEN_ZEROS, unused))
-                    .reinterpretAsInts();
-            sum += twos.and(0xFFFF).add(twos.lanewise(VectorOperators.LSHR, 16)).reduceLanes(VectorOperators.ADD);
+            sum += sumEight(
+                    rider, riderAt + block, paths, at + block, blocks, Math.max(0, block + BLOCKS.length() - blocks));
         }
         return sum;
+    }
+
+    /**
+     * Written out, as the compiler may lose the class of a vector that is carried round a loop. It then boxes every
+     * vector here, for the life of the process. For the same reason no helper returns one.
+     */
+    private static int sumEight(short[] rider, int from, short[] paths, int at, int step, int unused) {
+        ShortVector a = ShortVector.fromArray(BLOCKS, rider, from).sub(ShortVector.fromArray(BLOCKS, paths, at));
+        ShortVector b =
+                ShortVector.fromArray(BLOCKS, rider, from + step).sub(ShortVector.fromArray(BLOCKS, paths, at + step));
+        ShortVector c = ShortVector.fromArray(BLOCKS, rider, from + 2 * step)
+                .sub(ShortVector.fromArray(BLOCKS, paths, at + 2 * step));
+        ShortVector d = ShortVector.fromArray(BLOCKS, rider, from + 3 * step)
+                .sub(ShortVector.fromArray(BLOCKS, paths, at + 3 * step));
+        ShortVector e = ShortVector.fromArray(BLOCKS, rider, from + 4 * step)
+                .sub(ShortVector.fromArray(BLOCKS, paths, at + 4 * step));
+        ShortVector f = ShortVector.fromArray(BLOCKS, rider, from + 5 * step)
+                .sub(ShortVector.fromArray(BLOCKS, paths, at + 5 * step));
+        ShortVector g = ShortVector.fromArray(BLOCKS, rider, from + 6 * step)
+                .sub(ShortVector.fromArray(BLOCKS, paths, at + 6 * step));
+        ShortVector h = ShortVector.fromArray(BLOCKS, rider, from + 7 * step)
+                .sub(ShortVector.fromArray(BLOCKS, paths, at + 7 * step));
+        ShortVector highest = a.max(b).max(c.max(d)).max(e.max(f).max(g.max(h)));
+        ShortVector lowest = a.min(b).min(c.min(d)).min(e.min(f).min(g.min(h)));
+        IntVector twos = highest.max(lowest.max((short) -Short.MAX_VALUE).neg())
+                .and(ShortVector.fromArray(BLOCKS, ONES_THEN_ZEROS, unused))
+                .reinterpretAsInts();
+        return twos.and(0xFFFF).add(twos.lanewise(VectorOperators.LSHR, 16)).reduceLanes(VectorOperators.ADD);
     }
 }

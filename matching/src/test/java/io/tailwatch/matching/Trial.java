@@ -110,6 +110,7 @@ final class Trial {
         int oneIn = 1 << random.nextInt(9);
         regions.advance(batch, _ -> random.nextInt(4) == 0, _ -> random.nextInt(oneIn) == 0);
         for (int loadsLeft = 1 + random.nextInt(5) / 3; loadsLeft > 0; loadsLeft--) {
+            expectSome();
             watched.stream().filter(_ -> random.nextInt(5) > 0).forEach(this::searchDraft);
             boolean last = loadsLeft == 1;
             boolean moving = random.nextInt(4) == 0;
@@ -160,11 +161,24 @@ final class Trial {
     }
 
     private void checkAll(long tick, Map<Query, Result> truths) {
+        expectSome();
         for (Watched each : watched) {
             boolean resting = each.query.id() % 3 == 2 && (tick % 30 > 17 || random.nextInt(3) == 0);
             if (!resting) {
                 check(each, truths.computeIfAbsent(each.query, query -> oracle.answer(query, tick)));
             }
+        }
+    }
+
+    /** Announces searches, whether or not they follow. */
+    private void expectSome() {
+        for (int region = 0; region < 2; region++) {
+            int side = region;
+            regions.engine(region)
+                    .expect(watched.stream()
+                            .filter(_ -> random.nextInt(4) > 0)
+                            .map(each -> each.watches[side])
+                            .toList());
         }
     }
 

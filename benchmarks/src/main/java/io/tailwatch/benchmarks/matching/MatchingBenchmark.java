@@ -55,6 +55,12 @@ public final class MatchingBenchmark implements Callable<Integer> {
     @Option(names = "--queries")
     private int queries = 50_000;
 
+    @Option(names = "--seed")
+    private long seed = 1;
+
+    @Option(names = "--span", description = "Ticks to a line.")
+    private int span = 10;
+
     @Option(names = "--k")
     private int k = 10;
 
@@ -86,7 +92,7 @@ public final class MatchingBenchmark implements Callable<Integer> {
     public Integer call() throws IOException {
         RoadIndex roads = RoadIndexes.open(graph);
         Window window = new Window(60);
-        Traffic traffic = new Traffic(roads.graph(), scenario, vehicles, queries, 1);
+        Traffic traffic = new Traffic(roads.graph(), scenario, vehicles, queries, seed);
         Oracle oracle = new Oracle(roads.graph(), window.size());
         ShardSet shards = new ShardSet(roads, window, TimedLoad.SHARDS);
         List<Run> runs = designs.stream()
@@ -98,6 +104,7 @@ public final class MatchingBenchmark implements Callable<Integer> {
             PositionBatch batch = next.join();
             next = CompletableFuture.supplyAsync(() -> traffic.next(batch.tick() + 1));
             shards.close(batch);
+            next.join();
             if (samples > 0 && tick > lastTick - 2 * window.size()) {
                 oracle.add(batch);
             }
@@ -137,6 +144,7 @@ public final class MatchingBenchmark implements Callable<Integer> {
         private final Cpu meter = new Cpu(threads);
         private final long[] phaseNanos = new long[3];
         private long slowestSearchNanos;
+        private long planBytes;
         private long lookupsBefore;
         private int ticksTotalled;
 
@@ -167,9 +175,11 @@ public final class MatchingBenchmark implements Callable<Integer> {
             long searchNanos = search(tick);
             phaseNanos[1] += searchNanos;
             slowestSearchNanos = Math.max(slowestSearchNanos, searchNanos);
+            long allocated = Cpu.allocatedBytes();
             phaseNanos[2] += meter.total(() -> engine.plan(meter, () -> false));
+            planBytes += Cpu.allocatedBytes() - allocated;
             ticksTotalled++;
-            if ((tick + 1) % window.period() == 0) {
+            if ((tick - firstTick) % span == 0) {
                 report(tick);
             }
         }
@@ -198,7 +208,7 @@ public final class MatchingBenchmark implements Callable<Integer> {
         private void report(int tick) {
             double perTickMs = 1e-6 / ticksTotalled;
             System.out.printf(
-                    "%s to tick %3d, CPU ms a tick: load %6.1f search %6.1f (worst %5.0f) plan %6.1f total %6.1f; %.2fM lookups%n",
+                    "%s to tick %3d, CPU ms a tick: load %6.1f search %6.1f (worst %5.0f) plan %6.1f total %6.1f; %.2fM lookups; %.1f MB allocated by plans%n",
                     design,
                     tick,
                     phaseNanos[0] * perTickMs,
@@ -206,7 +216,9 @@ public final class MatchingBenchmark implements Callable<Integer> {
                     slowestSearchNanos * 1e-6,
                     phaseNanos[2] * perTickMs,
                     Arrays.stream(phaseNanos).sum() * perTickMs,
-                    (engine.lookups() - lookupsBefore) * perTickMs);
+                    (engine.lookups() - lookupsBefore) * perTickMs,
+                    planBytes * perTickMs);
+            planBytes = 0;
             lookupsBefore = engine.lookups();
             Arrays.fill(phaseNanos, 0);
             slowestSearchNanos = 0;

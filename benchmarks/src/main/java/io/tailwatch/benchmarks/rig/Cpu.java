@@ -26,6 +26,11 @@ public final class Cpu implements Workers {
         return THREADS.getCurrentThreadCpuTime() - start;
     }
 
+    /** The bytes that all threads have allocated so far. */
+    public static long allocatedBytes() {
+        return ((com.sun.management.ThreadMXBean) THREADS).getTotalThreadAllocatedBytes();
+    }
+
     /** Runs a task for each account, several at once, and charges each with its own time. */
     public static void charge(long[] accounts, IntConsumer task) {
         IntStream.range(0, accounts.length).parallel().forEach(i -> accounts[i] += nanos(() -> task.accept(i)));

@@ -71,6 +71,11 @@ final class LandmarkTable implements Landmarks {
         }
     }
 
+    @Override
+    public int touch(long point) {
+        return records.get(JAVA_INT_UNALIGNED, Point.edge(point) * RECORD);
+    }
+
     private int lane(long point, int lane) {
         long at = Point.edge(point) * RECORD + (long) lane * Integer.BYTES;
         int offset = Math.min(Point.offset(point), CAP);

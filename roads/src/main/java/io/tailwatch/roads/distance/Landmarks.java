@@ -1,5 +1,7 @@
 package io.tailwatch.roads.distance;
 
+import java.util.Arrays;
+
 /**
  * Road distances to a few far-apart nodes, one a lane. Each lane f lies in {@code [0, 2^30]} and has
  * {@code |f(p) - f(q)| <= distance(p, q)} exactly, so over any ticks {@code |sum f(p) - sum f(q)|} is a floor for the
@@ -14,6 +16,17 @@ public interface Landmarks {
     /** Adds the point's lanes to {@code sums[at]} up to {@code sums[at + LANES - 1]}. */
     void add(long point, int[] sums, int at);
 
-    /** The same, for sums that must not wrap. */
+    /** Sets the lanes of each of the first blocks of {@code period} points to their sums. */
+    default void sum(long[] points, int blocks, int period, int[] sums) {
+        Arrays.fill(sums, 0, blocks * LANES, 0);
+        for (int i = 0; i < blocks * period; i++) {
+            add(points[i], sums, i / period * LANES);
+        }
+    }
+
+    /** Reads a word of what the point's lanes are made from, so that a later call finds it in the cache. */
+    int touch(long point);
+
+    /** Like {@link #add(long, int[], int)}, for sums that must not wrap. */
     void add(long point, long[] sums, int at);
 }

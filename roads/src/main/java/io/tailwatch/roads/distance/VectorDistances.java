@@ -18,7 +18,7 @@ import jdk.incubator.vector.VectorSpecies;
  */
 final class VectorDistances implements Distances {
     private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
-    private static final int BATCH = 128;
+    private static final int BATCH = 512;
     /** First to first, first to last, last to first, last to last. */
     private static final int CORNERS = 4;
 
@@ -166,7 +166,8 @@ final class VectorDistances implements Distances {
 
     /** Answers -1 where a corner is missing, and returns whether none was. */
     private boolean measure(int count) {
-        LongVector anyMissing = LongVector.zero(LONGS);
+        // Not a vector: the compiler may lose the class of one that is carried round a loop, and then boxes it.
+        boolean anyMissing = false;
         for (int i = 0; i < count; i += LONGS.length()) {
             LongVector span = LongVector.fromArray(LONGS, spans, 0, runOfPair, i);
             LongVector otherSpan = LongVector.fromArray(LONGS, otherSpans, 0, runOfPair, i);
@@ -192,9 +193,9 @@ final class VectorDistances implements Distances {
             LongVector answer =
                     direct.min(fromFirst.add(x)).min(fromLast.add(restX)).blend(-1, four.eq(-1));
             answer.intoArray(answers, i);
-            anyMissing = anyMissing.or(answer);
+            anyMissing |= answer.eq(-1).anyTrue();
         }
-        return !anyMissing.eq(-1).anyTrue();
+        return !anyMissing;
     }
 
     private void measureMissing(int count) {

@@ -3,6 +3,7 @@ package io.tailwatch.roads.distance;
 import io.tailwatch.roads.Point;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorSpecies;
 
@@ -32,6 +33,22 @@ final class VectorLandmarks implements Landmarks {
                     .add(IntVector.fromArray(INTS, sums, at + lane))
                     .intoArray(sums, at + lane);
         }
+    }
+
+    @Override
+    public void sum(long[] points, int blocks, int period, int[] sums) {
+        Arrays.fill(sums, 0, blocks * LANES, 0);
+        // One point of every block in turn, so that no addition waits for the one before it.
+        for (int first = 0; first < period; first++) {
+            for (int block = 0; block < blocks; block++) {
+                add(points[block * period + first], sums, block * LANES);
+            }
+        }
+    }
+
+    @Override
+    public int touch(long point) {
+        return scalar.touch(point);
     }
 
     @Override
