@@ -27,6 +27,7 @@ import io.tailwatch.server.results.ResultStore;
 import io.tailwatch.server.runs.RunParts;
 import io.tailwatch.server.runs.Runs;
 import io.tailwatch.server.runs.WarmUp;
+import io.tailwatch.server.steering.Growth;
 import io.tailwatch.server.steering.Steering;
 import io.vertx.core.Vertx;
 import java.nio.file.Path;
@@ -130,7 +131,7 @@ public final class Server implements AutoCloseable {
                                 && !isReplaying(self, view, log)
                                 && !view.layout().plans().isEmpty(),
                         status::get,
-                        adminOf(control),
+                        adminOf(control, liveness, groups),
                         registry,
                         identity.keys(),
                         identity.tokens())));
@@ -153,10 +154,11 @@ public final class Server implements AutoCloseable {
         return view.layout().withoutRegion().contains(self.id()) && log.isBehind();
     }
 
-    private static Admin adminOf(Control control) {
+    private static Admin adminOf(Control control, Liveness liveness, RatisGroups groups) {
         return new Admin() {
             @Override
             public CompletableFuture<Void> addMember(Member member) {
+                Growth.requireRoomFor(member, liveness.members(), liveness::isUp, groups::holdsReplicas);
                 return control.submit(new Command.AddMember(member));
             }
 
