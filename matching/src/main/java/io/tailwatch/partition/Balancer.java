@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  */
 public final class Balancer {
     /** Nothing moves until a server is expected to be this far above the mean, so noise causes no moves. */
-    static final double TOLERATED_STRAIN = 1.05;
+    static final double TOLERATED_STRAIN = 1.03;
 
     static final double URGENT_STRAIN = 1.15;
 

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  */
 final class Leveller {
     /** A server is left alone once its strain is down to this. */
-    private static final double LEVEL_ENOUGH = 1.02;
+    private static final double LEVEL_ENOUGH = 1.01;
 
     /** Prices, as the cost that could be moved instead. */
     private static final double NEW_RANGE_PRICE = 0.15;
