@@ -4,9 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.TailwatchClient;
-import io.tailwatch.control.Command;
 import io.tailwatch.control.Control;
-import io.tailwatch.control.MapPlan;
 import io.tailwatch.harness.Ports;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Outcome;
@@ -17,7 +15,6 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.net.ClusterConfig;
 import io.tailwatch.net.Member;
-import io.tailwatch.paths.RegionMap;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.city.CityGenerator;
@@ -28,7 +25,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -137,7 +133,6 @@ class ForcedMapsTest {
         assertThat(event.results().stream().map(Result::toString)).containsExactlyElementsOf(expected.get(tick));
     }
 
-    /** Gives every range to the next server. Empty if the leader planned a map of its own at that moment. */
     private Optional<Long> rotateRegions(long fromTick) {
         // A server that has just started again may not have heard of any map yet.
         Control control = running.values().stream()
@@ -145,17 +140,7 @@ class ForcedMapsTest {
                 .filter(each -> !each.view().layout().plans().isEmpty())
                 .findFirst()
                 .orElseThrow();
-        RegionMap old = control.view().layout().latestPlan().orElseThrow().map();
-        List<Integer> servers = Arrays.stream(old.servers()).boxed().toList();
-        int[] owners = Arrays.stream(old.owners())
-                .map(owner -> servers.get((servers.indexOf(owner) + 1) % servers.size()))
-                .toArray();
-        MapPlan plan = new MapPlan(
-                fromTick, new RegionMap(old.number() + 1, old.servers(), old.keys(), old.vehicles(), owners));
-        control.submit(new Command.Plan(plan, false)).exceptionally(_ -> null).join();
-        return control.view().layout().plans().contains(plan)
-                ? Optional.of(plan.map().number())
-                : Optional.empty();
+        return ForcedMaps.rotate(control, fromTick);
     }
 
     private List<URI> configure() throws IOException {

@@ -31,6 +31,11 @@ import org.jspecify.annotations.Nullable;
  * @param seed decides the traffic and the faults, but not the servers' timing
  */
 public record FaultTest(Path graphFolder, Path folder, Load.Size size, long seed) {
+    /** Faults that are over when it returns. */
+    public interface Mischief {
+        void run() throws IOException, InterruptedException;
+    }
+
     private Path historyFile() {
         return folder.resolve("history.jsonl.gz");
     }
@@ -64,14 +69,21 @@ public record FaultTest(Path graphFolder, Path folder, Load.Size size, long seed
 
     /** Loads a running cluster while someone else injects faults, which must be over when the time is. */
     public void watch(ClientOptions cluster, Duration time) throws IOException, InterruptedException {
+        watch(cluster, () -> {
+            Progress.note("The load is running, for " + time.toSeconds() + " s.");
+            Thread.sleep(time);
+        });
+    }
+
+    /** Loads a running cluster for as long as the caller's own faults take. */
+    public void watch(ClientOptions cluster, Mischief faults) throws IOException, InterruptedException {
         RoadGraph graph = GraphFolder.read(graphFolder);
         try (History history = newHistory();
                 Wire wire = new Wire(cluster);
                 Load load = new Load(wire, graph, size, seed, false, history)) {
             long startMs = System.currentTimeMillis();
             load.start();
-            Progress.note("The load is running, for " + time.toSeconds() + " s.");
-            Thread.sleep(time);
+            faults.run();
             load.awaitRecovery("the whole run", startMs);
             load.finish();
         }

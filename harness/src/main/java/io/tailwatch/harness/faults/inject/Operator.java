@@ -72,6 +72,14 @@ public final class Operator {
                 .findFirst();
     }
 
+    /** Whether the server answers, is ready, and finds itself in the current map. */
+    public boolean hasRegion(int server) throws InterruptedException {
+        Exchange status = wire.call(server, "GET", "/v1/status", TIMEOUT);
+        return status.isOk()
+                && unready(server).isEmpty()
+                && Roles.ids(Replies.json(status).path("map").path("servers")).contains(server);
+    }
+
     void awaitReady(int server) throws StuckException, InterruptedException {
         await("for server " + server + " to be ready", () -> unready(server));
     }
