@@ -105,12 +105,9 @@ final class MapPlanner {
         if (!silent.isEmpty()) {
             return Optional.empty();
         }
-        // With nothing at stake, or results stale already, a rehearsal would only hold up balancing.
-        boolean joinAtOnce =
-                !hasDeadlines || isEmpty(latest.map()) || Progress.lags(liveness, latest.map(), currentTick - 2);
         long fromTick = Cadence.firstTick(window, currentTick + LEAD_TICKS);
         if (newest.rehearsal()) {
-            return afterRehearsal(newest, latest, joinAtOnce).map(map -> planned(fromTick, map.renumbered(number)));
+            return afterRehearsal(newest, latest, joinsAtOnce(latest, currentTick)).map(map -> planned(fromTick, map.renumbered(number)));
         }
         if (latest.fromTick() > currentTick) {
             return Optional.empty();
@@ -119,7 +116,7 @@ final class MapPlanner {
                 .filter(server -> !layout.membership().retiring().contains(server)
                         && (latest.includes(server) || isSteady(server)))
                 .toArray();
-        boolean rehearse = !joinAtOnce && Arrays.stream(wanted).anyMatch(server -> !latest.includes(server));
+        boolean rehearse = Arrays.stream(wanted).anyMatch(server -> !latest.includes(server)) && !joinsAtOnce(latest, currentTick);
         if (wanted.length == 0 || (Arrays.equals(wanted, latest.map().servers()) && !takeFreshReports(latest))) {
             return Optional.empty();
         }
@@ -129,6 +126,11 @@ final class MapPlanner {
         rehearsalNanos = System.nanoTime();
         return balancer.next(latest.map(), profiles(latest.map()), wanted, Cadence.toleratedStrain(window, fromTick))
                 .map(map -> planned(rehearse ? MapPlan.REHEARSAL : fromTick, map));
+    }
+
+    /** With nothing at stake, or results stale already, a rehearsal would only hold up balancing. */
+    private boolean joinsAtOnce(MapPlan inForce, long currentTick) {
+        return !hasDeadlines || isEmpty(inForce.map()) || Progress.lags(liveness, inForce.map(), currentTick - 2);
     }
 
     private static Command.Plan planned(long fromTick, RegionMap map) {
