@@ -10,6 +10,9 @@ final class Costs {
     private static final float PAIR = 120;
     private static final float EXAMINED = 50;
 
+    /** Reading a probe and its rider's window, and writing the reply. */
+    private static final float PROBE = 2500;
+
     private Costs() {}
 
     static float[] predict(PathStore paths, PathIndex index, Horizon horizon, Collection<Tracker> trackers) {
@@ -35,7 +38,7 @@ final class Costs {
         if (forecast.rider.slot() != Engine.ABSENT) {
             costs[forecast.rider.slot()] += upkeep;
         } else if (pairs.size() > 0) {
-            each += upkeep / pairs.size();
+            each += (upkeep + PROBE) / pairs.size();
         }
         for (int pair = 0; pair < pairs.size(); pair++) {
             costs[pairs.slot(pair)] += each;

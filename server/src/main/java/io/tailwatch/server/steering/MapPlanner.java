@@ -107,7 +107,8 @@ final class MapPlanner {
         }
         long fromTick = Cadence.firstTick(window, currentTick + LEAD_TICKS);
         if (newest.rehearsal()) {
-            return afterRehearsal(newest, latest, joinsAtOnce(latest, currentTick)).map(map -> planned(fromTick, map.renumbered(number)));
+            return afterRehearsal(newest, latest, joinsAtOnce(latest, currentTick))
+                    .map(map -> planned(fromTick, map.renumbered(number)));
         }
         if (latest.fromTick() > currentTick) {
             return Optional.empty();
@@ -116,7 +117,8 @@ final class MapPlanner {
                 .filter(server -> !layout.membership().retiring().contains(server)
                         && (latest.includes(server) || isSteady(server)))
                 .toArray();
-        boolean rehearse = Arrays.stream(wanted).anyMatch(server -> !latest.includes(server)) && !joinsAtOnce(latest, currentTick);
+        boolean rehearse =
+                Arrays.stream(wanted).anyMatch(server -> !latest.includes(server)) && !joinsAtOnce(latest, currentTick);
         if (wanted.length == 0 || (Arrays.equals(wanted, latest.map().servers()) && !takeFreshReports(latest))) {
             return Optional.empty();
         }
