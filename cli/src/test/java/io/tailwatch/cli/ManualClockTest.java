@@ -6,9 +6,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.harness.ClusterSettings;
 import io.tailwatch.harness.LocalCluster;
+import io.tailwatch.harness.Stint;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
+import io.tailwatch.model.Result;
+import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +19,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,6 +65,38 @@ class ManualClockTest {
             assertThat(refused.err()).contains("another road graph");
         }
         assertThat(folder.resolve("other/index")).doesNotExist();
+    }
+
+    @Test
+    void anOpenEndedQueryCrossesSilencesOfAnyLength() throws IOException, InterruptedException {
+        Run.succeeding(folder, "graph generate --intersections 100 --seed 3 --out @/g");
+        var settings = new ClusterSettings(3, null, "manual", 3, 4, null, null, null);
+        List<Long> reported = List.of(0L, 150L, 151L, 300L, UNIX_TICK);
+        BlockingQueue<Result> early = new LinkedBlockingQueue<>();
+        BlockingQueue<Result> late = new LinkedBlockingQueue<>();
+        try (LocalCluster cluster = LocalCluster.startTemporary(folder.resolve("g"), settings, 1, Stint.LIGHT);
+                TailwatchClient client = new TailwatchClient(cluster.clientOptions())) {
+            client.addQuery(Query.of(7, 1, 10));
+            for (long tick : reported) {
+                var batch = new PositionBatch.Builder(tick);
+                batch.add(1, 0, 0);
+                batch.add(2, 0, 5);
+                client.send(batch.build()).join();
+            }
+            client.subscribeToFeed(Query.DEFAULT_FEED, 0, 400, (event, _) -> early.addAll(event.results()));
+            client.closeTick(UNIX_TICK + 10);
+            client.subscribeToQuery(7, UNIX_TICK - 10, (event, _) -> late.addAll(event.results()));
+
+            for (long tick : LongStream.concat(
+                            LongStream.rangeClosed(0, 400), LongStream.rangeClosed(UNIX_TICK - 10, UNIX_TICK + 10))
+                    .toArray()) {
+                Result result = (tick <= 400 ? early : late).take();
+                boolean live = reported.stream().anyMatch(at -> at <= tick && tick < at + 4);
+                assertThat(result.tick()).isEqualTo(tick);
+                assertThat(result.status()).as("tick %d", tick).isEqualTo(live ? Status.EXACT : Status.NO_PATH);
+                assertThat(result.scoresDm()).isEqualTo(live ? new long[] {20} : new long[0]);
+            }
+        }
     }
 
     @Test

@@ -26,19 +26,26 @@ import org.slf4j.LoggerFactory;
  * the apply thread.
  */
 final class PathService {
+    /** Ordinals are part of the wire format. */
+    enum Ask {
+        PATHS,
+        PATHS_EARLY,
+        SILENCE
+    }
+
     /** A request that waits for a seal. Whoever takes it out of {@link #held} answers it. */
     private static final class Read {
         final ShardMachine machine;
         final long tick;
-        final boolean early;
+        final Ask ask;
         final byte[] request;
         final CompletableFuture<byte[]> reply = new CompletableFuture<>();
         final long arrivedAt = System.nanoTime();
         long lastSeenOpenAt = arrivedAt;
 
-        Read(ShardMachine machine, long tick, boolean early, byte[] request) {
+        Read(ShardMachine machine, long tick, Ask ask, byte[] request) {
             this.machine = machine;
-            this.early = early;
+            this.ask = ask;
             this.tick = tick;
             this.request = request;
         }
@@ -98,15 +105,17 @@ final class PathService {
                         .factory());
     }
 
-    static byte[] request(int shard, long tick, boolean early, byte[] request) {
+    @SuppressWarnings("EnumOrdinal")
+    static byte[] request(int shard, long tick, Ask ask, byte[] request) {
         return new ByteWriter(request.length + 16)
                 .unsigned(shard)
                 .signed(tick)
-                .unsigned(early ? 1 : 0)
+                .unsigned(ask.ordinal())
                 .block(request)
                 .toArray();
     }
 
+    @SuppressWarnings("EnumOrdinal")
     CompletableFuture<byte[]> serve(byte[] bytes) {
         var in = new ByteReader(bytes);
         ShardMachine machine = replicas.get(in.unsignedInt());
@@ -114,7 +123,7 @@ final class PathService {
             return CompletableFuture.completedFuture(
                     PathAnswer.of(PathAnswer.Kind.ELSEWHERE).write());
         }
-        var read = new Read(machine, in.signed(), in.unsigned() == 1, in.block());
+        var read = new Read(machine, in.signed(), Ask.values()[in.unsignedInt()], in.block());
         // Added before looking at the seal, so that a seal in between finds it.
         held.add(read);
         answerIfSealed(read);
@@ -139,7 +148,7 @@ final class PathService {
             if (read.tick > closed) {
                 read.lastSeenOpenAt = now;
             }
-            if (read.early && isWorthADraft(read.machine.table(), read.tick)) {
+            if (read.ask == Ask.PATHS_EARLY && isWorthADraft(read.machine.table(), read.tick)) {
                 release(read);
             }
             answerIfSealed(read);
@@ -218,7 +227,17 @@ final class PathService {
         try {
             PathServer paths = read.machine.paths();
             return new PathAnswer(
-                    PathAnswer.Kind.PATHS, read.early ? paths.answerEarly(read.request) : paths.answer(read.request));
+                    PathAnswer.Kind.PATHS,
+                    switch (read.ask) {
+                        case PATHS -> paths.answer(read.request);
+                        case PATHS_EARLY -> paths.answerEarly(read.request);
+                        case SILENCE ->
+                            new ByteWriter(0)
+                                    .unsigned(read.machine
+                                            .table()
+                                            .firstNotSilent(new ByteReader(read.request).unsigned()))
+                                    .toArray();
+                    });
         } catch (PositionTable.ExpiredException e) {
             return new PathAnswer(
                     PathAnswer.Kind.EXPIRED, String.valueOf(e.getMessage()).getBytes(StandardCharsets.UTF_8));

@@ -42,6 +42,12 @@ public interface PositionLog {
         return readPaths(shard, tick, request);
     }
 
+    /**
+     * The first tick, from the given one on, for which a shard has or may have a position. Like {@link #readPaths}, it
+     * waits for a replica that has sealed the closed tick.
+     */
+    CompletableFuture<Long> firstNotSilent(int shard, long from, long closed);
+
     /** CPU nanoseconds that this server has spent answering {@link #readPaths}. */
     long readCpuNanos();
 }

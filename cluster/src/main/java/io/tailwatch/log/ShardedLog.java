@@ -2,6 +2,8 @@ package io.tailwatch.log;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine;
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.net.ClusterConfig;
 import io.tailwatch.net.Deadlines;
 import io.tailwatch.net.Liveness;
@@ -119,12 +121,21 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
 
     @Override
     public CompletableFuture<byte[]> readPaths(int shard, long tick, byte[] request) {
-        return pathReader.read(shard, PathService.request(shard, tick, false, request));
+        return pathReader.read(shard, PathService.request(shard, tick, PathService.Ask.PATHS, request));
     }
 
     @Override
     public CompletableFuture<byte[]> readPathsEarly(int shard, long tick, byte[] request) {
-        return pathReader.read(shard, PathService.request(shard, tick, true, request));
+        return pathReader.read(shard, PathService.request(shard, tick, PathService.Ask.PATHS_EARLY, request));
+    }
+
+    @Override
+    public CompletableFuture<Long> firstNotSilent(int shard, long from, long closed) {
+        byte[] request = new ByteWriter(0).unsigned(from).toArray();
+        var read = pathReader.read(shard, PathService.request(shard, closed, PathService.Ask.SILENCE, request));
+        CompletableFuture<Long> tick = read.thenApply(reply -> new ByteReader(reply).unsigned());
+        var _ = tick.whenComplete((_, _) -> read.cancel(false));
+        return tick;
     }
 
     @Override

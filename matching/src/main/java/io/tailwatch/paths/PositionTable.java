@@ -146,6 +146,18 @@ public final class PositionTable {
         return true;
     }
 
+    /** The first tick from this one on that has a position, or may have: one that is still open, or has expired. */
+    public synchronized long firstNotSilent(long from) {
+        if (from < retainedFrom || from > sealed) {
+            return from;
+        }
+        return columns.subMap(from, true, sealed, true).entrySet().stream()
+                .filter(column -> column.getValue().size() > 0)
+                .mapToLong(Map.Entry::getKey)
+                .findFirst()
+                .orElse(sealed + 1);
+    }
+
     /** What positions of these vehicles for this tick would be to the table. */
     public synchronized Novelty[] novelties(long tick, long[] vehicles) {
         findSlots(vehicles, vehicles.length);

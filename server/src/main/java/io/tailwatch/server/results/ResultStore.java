@@ -9,6 +9,7 @@ import io.tailwatch.paths.RegionMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,11 @@ public final class ResultStore {
 
     private static final long YOUNG_BYTES = 256L << 20;
 
+    private static final int KEPT_SILENCES = 4096;
+
+    /** A silence says of all regions together that they have no result. */
+    private static final List<ResultReply.Coverage> EVERYWHERE = List.of(new ResultReply.Coverage(0, 1));
+
     private record Part(PackedResults results, ResultReply.@Nullable Coverage complete, long storedNanos) {}
 
     private record Unfinished(long tick, Supplier<List<Result>> results) {}
@@ -35,6 +41,9 @@ public final class ResultStore {
     private final Executor executor;
     private final TreeMap<Long, List<Part>> parts = new TreeMap<>();
     private final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
+    /** From each silence's first tick to the one after its last. */
+    private final TreeMap<Long, Long> silences = new TreeMap<>();
+
     private long storedBytes;
     private long liveTick = Long.MIN_VALUE;
     private @Nullable Unfinished unfinished;
@@ -69,6 +78,19 @@ public final class ResultStore {
             }
         }
         wakeWaiters();
+    }
+
+    /** No vehicle is live anywhere from one tick until before another. */
+    public synchronized void addSilence(long from, long until) {
+        silences.put(from, until);
+        if (silences.size() > KEPT_SILENCES) {
+            silences.pollFirstEntry();
+        }
+    }
+
+    private boolean isSilent(long tick) {
+        Map.Entry<Long, Long> silence = silences.floorEntry(tick);
+        return silence != null && tick < silence.getValue();
     }
 
     /** The live run will add nothing more to ticks before this one, unless a recovery takes it back. */
@@ -132,9 +154,11 @@ public final class ResultStore {
             head = new ResultReply(
                     revision(tick),
                     liveTick > tick,
-                    stored.stream()
-                            .flatMap(part -> Stream.ofNullable(part.complete()))
-                            .toList());
+                    isSilent(tick)
+                            ? EVERYWHERE
+                            : stored.stream()
+                                    .flatMap(part -> Stream.ofNullable(part.complete()))
+                                    .toList());
         }
         ByteWriter out = new ByteWriter(32 * request.queries().length);
         head.write(out);

@@ -24,6 +24,7 @@ final class LiveRun implements AutoCloseable {
     private final RunParts parts;
     private final Run run;
     private final Pace pace;
+    private final Silences silences;
     private final TickMeter meter;
     private final Thread thread;
     private volatile boolean closed;
@@ -37,6 +38,7 @@ final class LiveRun implements AutoCloseable {
     LiveRun(RunParts parts, int threads, Consumer<RegionReport> reports) {
         this.parts = parts;
         pace = Pace.of(parts);
+        silences = new Silences(parts);
         run = new Run(ID, "match", threads, parts, pace::patience);
         meter = new TickMeter(parts, run.workers(), reports);
         thread = run.workers().newThread(this::loop);
@@ -92,6 +94,10 @@ final class LiveRun implements AutoCloseable {
             return;
         }
         long tick = nextTick();
+        if (silences.cross(tick, () -> closed)) {
+            run.drop();
+            return;
+        }
         MapPlan plan = layout.planFor(tick).orElseThrow();
         MapPlan latest = layout.latestPlan().orElseThrow();
         int self = parts.peers().self();
@@ -111,7 +117,7 @@ final class LiveRun implements AutoCloseable {
     private long nextTick() {
         Holding held = run.held();
         if (held == null) {
-            return pace.next(Pace.NOTHING_HELD);
+            return pace.next(Math.max(pace.next(Pace.NOTHING_HELD), silences.crossedUntil()));
         }
         long following = isReplanned(held.tick()) ? held.tick() : held.tick() + 1;
         long tick = pace.next(following);

@@ -2,10 +2,8 @@ package io.tailwatch.server.runs;
 
 import io.tailwatch.control.ControlView;
 import io.tailwatch.control.Layout;
-import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.net.Liveness;
-import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /** When the live run starts, skips and hurries. The two clocks differ only in this. */
@@ -68,12 +66,6 @@ sealed interface Pace {
 
     /** Every tick that has a query is computed, however long it takes. Long stretches without any are jumped. */
     final class Manual implements Pace {
-        /**
-         * A query that came before any tick was named starts at 0. If the clock then starts much later, as with Unix
-         * times, the ticks between were never current and would take years, so they are left incomplete.
-         */
-        private static final long LONGEST_RUN_UP = 10_000;
-
         private final ControlView control;
         private final int window;
 
@@ -87,16 +79,7 @@ sealed interface Pace {
             Layout layout = control.layout();
             long tick = following == NOTHING_HELD ? layout.published() + 1 : following;
             long wanted = Math.min(layout.fixedThrough(), control.nextTurn(tick));
-            if (wanted - tick <= window) {
-                return tick;
-            }
-            List<Query> queries = control.queriesAt(tick);
-            if (queries.isEmpty()) {
-                return wanted;
-            }
-            long start = Math.min(wanted, layout.firstNamed());
-            boolean unasked = queries.stream().allMatch(query -> query.fromTick() == Query.AT_ONCE);
-            return unasked && start - tick > LONGEST_RUN_UP ? start : tick;
+            return wanted - tick > window && control.queriesAt(tick).isEmpty() ? wanted : tick;
         }
 
         @Override

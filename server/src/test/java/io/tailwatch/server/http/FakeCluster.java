@@ -26,7 +26,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.LongStream;
 
 /** Everything behind a gateway, in memory, with a clock that only the test moves. */
-final class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
+public final class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
     record Collect(long tick, int queries, long giveUpMillis, CompletableFuture<List<Result>> future) {}
 
     final Schedule schedule;
@@ -51,7 +51,8 @@ final class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
         Result answer(Query query, long tick);
     }
 
-    FakeCluster(Schedule schedule) {
+    public FakeCluster(Schedule schedule, Member... members) {
+        this.members.addAll(List.of(members));
         this.schedule = schedule;
         book = new FakeBook();
     }
@@ -152,6 +153,11 @@ final class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
 
     @Override
     public CompletableFuture<byte[]> readPaths(int shard, long tick, byte[] request) {
+        throw new AssertionError("a gateway reads no paths");
+    }
+
+    @Override
+    public CompletableFuture<Long> firstNotSilent(int shard, long from, long closed) {
         throw new AssertionError("a gateway reads no paths");
     }
 

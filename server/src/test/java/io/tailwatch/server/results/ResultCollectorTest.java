@@ -7,16 +7,15 @@ import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.Status;
-import io.tailwatch.net.Liveness;
 import io.tailwatch.net.Member;
 import io.tailwatch.net.Peers;
 import io.tailwatch.net.Topic;
 import io.tailwatch.paths.RegionMap;
+import io.tailwatch.server.http.FakeCluster;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -37,8 +36,12 @@ class ResultCollectorTest {
             List.of(new ResultStore(peers(0), Runnable::run), new ResultStore(peers(1), Runnable::run));
     private final AtomicLong newestTick = new AtomicLong(TICK);
     private final BlockingQueue<Long> backfills = new LinkedBlockingQueue<>();
-    private final ResultCollector collector =
-            new ResultCollector(peers(0), new BothUp(), newestTick::get, backfills::add, Runnable::run);
+    private final ResultCollector collector = new ResultCollector(
+            peers(0),
+            new FakeCluster(Schedule.WALL, new Member(0, "a", 1, 2), new Member(1, "b", 1, 2)),
+            newestTick::get,
+            backfills::add,
+            Runnable::run);
 
     private CompletableFuture<List<Result>> collect() {
         return collector.collect(
@@ -100,38 +103,5 @@ class ResultCollectorTest {
                 return handlers.get(server).handle(self, request);
             }
         };
-    }
-
-    private static final class BothUp implements Liveness {
-        @Override
-        public List<Member> members() {
-            return List.of(new Member(0, "a", 1, 2), new Member(1, "b", 1, 2));
-        }
-
-        @Override
-        public void setMembers(long version, List<Member> members) {}
-
-        @Override
-        public boolean hasMajority() {
-            return true;
-        }
-
-        @Override
-        public boolean isUp(int server) {
-            return true;
-        }
-
-        @Override
-        public long nowMillis() {
-            return 0;
-        }
-
-        @Override
-        public void announce(String subject, byte[] value) {}
-
-        @Override
-        public Optional<byte[]> announced(int server, String subject) {
-            return Optional.empty();
-        }
     }
 }
