@@ -121,7 +121,7 @@ final class Admission {
 
     private void announce() {
         host.liveness()
-                .announce(SUBJECT, new ByteWriter(8).unsigned(ledger.counter()).toArray());
+                .mention(SUBJECT, new ByteWriter(8).unsigned(ledger.counter()).toArray());
     }
 
     private void listen() {

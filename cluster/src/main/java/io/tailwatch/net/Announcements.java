@@ -17,12 +17,25 @@ final class Announcements {
 
     private final int self;
     private final Map<Integer, Said> byServer = new ConcurrentHashMap<>();
+    private long news;
 
     Announcements(int self) {
         this.self = self;
     }
 
+    /** Counts the changes that peers should hear of at their next turn. */
+    synchronized long news() {
+        return news;
+    }
+
     synchronized void announce(String subject, byte[] value) {
+        if (!Arrays.equals(value, announced(self, subject).orElse(null))) {
+            mention(subject, value);
+            news++;
+        }
+    }
+
+    synchronized void mention(String subject, byte[] value) {
         var bySubject = new TreeMap<>(byServer.getOrDefault(self, NOTHING).bySubject());
         bySubject.put(subject, value.clone());
         var out = new ByteWriter(256);

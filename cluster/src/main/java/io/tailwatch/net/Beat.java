@@ -11,6 +11,7 @@ import java.util.OptionalLong;
  * @param run tells one start of the sender's process from another
  * @param wallOffset what the sender adds to its monotonic clock to get its own wall clock
  * @param agreedOffset the same for the majority's time, if it knows that
+ * @param asks whether the sender wants a beat at every turn
  * @param echo the latest beat that the sender has had from the receiver
  */
 record Beat(
@@ -20,6 +21,7 @@ record Beat(
         long wallOffset,
         OptionalLong agreedOffset,
         boolean hasMajority,
+        boolean asks,
         Echo echo,
         byte[] announcements) {
     /** {@code sent} is on the clock of the server whose beat is echoed, {@code received} on the other's. */
@@ -37,6 +39,7 @@ record Beat(
                 in.signed(),
                 in.unsigned() == 1 ? OptionalLong.of(in.signed()) : OptionalLong.empty(),
                 in.unsigned() == 1,
+                in.unsigned() == 1,
                 new Echo(in.unsigned(), in.signed(), in.signed()),
                 in.block());
     }
@@ -46,7 +49,7 @@ record Beat(
         out.unsigned(run).signed(membersVersion).signed(sent).signed(wallOffset);
         out.unsigned(agreedOffset.isPresent() ? 1 : 0);
         agreedOffset.ifPresent(out::signed);
-        out.unsigned(hasMajority ? 1 : 0);
+        out.unsigned(hasMajority ? 1 : 0).unsigned(asks ? 1 : 0);
         out.unsigned(echo.run()).signed(echo.sent()).signed(echo.received());
         return out.block(announcements).toArray();
     }

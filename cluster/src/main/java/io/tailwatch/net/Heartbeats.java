@@ -1,5 +1,6 @@
 package io.tailwatch.net;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.model.wire.Json;
@@ -33,10 +34,13 @@ final class Heartbeats implements Liveness, Notes {
     private static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(1);
     /** TCP doubles its wait after each loss, so after this much a new connection heals sooner than the old one. */
     private static final long REDIAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-    /** Up to this many servers beat every 50 ms, and more every 100 ms. */
+    /** Up to this many servers give each peer a turn every 50 ms, and more every 100 ms. */
     private static final int SMALL_CLUSTER = 8;
 
-    private static final String MISSED = "missed";
+    /** With fewer, the first of them would notice a death later. */
+    private static final int NEIGHBOURS = 4;
+
+    private static final long ALARM_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final int self;
     private final boolean needsTime;
@@ -47,7 +51,9 @@ final class Heartbeats implements Liveness, Notes {
     private final MajorityClock clock;
     private final Announcements announcements;
     private final BrokenLinks brokenLinks;
+    private final Witnesses witnesses;
     private final Map<Integer, PeerHealth> health = new HashMap<>();
+    private final Map<Integer, BeatPace> paces = new HashMap<>();
     private final Set<Integer> up = ConcurrentHashMap.newKeySet();
 
     private volatile long majorityUntil = System.nanoTime();
@@ -55,7 +61,8 @@ final class Heartbeats implements Liveness, Notes {
     private long lastStep = System.nanoTime();
     private long awake;
     private long steps;
-    private byte[] missed = {};
+    private long alarmedAwake;
+    private long majorityChanges;
     private boolean hadMajority;
 
     Heartbeats(ClusterConfig config, int self, Path dataDir, InstantSource wall, Executor diskThread) {
@@ -67,6 +74,7 @@ final class Heartbeats implements Liveness, Notes {
         clock = new MajorityClock(wall);
         announcements = new Announcements(self);
         brokenLinks = new BrokenLinks(self, announcements);
+        witnesses = new Witnesses(announcements);
     }
 
     @Override
@@ -94,7 +102,7 @@ final class Heartbeats implements Liveness, Notes {
     /** A small cluster has so few links that a stalled one is rarer than a lost server, and it does not wait to ask. */
     @Override
     public boolean isMissedByOthers(int server) {
-        return members().size() <= SMALL_CLUSTER || up.stream().anyMatch(witness -> misses(witness, server));
+        return members().size() <= SMALL_CLUSTER || witnesses.missedByAny(up).contains(server);
     }
 
     @Override
@@ -105,6 +113,11 @@ final class Heartbeats implements Liveness, Notes {
     @Override
     public void announce(String subject, byte[] value) {
         announcements.announce(subject, value);
+    }
+
+    @Override
+    public void mention(String subject, byte[] value) {
+        announcements.mention(subject, value);
     }
 
     @Override
@@ -139,6 +152,7 @@ final class Heartbeats implements Liveness, Notes {
             }
             if (peer.hear(beat, run, now, awake)) {
                 announcements.heard(sender, beat.announcements());
+                paceOf(sender).heard(beat.asks());
             }
         }
     }
@@ -156,41 +170,58 @@ final class Heartbeats implements Liveness, Notes {
         int stepsPerBeat = current.members().size() <= SMALL_CLUSTER ? 2 : 4;
         steps++;
         up.removeIf(server -> links.to(server) == null);
-        announceMissed(current);
-        for (Member member : current.members()) {
-            Links.Pair pair = links.to(member.id());
-            if (pair != null) {
-                PeerHealth peer = health.get(member.id());
-                judge(member.id(), peer, pair);
-                // Peers take turns, since beats to all of a large cluster at once would hold up the thread.
-                if ((steps + member.id()) % stepsPerBeat == 0) {
-                    pair.urgent().note(beat(current, wallOffset, peer));
-                }
+        paces.keySet().removeIf(server -> links.to(server) == null);
+        List<Integer> peers = current.members().stream()
+                .map(Member::id)
+                .filter(server -> links.to(server) != null)
+                .toList();
+        chooseWhomToAsk(peers, current.members().size() <= SMALL_CLUSTER);
+        announceMissed(peers);
+        // No part ever falls, so the sum changes with each.
+        long news = announcements.news() + majorityChanges + current.version();
+        for (int server : peers) {
+            Links.Pair pair = Objects.requireNonNull(links.to(server));
+            PeerHealth peer = health.get(server);
+            BeatPace pace = paceOf(server);
+            judge(server, peer, pair);
+            // Peers take turns, since beats to all of a large cluster at once would hold up the thread.
+            if (pace.takeBeat((steps + server) % stepsPerBeat == 0, news)) {
+                pair.urgent().note(beat(current, wallOffset, peer, pace.isAsking()));
             }
         }
     }
 
-    private void announceMissed(MemberList current) {
-        var ids = new ByteWriter(16);
-        for (Member member : current.members()) {
-            PeerHealth peer = health.get(member.id());
-            if (member.id() != self && (peer == null || !up.contains(member.id()) || peer.isFading(awake))) {
-                ids.unsigned(member.id());
-            }
+    /** In a large cluster a server watches its neighbours in order of id, and others only when there is a doubt. */
+    private void chooseWhomToAsk(List<Integer> peers, boolean small) {
+        IntSet doubted = witnesses.missedByAny(up);
+        int[] ring = peers.stream().filter(up::contains).mapToInt(server -> server).toArray();
+        int after = -Arrays.binarySearch(ring, self) - 1;
+        for (int i = -NEIGHBOURS / 2; i < NEIGHBOURS / 2 && ring.length > 0; i++) {
+            doubted.add(ring[Math.floorMod(after + i, ring.length)]);
         }
-        if (!Arrays.equals(ids.toArray(), missed)) {
-            missed = ids.toArray();
-            announce(MISSED, missed);
+        boolean all = small || !hasMajority();
+        for (int server : peers) {
+            PeerHealth peer = health.get(server);
+            paceOf(server).ask(all || doubted.contains(server) || !up.contains(server) || peer == null || peer.isOverdue(awake), awake);
         }
     }
 
-    private boolean misses(int witness, int server) {
-        for (var ids = new ByteReader(announced(witness, MISSED).orElse(new byte[0])); ids.hasMore(); ) {
-            if (ids.unsignedInt() == server) {
-                return true;
-            }
+    private void announceMissed(List<Integer> peers) {
+        boolean more = witnesses.announce(peers.stream().filter(this::misses).toList());
+        // The others have yet to start asking. Seldom, as an overloaded cluster misses somebody all the time.
+        if (more && awake - alarmedAwake > ALARM_SPACING_NANOS) {
+            alarmedAwake = awake;
+            paces.values().forEach(BeatPace::hurry);
         }
-        return false;
+    }
+
+    private boolean misses(int server) {
+        PeerHealth peer = health.get(server);
+        return peer == null || !up.contains(server) || (peer.isFading(awake) && paceOf(server).hadTimeToAnswer(awake));
+    }
+
+    private BeatPace paceOf(int server) {
+        return paces.computeIfAbsent(server, _ -> new BeatPace());
     }
 
     void stop() {
@@ -199,7 +230,7 @@ final class Heartbeats implements Liveness, Notes {
         up.clear();
     }
 
-    private Frame beat(MemberList current, long wallOffset, @Nullable PeerHealth peer) {
+    private Frame beat(MemberList current, long wallOffset, @Nullable PeerHealth peer, boolean asks) {
         var beat = new Beat(
                 run,
                 current.version(),
@@ -207,6 +238,7 @@ final class Heartbeats implements Liveness, Notes {
                 wallOffset,
                 clock.agreedOffset(),
                 hasMajority(),
+                asks,
                 peer == null ? Beat.Echo.NONE : peer.echo(),
                 announcements.own());
         return Frame.note(Frame.Kind.BEAT, beat.write());
@@ -217,16 +249,17 @@ final class Heartbeats implements Liveness, Notes {
             links.reopenIfOlderThan(REDIAL_NANOS);
         }
         links.keepOpen();
-        if (peer != null && up.contains(server) && peer.isFading(awake)) {
+        BeatPace pace = paceOf(server);
+        if (peer != null && up.contains(server) && pace.isAsking() && peer.isFading(awake)) {
             links.detour().suspect();
         }
         // A longer stall is a broken link, and must count as one so that one of its ends stands aside.
-        boolean stalled = peer != null
+        boolean excused = peer != null
                 && up.contains(server)
-                && links.detour().isOpen()
+                && (links.detour().isOpen() || !pace.hadTimeToAnswer(awake))
                 && peer.claimsMajority()
                 && peer.echoedSince(awake - REDIAL_NANOS);
-        if (peer != null && (peer.isUp(awake) || stalled) && !links.urgent().refused()) {
+        if (peer != null && (peer.isUp(awake) || excused) && !links.urgent().refused()) {
             if (up.add(server)) {
                 LOG.info("Server {} is up", server);
             }
@@ -265,6 +298,7 @@ final class Heartbeats implements Liveness, Notes {
         alone = enough && current.members().size() == 1;
         if (enough != hadMajority) {
             hadMajority = enough;
+            majorityChanges++;
             if (enough) {
                 LOG.info(
                         "Reached a majority of the {} servers",

@@ -28,6 +28,11 @@ public interface Liveness {
     /** Sends a few bytes with every heartbeat from now on. */
     void announce(String subject, byte[] value);
 
+    /** The same for a value that is not worth a heartbeat of its own. It may take 200 ms longer to arrive. */
+    default void mention(String subject, byte[] value) {
+        announce(subject, value);
+    }
+
     /** The latest that a server, or this one, announced on the subject. */
     Optional<byte[]> announced(int server, String subject);
 }

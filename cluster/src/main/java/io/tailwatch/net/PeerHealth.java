@@ -14,6 +14,7 @@ final class PeerHealth {
     static final long DEAFNESS_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
     private static final long FADING_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     /** Bounds are kept for one or two of these. Clocks drift apart by well under a millisecond in that time. */
     private static final long BOUNDS_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -88,6 +89,11 @@ final class PeerHealth {
 
     boolean isUp(long awake) {
         return claimsMajority() && awake - heardAwake < SILENCE_NANOS && echoedSince(awake - DEAFNESS_NANOS);
+    }
+
+    /** Whether an idle beat, or its echo, is late. */
+    boolean isOverdue(long awake) {
+        return !echoedSince(awake - OVERDUE_NANOS);
     }
 
     /** Early enough that, for a peer that has died, this is known everywhere by the time it is down anywhere. */

@@ -88,6 +88,26 @@ class LivenessTest {
     }
 
     @Test
+    void aLargeClusterNoticesFaultsBetweenServersThatAreNoNeighbours() {
+        ClusterConfig large = LocalNetworks.config(10, 1, 6, Schedule.WALL);
+        large.members().forEach(member -> networks.start(relays.seenBy(member.id(), large), member));
+        networks.awaitAllUp();
+        relays.cut(0, 5);
+        await("5 aside", () -> !liveness(5).hasMajority() && !liveness(1).isUp(5));
+        relays.heal();
+        for (boolean deaf : new boolean[] {true, false}) {
+            networks.awaitAllUp();
+            IntStream.range(1, 10).forEach(other -> relays.cut(deaf ? other : 0, deaf ? 0 : other));
+            await("0 cut off", () -> IntStream.range(0, 10).noneMatch(id -> liveness(id).isUp(0)));
+            await("a witness", () -> liveness(5).isMissedByOthers(0));
+            relays.heal();
+        }
+        networks.awaitAllUp();
+        liveness(0).mention("mood", new byte[] {7});
+        await("the mention", () -> liveness(5).announced(0, "mood").isPresent());
+    }
+
+    @Test
     void aServerThatWakesHasNoMajorityAndBlamesNobody() {
         config.members().forEach(member -> start(member.id()));
         networks.awaitAllUp();

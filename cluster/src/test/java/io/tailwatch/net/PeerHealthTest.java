@@ -37,6 +37,6 @@ class PeerHealthTest {
     }
 
     private static Beat beat(long sent, Beat.Echo echo) {
-        return new Beat(9, 0, sent, 0, OptionalLong.empty(), true, echo, new byte[0]);
+        return new Beat(9, 0, sent, 0, OptionalLong.empty(), true, true, echo, new byte[0]);
     }
 }

@@ -53,7 +53,7 @@ final class LoadBoard {
                 recentMean(ticks, "process_cpu_ms") / parts.config().schedule().tickMillis(),
                 now.onTime - before.onTime,
                 now.stale - before.stale);
-        parts.liveness().announce(SUBJECT, Json.write(load));
+        parts.liveness().mention(SUBJECT, Json.write(load));
     }
 
     /** The loads of the servers that are up. */
