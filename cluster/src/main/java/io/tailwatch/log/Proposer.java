@@ -102,7 +102,7 @@ final class Proposer implements Coalescer.Work<List<Proposer.Offer>> {
         }
         var decided = CompletableFuture.allOf(verdicts.toArray(CompletableFuture<?>[]::new));
         // One shard that cannot commit must not hide what the others have decided.
-        deadlines.add(decided, Save.PATIENCE, () -> decided.complete(null));
+        deadlines.add(decided::isDone, Save.PATIENCE, () -> decided.complete(null));
         boolean merged = Slots.hasRelays(shards.liveness()) && request.isMerged();
         return decided.thenApply(_ -> new SaveRequest.Reply(
                         merged || coalescer.crowded(),

@@ -1,7 +1,7 @@
 package io.tailwatch.net;
 
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
@@ -9,14 +9,14 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * through by a thread that wakes often anyway, and may run over by its period. Thread-safe.
  */
 public final class Deadlines implements AutoCloseable {
-    private record Limit(CompletableFuture<?> work, long nanoTime, Runnable giveUp) {}
+    private record Limit(BooleanSupplier done, long nanoTime, Runnable giveUp) {}
 
     private final ConcurrentLinkedQueue<Limit> limits = new ConcurrentLinkedQueue<>();
     private volatile boolean closed;
 
     /** Giving up must be harmless if the work has just been done, or has been given up already. */
-    public void add(CompletableFuture<?> work, Duration timeout, Runnable giveUp) {
-        limits.add(new Limit(work, System.nanoTime() + timeout.toNanos(), giveUp));
+    public void add(BooleanSupplier done, Duration timeout, Runnable giveUp) {
+        limits.add(new Limit(done, System.nanoTime() + timeout.toNanos(), giveUp));
         if (closed) {
             check();
         }
@@ -26,7 +26,7 @@ public final class Deadlines implements AutoCloseable {
         long now = System.nanoTime();
         for (var each = limits.iterator(); each.hasNext(); ) {
             Limit limit = each.next();
-            if (limit.work.isDone()) {
+            if (limit.done.getAsBoolean()) {
                 each.remove();
             } else if (closed || now - limit.nanoTime >= 0) {
                 each.remove();

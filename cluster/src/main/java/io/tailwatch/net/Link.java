@@ -101,7 +101,7 @@ final class Link {
             var frame = new Frame(Frame.Kind.REQUEST, topic, id, request);
             calls.put(id, new Call(frame, reply, copy));
             outstandingBytes += request.length;
-            dialler.deadlines().add(reply, timeout, () -> expire(id));
+            dialler.deadlines().add(() -> !calls.containsKey(id), timeout, () -> expire(id));
             if (connection != null && connection.trusted()) {
                 connection.send(frame);
             }

@@ -193,7 +193,7 @@ public final class Network implements AutoCloseable {
             }
             if (to == self.id()) {
                 CompletableFuture<byte[]> own = handlers.handle(to, topic, request);
-                deadlines.add(own, timeout, () -> own.completeExceptionally(new TimeoutException()));
+                deadlines.add(own::isDone, timeout, () -> own.completeExceptionally(new TimeoutException()));
                 return own;
             }
             var reply = new CompletableFuture<byte[]>();
