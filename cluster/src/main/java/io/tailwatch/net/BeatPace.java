@@ -54,7 +54,8 @@ final class BeatPace {
      * @param news changes whenever the beats have something new to say that should not wait
      */
     boolean takeBeat(boolean itsTurn, long news) {
-        boolean due = hurried || (itsTurn && (asking || asked || news != newsTold || ++turnsPassed >= TURNS_PER_IDLE_BEAT));
+        boolean due =
+                hurried || (itsTurn && (asking || asked || news != newsTold || ++turnsPassed >= TURNS_PER_IDLE_BEAT));
         if (due) {
             hurried = false;
             turnsPassed = 0;

@@ -1,8 +1,8 @@
 package io.tailwatch.net;
 
 import java.time.Duration;
-import java.util.function.BooleanSupplier;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
 
 /**
  * Time limits that are nearly always met. A timer for each would wake a thread or the kernel twice, so they are looked

@@ -1,9 +1,7 @@
 package io.tailwatch.net;
 
-import it.unimi.dsi.fastutil.ints.IntSet;
-import io.tailwatch.model.wire.ByteReader;
-import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.model.wire.Json;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.file.Path;
 import java.time.InstantSource;
@@ -194,7 +192,8 @@ final class Heartbeats implements Liveness, Notes {
     /** In a large cluster a server watches its neighbours in order of id, and others only when there is a doubt. */
     private void chooseWhomToAsk(List<Integer> peers, boolean small) {
         IntSet doubted = witnesses.missedByAny(up);
-        int[] ring = peers.stream().filter(up::contains).mapToInt(server -> server).toArray();
+        int[] ring =
+                peers.stream().filter(up::contains).mapToInt(server -> server).toArray();
         int after = -Arrays.binarySearch(ring, self) - 1;
         for (int i = -NEIGHBOURS / 2; i < NEIGHBOURS / 2 && ring.length > 0; i++) {
             doubted.add(ring[Math.floorMod(after + i, ring.length)]);
@@ -202,7 +201,14 @@ final class Heartbeats implements Liveness, Notes {
         boolean all = small || !hasMajority();
         for (int server : peers) {
             PeerHealth peer = health.get(server);
-            paceOf(server).ask(all || doubted.contains(server) || !up.contains(server) || peer == null || peer.isOverdue(awake), awake);
+            paceOf(server)
+                    .ask(
+                            all
+                                    || doubted.contains(server)
+                                    || !up.contains(server)
+                                    || peer == null
+                                    || peer.isOverdue(awake),
+                            awake);
         }
     }
 
@@ -217,7 +223,9 @@ final class Heartbeats implements Liveness, Notes {
 
     private boolean misses(int server) {
         PeerHealth peer = health.get(server);
-        return peer == null || !up.contains(server) || (peer.isFading(awake) && paceOf(server).hadTimeToAnswer(awake));
+        return peer == null
+                || !up.contains(server)
+                || (peer.isFading(awake) && paceOf(server).hadTimeToAnswer(awake));
     }
 
     private BeatPace paceOf(int server) {

@@ -43,6 +43,8 @@ class BeatPaceTest {
     }
 
     private long beatsInTwelveTurns() {
-        return IntStream.range(0, 48).filter(step -> pace.takeBeat(step % 4 == 0, 0)).count();
+        return IntStream.range(0, 48)
+                .filter(step -> pace.takeBeat(step % 4 == 0, 0))
+                .count();
     }
 }

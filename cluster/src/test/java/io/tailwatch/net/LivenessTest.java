@@ -98,7 +98,9 @@ class LivenessTest {
         for (boolean deaf : new boolean[] {true, false}) {
             networks.awaitAllUp();
             IntStream.range(1, 10).forEach(other -> relays.cut(deaf ? other : 0, deaf ? 0 : other));
-            await("0 cut off", () -> IntStream.range(0, 10).noneMatch(id -> liveness(id).isUp(0)));
+            await(
+                    "0 cut off",
+                    () -> IntStream.range(0, 10).noneMatch(id -> liveness(id).isUp(0)));
             await("a witness", () -> liveness(5).isMissedByOthers(0));
             relays.heal();
         }

@@ -40,6 +40,9 @@ public final class PositionTable {
     /** Unused slots are looked for each time one in this many positions has gone, which spreads the search's cost. */
     private static final int SWEEP_EVERY = 16;
 
+    /** Learning costs about as much as one tick's lookups without it, and a fleet changes little in this time. */
+    private static final int LEARN_ORDER_EVERY = 8;
+
     private final Window window;
     private final TreeMap<Long, Column> columns = new TreeMap<>();
     private final VehicleSlots slots = new VehicleSlots();
@@ -257,8 +260,19 @@ public final class PositionTable {
         pointBitsSeen = bits;
         return columns.computeIfAbsent(tick, _ -> {
             order.open(tick, sealed);
+            learnOrderBefore(tick);
             return new Column(Integer.SIZE - Integer.numberOfLeadingZeros(Point.edge(pointBitsSeen)));
         });
+    }
+
+    /** Done as a tick starts, when nothing is waiting for a seal. */
+    private void learnOrderBefore(long tick) {
+        long whole = tick - 2;
+        IntArrayList stored = order.of(whole);
+        // The slots of an expired tick may have been freed.
+        if (stored != null && whole >= retainedFrom && tick % LEARN_ORDER_EVERY == 0) {
+            slots.expect(stored);
+        }
     }
 
     private void storeOpen(long tick, long[] vehicles, long[] points, int count, byte[] outcomes) {

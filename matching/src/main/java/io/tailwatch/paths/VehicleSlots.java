@@ -13,27 +13,23 @@ final class VehicleSlots {
     static final int ABSENT = -1;
     static final int MAX_SLOTS = 1 << 27;
 
-    private static final long FREE = -1;
+    static final long FREE = -1;
     private static final int FIRST_SIZE = 64;
 
     /** The lines fetched at once must still be cached when they are searched. */
     private static final int FETCH = 256;
-
-    /** Lookups one at a time wait for each miss in turn, and cost about this many that overlap. */
-    private static final int HITS_PER_MISS = 4;
-
-    private static final int FREE_MISSES = 2;
 
     /** Open addressing over pairs of (id, slot). A bucket is named by the index of its id. */
     private long[] buckets = emptyBuckets(FIRST_SIZE);
 
     private long[] vehicles = new long[FIRST_SIZE];
     private final IntArrayList free = new IntArrayList();
+    private final UsualOrder usualOrder = new UsualOrder();
     private int limit;
 
     /** Finds the slots of a batch, or {@link #ABSENT}. */
     void findAll(long[] ids, int count, int[] slots) {
-        for (int from = findInOrder(ids, count, slots); from < count; from += FETCH) {
+        for (int from = usualOrder.find(ids, count, slots, this); from < count; from += FETCH) {
             int to = Math.min(count, from + FETCH);
             for (int i = from; i < to; i++) {
                 slots[i] = home(ids[i]);
@@ -48,24 +44,9 @@ final class VehicleSlots {
         }
     }
 
-    /**
-     * Slots are given in order of arrival, and a fleet tends to report in the same order every tick. So the slot after
-     * the last one is tried first, which needs no cache miss. Returns how far it got before that stopped paying.
-     */
-    private int findInOrder(long[] ids, int count, int[] slots) {
-        int next = 0;
-        int misses = 0;
-        for (int i = 0; i < count; i++) {
-            if (next < limit && vehicles[next] == ids[i] && ids[i] != FREE) {
-                slots[i] = next++;
-            } else if (misses++ > FREE_MISSES + i / HITS_PER_MISS) {
-                return i;
-            } else {
-                slots[i] = find(ids[i]);
-                next = slots[i] == ABSENT ? next : slots[i] + 1;
-            }
-        }
-        return count;
+    /** Lookups are quicker if vehicles keep coming in the order of these slots, which must be in use. */
+    void expect(IntArrayList order) {
+        usualOrder.learn(order.elements(), order.size(), this);
     }
 
     int find(long vehicle) {
@@ -87,6 +68,7 @@ final class VehicleSlots {
 
     /** Frees every slot that is not in the set. */
     void keepOnly(BitSet used) {
+        usualOrder.keepOnly(used);
         for (int slot = used.previousClearBit(limit - 1); slot >= 0; slot = used.previousClearBit(slot - 1)) {
             if (vehicles[slot] != FREE) {
                 emptyBucket(bucketOf(vehicles[slot]));
@@ -111,7 +93,7 @@ final class VehicleSlots {
     }
 
     long bytes() {
-        return Long.BYTES * ((long) buckets.length + vehicles.length);
+        return Long.BYTES * ((long) buckets.length + vehicles.length) + usualOrder.bytes();
     }
 
     private int newSlot() {
