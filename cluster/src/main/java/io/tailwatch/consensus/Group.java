@@ -62,6 +62,11 @@ final class Group {
         return slot;
     }
 
+    boolean leads() {
+        Replica replica = slot.replica();
+        return replica != null && replica.leads();
+    }
+
     Optional<Directory.Claim> claim() {
         return Optional.ofNullable(slot.replica()).filter(Replica::leads).map(steering::claim);
     }

@@ -34,6 +34,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(RatisGroups.class);
     private static final int POKE_MILLIS = 20;
+    private static final int POKES_PER_REVIEW = 5;
     private static final int LEDGER_MILLIS = 500;
     private static final int ADMISSION_MILLIS = 50;
     private static final int COMPLAIN_MILLIS = 10_000;
@@ -46,12 +47,19 @@ public final class RatisGroups implements Groups, AutoCloseable {
     private final Admission admission;
     private final Directory directory;
     private final Layout layout;
-    /** A thread for each chore, because two of them wait for the disk and one must never wait. */
+    /** A thread for each chore that waits for the disk. */
     private final ScheduledExecutorService chores = Executors.newScheduledThreadPool(
-            3, Thread.ofPlatform().daemon().name("groups-", 0).factory());
+            2, Thread.ofPlatform().daemon().name("groups-", 0).factory());
+
+    /** Must never wait. In a pool, each of its frequent turns would wake several threads. */
+    private final ScheduledExecutorService poker = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().name("groups-poke").factory());
 
     private final Map<String, String> failingChores = new ConcurrentHashMap<>();
     private volatile List<Group> groups = List.of();
+    private List<Group> led = List.of();
+    private List<Directory.Claim> claims = List.of();
+    private long pokes;
     private long complainAt = Host.millis() + COMPLAIN_MILLIS;
 
     /**
@@ -92,9 +100,9 @@ public final class RatisGroups implements Groups, AutoCloseable {
                 .toList();
         peers.serve(Topic.REPLICAS, this::handle);
         peers.serve(Topic.REPLICA_SEEDS, this::handle);
-        repeat("tend the groups", POKE_MILLIS, this::poke);
+        repeat(poker, "tend the groups", POKE_MILLIS, this::poke);
         chores.execute(this::enter);
-        repeat("save checkpoints", host.tuning().checkpointEvery().toMillis(), this::checkpoint);
+        repeat(chores, "save checkpoints", host.tuning().checkpointEvery().toMillis(), this::checkpoint);
     }
 
     /** Moves every replica off these servers. Every server must be told. */
@@ -176,6 +184,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
         if (chores.isShutdown()) {
             return;
         }
+        poker.close();
         chores.close();
         groups.stream().map(Group::close).toList().forEach(CompletableFuture::join);
         if (admission.admitted()) {
@@ -198,10 +207,18 @@ public final class RatisGroups implements Groups, AutoCloseable {
     }
 
     private void poke() {
-        directory.refresh(
-                groups.stream().flatMap(group -> group.claim().stream()).toList());
+        // Only a change of leader cannot wait.
+        boolean thorough = pokes++ % POKES_PER_REVIEW == 0;
+        List<Group> leading = groups.stream().filter(Group::leads).toList();
+        if (thorough || !leading.equals(led)) {
+            led = leading;
+            claims = leading.stream().flatMap(group -> group.claim().stream()).toList();
+        }
+        directory.refresh(claims);
         if (admission.admitted()) {
-            layout.refresh();
+            if (thorough) {
+                layout.refresh();
+            }
             groups.forEach(Group::poke);
         }
     }
@@ -209,7 +226,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
     private void enter() {
         attempt("write to " + folder, admission::tryToEnter);
         if (admission.admitted()) {
-            repeat("write to " + folder, LEDGER_MILLIS, admission::advance);
+            repeat(chores, "write to " + folder, LEDGER_MILLIS, admission::advance);
             return;
         }
         if (Host.millis() >= complainAt) {
@@ -226,8 +243,8 @@ public final class RatisGroups implements Groups, AutoCloseable {
         }
     }
 
-    private void repeat(String what, long everyMillis, Chore chore) {
-        var _ = chores.scheduleWithFixedDelay(() -> attempt(what, chore), 0, everyMillis, TimeUnit.MILLISECONDS);
+    private void repeat(ScheduledExecutorService on, String what, long everyMillis, Chore chore) {
+        var _ = on.scheduleWithFixedDelay(() -> attempt(what, chore), 0, everyMillis, TimeUnit.MILLISECONDS);
     }
 
     private void attempt(String what, Chore chore) {

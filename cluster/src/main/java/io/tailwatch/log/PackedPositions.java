@@ -20,7 +20,7 @@ record PackedPositions(long tick, int count, byte[] source, int from, int length
     static PackedPositions pack(long tick, long[] vehicles, long[] points, int[] indexes) {
         int count = indexes.length;
         Workspace space = Workspace.ofThisThread(count);
-        var out = new ByteWriter(24 + 6 * count);
+        var out = new ByteWriter(32 + 8 * count);
         long[] values = space.values;
         boolean rising = true;
         values[0] = 0;

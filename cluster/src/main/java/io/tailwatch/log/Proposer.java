@@ -18,8 +18,12 @@ import java.util.stream.Stream;
 final class Proposer implements Coalescer.Work<List<Proposer.Offer>> {
     record Offer(int shard, PackedPositions batch, CompletableFuture<Verdict> verdict) {}
 
-    /** Time for the rest of the messages that the gateways sent at the same moment. */
-    private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+    /** The longest wait for the rest of the messages that the gateways sent at the same moment. */
+    private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    /** On the manual clock a client waits for its replies, so every wait slows it. */
+    private static final long MANUAL_GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    /** A relay's message is all that a slot brings. Only those that come directly need spacing out. */
+    private static final long RELAYED_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
     /** Bounds what stragglers can cost: an entry takes far more CPU than its bytes do. */
     private static final long SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(14);
     /** How soon a new leader seals what is overdue. */
@@ -40,6 +44,7 @@ final class Proposer implements Coalescer.Work<List<Proposer.Offer>> {
     private final Coalescer<List<Offer>> coalescer;
     private final List<Progress> progress;
     private final List<FloodGate> gates;
+    private final RollCall rollCall = new RollCall(System.nanoTime());
     private final AtomicLong toldClosed = new AtomicLong(-1);
 
     /** What this server has proposed to one shard. Forgotten when a proposal fails. */
@@ -83,7 +88,7 @@ final class Proposer implements Coalescer.Work<List<Proposer.Offer>> {
         coalescer.close().forEach(offers -> offers.forEach(offer -> offer.verdict.complete(Verdict.NOT_PROPOSED)));
     }
 
-    CompletableFuture<byte[]> serve(byte[] bytes) {
+    CompletableFuture<byte[]> serve(int gateway, byte[] bytes) {
         SaveRequest request = SaveRequest.read(bytes);
         toldClosed.accumulateAndGet(request.toldClosed(), Math::max);
         var verdicts = new ArrayList<CompletableFuture<Verdict>>();
@@ -97,13 +102,18 @@ final class Proposer implements Coalescer.Work<List<Proposer.Offer>> {
                 urgent |= closings.isClosing(item.batch().tick());
             }
         }
-        if (!queued.isEmpty() && !coalescer.add(queued, urgent)) {
+        boolean relays = Slots.hasRelays(shards.liveness());
+        boolean last = !relays
+                && !closings.schedule().manual()
+                && !queued.isEmpty()
+                && rollCall.completedBy(gateway, System.nanoTime());
+        if (!queued.isEmpty() && !coalescer.add(queued, urgent || last)) {
             queued.forEach(offer -> offer.verdict.complete(Verdict.NOT_PROPOSED));
         }
         var decided = CompletableFuture.allOf(verdicts.toArray(CompletableFuture<?>[]::new));
         // One shard that cannot commit must not hide what the others have decided.
         deadlines.add(decided::isDone, Save.PATIENCE, () -> decided.complete(null));
-        boolean merged = Slots.hasRelays(shards.liveness()) && request.isMerged();
+        boolean merged = relays && request.isMerged();
         return decided.thenApply(_ -> new SaveRequest.Reply(
                         merged || coalescer.crowded(),
                         verdicts.stream()
@@ -120,6 +130,7 @@ final class Proposer implements Coalescer.Work<List<Proposer.Offer>> {
 
     @Override
     public CompletableFuture<?> send(List<List<Offer>> lot) {
+        rollCall.restart(System.nanoTime());
         sealWhatIsDue();
         var byShard = new TreeMap<Integer, List<Offer>>();
         lot.forEach(offers -> offers.stream()
@@ -142,11 +153,10 @@ final class Proposer implements Coalescer.Work<List<Proposer.Offer>> {
     @Override
     public long holdNanos(long sinceLastLotNanos) {
         if (closings.schedule().manual()) {
-            return GATHER_NANOS / 2;
+            return MANUAL_GATHER_NANOS;
         }
-        // A relay's message is all that a slot brings. Only those that come directly need spacing out.
         return Slots.hasRelays(shards.liveness())
-                ? GATHER_NANOS - sinceLastLotNanos
+                ? RELAYED_SPACING_NANOS - sinceLastLotNanos
                 : Math.max(GATHER_NANOS, SPACING_NANOS - sinceLastLotNanos);
     }
 

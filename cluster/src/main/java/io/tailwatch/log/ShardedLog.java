@@ -95,7 +95,7 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
     }
 
     public void start() {
-        peers.serve(Topic.SAVE_POSITIONS, (_, request) -> proposer.serve(request));
+        peers.serve(Topic.SAVE_POSITIONS, proposer::serve);
         peers.serve(Topic.RELAY_POSITIONS, (_, request) -> forwarder.relay(request));
         peers.serve(Topic.READ_PATHS, (_, request) -> pathService.serve(request));
         peers.serve(Topic.READ_VEHICLE, (_, request) -> vehicleReads.serve(request));
