@@ -36,13 +36,14 @@ final class ServerJvm {
     }
 
     /** The command up to the name of the main class. */
-    static List<String> command(Path graph, int servers, int threads, Stint stint) throws IOException {
+    static List<String> command(Path graph, int servers, int threads, Stint stint, boolean hasDeadlines)
+            throws IOException {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(stint == Stint.LIGHT ? lightened(commonFlags()) : commonFlags());
         command.addAll(archiveFlags());
         command.add("-Xmx" + heapMegabytes(servers) + "m");
-        if (stint != Stint.LIGHT && takesHeapAtStart(graph, servers)) {
+        if (hasDeadlines && stint != Stint.LIGHT && takesHeapAtStart(graph, servers)) {
             command.addAll(List.of("-XX:InitialRAMPercentage=100", "-XX:+AlwaysPreTouch"));
         }
         command.add("-XX:ActiveProcessorCount=" + Math.max(2, threads));

@@ -37,6 +37,11 @@ final class TickSender {
 
     /** Returns when every position has its outcome. */
     void send(PositionBatch tick) throws InterruptedException {
+        // Repeats are rare, and checking every position against the graph was a third of this process's work.
+        if (new LongOpenHashSet(tick.vehicles()).size() == tick.size()) {
+            sendWave(tick);
+            return;
+        }
         LongOpenHashSet claimed = new LongOpenHashSet(tick.size());
         IntArrayList firsts = new IntArrayList(tick.size());
         IntArrayList repeats = new IntArrayList();
@@ -46,12 +51,8 @@ final class TickSender {
             IntArrayList wave = !valid || claimed.add(tick.vehicles()[i]) ? firsts : repeats;
             wave.add(i);
         }
-        if (repeats.isEmpty()) {
-            sendWave(tick);
-        } else {
-            sendWave(tick.select(firsts.toIntArray()));
-            sendWave(tick.select(repeats.toIntArray()));
-        }
+        sendWave(tick.select(firsts.toIntArray()));
+        sendWave(tick.select(repeats.toIntArray()));
     }
 
     private void sendWave(PositionBatch wave) throws InterruptedException {
