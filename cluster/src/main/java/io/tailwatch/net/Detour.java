@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * A way to one server through a third, while the direct one has stalled. A lost packet stops a connection for 200 ms or
  * more, and among 40 servers every tick waits for all 780 pairs. Network thread only.
  *
- * <p>A way counts as stalled only once an echo that set out later through another server has come back first. So a
+ * <p>A way counts as stalled only once an echo that went through another server has come back, and far sooner. So a
  * server that is merely slow, paused or dead is never sent a copy of anything.
  */
 final class Detour {
@@ -28,6 +28,9 @@ final class Detour {
 
     /** Several round trips within one data centre. */
     private static final long HEAD_START_MILLIS = 6;
+
+    /** Between overloaded servers every way is slow and any may win, and copies would only add to the load. */
+    private static final int SLOWER_BY = 3;
 
     private static final long SCOUT_EVERY_MILLIS = 20;
     private static final long SUSPECT_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
@@ -105,9 +108,11 @@ final class Detour {
         if (direct.isDone()) {
             return;
         }
+        long leftNanos = System.nanoTime();
         CompletableFuture<?> answered = send(server, Topic.ECHO, NOTHING, LONGEST_STALL)
                 .thenRun(() -> {
-                    if (!direct.isDone()) {
+                    long now = System.nanoTime();
+ if (!direct.isDone() && now - suspectedNanos > SLOWER_BY * (now - leftNanos)) {
                         confirm(server);
                     }
                 });
