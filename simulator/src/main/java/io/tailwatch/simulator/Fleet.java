@@ -113,7 +113,7 @@ final class Fleet {
         home[vehicle] = node;
     }
 
-    private void place(int vehicle, int treeNumber, int node) {
+    void place(int vehicle, int treeNumber, int node) {
         int inward = trees.get(treeNumber).inward(node);
         tree[vehicle] = (byte) treeNumber;
         leg[vehicle] = random.nextBoolean() ? Leg.INWARD : Leg.OUTWARD;

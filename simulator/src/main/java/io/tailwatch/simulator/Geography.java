@@ -49,6 +49,11 @@ final class Geography {
         return new ShortestPaths(graph, nodeAt(share));
     }
 
+    /** The shortest ways to the node that is farthest from the remotest one. */
+    ShortestPaths waysToOtherEnd() {
+        return new ShortestPaths(graph, waysTo(1).nearestFirst()[graph.nodeCount() - 1]);
+    }
+
     /** Whether a node is among the given number nearest to the search's sources. */
     static IntPredicate nearest(ShortestPaths search, int count) {
         boolean[] near = new boolean[search.nearestFirst().length];

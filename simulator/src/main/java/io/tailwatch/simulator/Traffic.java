@@ -98,7 +98,9 @@ public final class Traffic {
         int parkedEdge = graph.arcEdge(graph.firstArc(places.nodeAt(0.05)));
         parkingSpot = Telemetry.position(graph.edgeId(parkedEdge), graph.lengthDm(parkedEdge) / 2);
         IntPredicate inhabited = scenario == Scenario.COUNTRYSIDE
-                ? Geography.nearest(places.waysTo(1), graph.nodeCount() / 10).negate()
+                ? Geography.nearest(places.waysTo(1), graph.nodeCount() / 10)
+                        .or(Geography.nearest(places.waysToOtherEnd(), graph.nodeCount() / 5))
+                        .negate()
                 : _ -> true;
         SplittableRandom routes = city.split();
         fleet = new Fleet(graph, vehicles, inhabited, routes, variant == 0 ? routes : random.split());
@@ -144,11 +146,27 @@ public final class Traffic {
                 shiftTree = fleet.addTree(RouteTree.around(graph, places.waysTo(0.5), 1 + graph.nodeCount() / 50));
             case EVENT_CROWD ->
                 fleet.spread(featured, fleet.addTree(RouteTree.around(graph, places.waysTo(0.2), VENUE_NODES)));
-            case COUNTRYSIDE ->
-                fleet.spread(
-                        featured,
-                        fleet.addTree(RouteTree.around(graph, places.waysTo(1), 1 + graph.nodeCount() / 500)));
+            case COUNTRYSIDE -> scatterInCountryside(graph, featured);
             case STEADY, PARKED_TIES, DIRTY, SPARSE_REPORTS, TELEPORTS -> {}
+        }
+    }
+
+    private void scatterInCountryside(RoadGraph graph, int[] riders) {
+        int lone = Math.min(LONE_RIDERS, riders.length);
+        RouteTree wilderness = RouteTree.around(graph, places.waysTo(1), 1 + graph.nodeCount() / 500);
+        fleet.spread(Arrays.copyOf(riders, lone), fleet.addTree(wilderness));
+
+        // Each of the others drives to and from a home of its own, so that they stay apart.
+        int[] farmland = Arrays.copyOf(places.waysToOtherEnd().nearestFirst(), 1 + graph.nodeCount() / 5);
+        int[] homes = random.ints(riders.length - lone, 0, farmland.length)
+                .map(i -> farmland[i])
+                .toArray();
+        if (homes.length > 0) {
+            IntPredicate onFarmland = Geography.nearest(places.waysToOtherEnd(), farmland.length);
+            int lanes = fleet.addTree(new RouteTree(graph, new ShortestPaths(graph, homes), onFarmland));
+            for (int i = 0; i < homes.length; i++) {
+                fleet.place(riders[lone + i], lanes, homes[i]);
+            }
         }
     }
 
@@ -223,8 +241,7 @@ public final class Traffic {
         return switch (scenario) {
             case RUSH_HOUR -> rider % 5 < 2;
             case EVENT_CROWD -> rider % 5 == 1;
-            case PARKED_TIES -> rider % RARE == 1;
-            case COUNTRYSIDE -> rider % RARE == 1 && rider < RARE * LONE_RIDERS;
+            case PARKED_TIES, COUNTRYSIDE -> rider % RARE == 1;
             case TELEPORTS -> rider % RIDERS_PER_TELEPORT == 1;
             case STEADY, DIRTY, SPARSE_REPORTS -> false;
         };
@@ -235,11 +252,10 @@ public final class Traffic {
     }
 
     private int placeOf(int riderIndex) {
-        int place = Objects.checkIndex(riderIndex, queries) % riderCount;
-        return scenario == Scenario.COUNTRYSIDE && place % RARE == 1 ? place % (RARE * LONE_RIDERS) : place;
+        return Objects.checkIndex(riderIndex, queries) % riderCount;
     }
 
-    /** The rider of each query. In {@link Scenario#COUNTRYSIDE} some queries share one. */
+    /** The rider of each query. */
     public long[] riders() {
         return IntStream.range(0, queries).mapToLong(i -> ids[placeOf(i)]).toArray();
     }

@@ -117,8 +117,15 @@ class TrafficTest {
 
     @Test
     void countrysideRidersHaveNoTenthNeighbourForKilometres() {
-        Result result = answerAfterAWindow(traffic(Scenario.COUNTRYSIDE), 451);
+        Result result = answerAfterAWindow(traffic(Scenario.COUNTRYSIDE), 51);
         assertThat(result.scoresDm()[9] / 60 / 10).isGreaterThan(3000);
+    }
+
+    @Test
+    void everyQueryInTheCountrysideHasItsOwnRider() {
+        Traffic traffic = traffic(Scenario.COUNTRYSIDE);
+        assertThat(traffic.riders()).doesNotHaveDuplicates();
+        assertThat(answerAfterAWindow(traffic, 451).scoresDm()[9] / 60 / 10).isGreaterThan(500);
     }
 
     @Test
