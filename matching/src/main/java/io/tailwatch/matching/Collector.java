@@ -3,6 +3,7 @@ package io.tailwatch.matching;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the paths whose floor is under a watch's guard, and makes them its sleepers. */
 final class Collector {
@@ -15,6 +16,7 @@ final class Collector {
     private final PathIndex index;
     private final Sketches sketches;
     private final StrayBounds strayBounds;
+    private final RiderEnds riderEnds;
     private final TermReader reader;
     private final Batch batch = new Batch();
     private final LongArrayList found = new LongArrayList();
@@ -24,7 +26,8 @@ final class Collector {
     private long guard;
     private int room;
 
-    Collector(PathStore paths, PathIndex index, StrayBounds strayBounds, TermReader reader) {
+    Collector(PathStore paths, PathIndex index, StrayBounds strayBounds, RiderEnds riderEnds, TermReader reader) {
+        this.riderEnds = riderEnds;
         this.reader = reader;
         this.strayBounds = strayBounds;
         this.paths = paths;
@@ -49,6 +52,9 @@ final class Collector {
         paired.clear();
         paired.trim(USUAL_PAIRS);
         batch.size = 0;
+        if (forecast.distant) {
+            riderEnds.take(forecast);
+        }
         try {
             for (; forecast.gridsSeen < index.grids().size(); forecast.gridsSeen++) {
                 scan(index.grids().get(forecast.gridsSeen), forecast);
@@ -87,24 +93,47 @@ final class Collector {
 
     private void scanStrip(Grid grid, int strip, int reach, Forecast forecast) {
         int x = Grid.x(forecast.sketch.centre());
-        int y = Grid.y(forecast.sketch.centre());
-        int end = grid.end(strip);
-        for (int i = grid.seek(strip, x - reach); i < end; i++) {
-            if (forecast.distant
-                    && i % Bundles.SIZE == 0
-                    && Grid.x(Grid.placeOf(grid.entry(i))) <= x + reach
-                    && grid.bundles().floor(sketches, forecast.sketch, i) > guard) {
-                reader.budget().spend(1);
-                i += Bundles.SIZE - 1;
-                continue;
+        int from = grid.seek(strip, x - reach);
+        if (forecast.distant) {
+            scanBundles(grid, grid.bundles(), from, grid.seek(strip, x + reach + 1), 0, reach, forecast);
+        } else {
+            scanEntries(grid, from, grid.end(strip), 0, reach, forecast);
+        }
+    }
+
+    /** Takes a floor for the ends of all these entries. */
+    private void scanBundles(
+            Grid grid, @Nullable Bundles bundles, int from, int to, long ends, int reach, Forecast forecast) {
+        if (bundles == null) {
+            scanEntries(grid, from, to, ends, reach, forecast);
+        } else if (to - from < bundles.size() / 4) {
+            scanBundles(grid, bundles.parts(), from, to, ends, reach, forecast);
+        } else {
+            Budget budget = reader.budget();
+            for (int size = bundles.size(), bundle = from / size; bundle * size < to; bundle++) {
+                budget.spend(1);
+                long key = bundles.keyFloor(bundle, sketches, forecast.sketch, budget);
+                long own = key + ends > guard ? ends : bundles.endsFloor(bundle, riderEnds, budget);
+                if (key + own <= guard) {
+                    int first = Math.max(from, bundle * size);
+                    scanBundles(grid, bundles.parts(), first, Math.min(to, (bundle + 1) * size), own, reach, forecast);
+                }
             }
+        }
+    }
+
+    private void scanEntries(Grid grid, int from, int to, long ends, int reach, Forecast forecast) {
+        int x = Grid.x(forecast.sketch.centre());
+        int y = Grid.y(forecast.sketch.centre());
+        for (int i = from; i < to; i++) {
             long entry = grid.entry(i);
             int place = Grid.placeOf(entry);
             if (Grid.x(place) > x + reach) {
                 return;
             }
             batch.slots[batch.size] = Grid.slotOf(entry);
-            batch.size += Math.abs(Grid.y(place) - y) <= reach ? 1 : 0;
+            batch.floors[batch.size] = ends;
+            batch.size += (Math.abs(Grid.y(place) - y) - reach - 1) >>> 31;
             if (batch.size == Batch.SIZE) {
                 examine(forecast);
             }
@@ -129,6 +158,7 @@ final class Collector {
         }
     }
 
+    /** Replaces each path's floor for its ends, from its bundle, with the one for its key. */
     private void keepSketchesUnderGuard(Forecast forecast) {
         long words = 0;
         for (int i = 0; i < batch.size; i++) {
@@ -137,9 +167,10 @@ final class Collector {
         prefetch.keep(words);
         int kept = 0;
         for (int i = 0; i < batch.size; i++) {
+            long ends = batch.floors[i];
             batch.floors[i] = sketches.floor(forecast.sketch, batch.slots[i]);
             batch.move(i, kept);
-            kept += (int) ((batch.floors[i] - guard - 1) >>> 63);
+            kept += (int) ((batch.floors[i] + ends - guard - 1) >>> 63);
         }
         batch.size = kept;
     }

@@ -30,7 +30,8 @@ final class Forecaster {
         this.reader = reader;
         sketcher = new Sketcher(roads, horizon.period(), horizon.blocks());
         strayBounds = new StrayBounds(roads, paths, index, horizon, reader);
-        collector = new Collector(paths, index, strayBounds, reader);
+        collector = new Collector(
+                paths, index, strayBounds, new RiderEnds(paths, index, horizon.window(), roads.landmarks()), reader);
     }
 
     /** Carries the forecast over to the loaded tick. */

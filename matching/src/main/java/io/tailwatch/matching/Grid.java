@@ -3,6 +3,7 @@ package io.tailwatch.matching;
 import io.tailwatch.paths.Workers;
 import java.util.Arrays;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /** Slots by place: horizontal strips of equal height, each sorted by x. Never changed once it is in use. */
 final class Grid {
@@ -10,15 +11,16 @@ final class Grid {
     /** An entry that the constructor leaves out. */
     static final long NO_ENTRY = -1;
 
-    private static final int STRIPS_PER_TASK = 16;
+    private static final int STRIPS_PER_TASK = 4;
 
     private final int stripShift;
     private final int[] stripStart;
     private final long[] entries;
-    private final Bundles bundles;
+    private volatile @Nullable Bundles bundles;
 
     Grid(long[] unsorted, Workers workers) {
-        int stripBits = Math.min(Short.SIZE, (Integer.SIZE - Integer.numberOfLeadingZeros(unsorted.length) + 1) / 2);
+        // A quarter of the root of the count makes a small bundle about as tall as it is wide.
+        int stripBits = Math.max(0, (Integer.SIZE - Integer.numberOfLeadingZeros(unsorted.length) + 1) / 2 - 2);
         int strips = 1 << stripBits;
         stripShift = Short.SIZE - stripBits;
         stripStart = new int[strips + 1];
@@ -31,7 +33,6 @@ final class Grid {
             stripStart[strip + 1] += stripStart[strip];
         }
         entries = new long[stripStart[strips]];
-        bundles = new Bundles(this);
         int[] next = stripStart.clone();
         for (long entry : unsorted) {
             if (entry != NO_ENTRY) {
@@ -86,8 +87,14 @@ final class Grid {
         return found >= 0 ? found : -found - 1;
     }
 
+    /** Made when a search first needs them, as most grids are never searched from afar. */
     Bundles bundles() {
-        return bundles;
+        Bundles known = bundles;
+        if (known == null) {
+            known = new Bundles(this);
+            bundles = known;
+        }
+        return known;
     }
 
     int end(int strip) {

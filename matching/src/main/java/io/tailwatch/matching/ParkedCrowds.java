@@ -4,7 +4,9 @@ import io.tailwatch.model.Query;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * Keeps crowds of tied paths out of sight. Paths that have stood on one point for the whole window score the same for
@@ -16,9 +18,10 @@ final class ParkedCrowds {
 
     private final PathStore paths;
     private final int window;
-    /** For each point, the slots still parked on it, in order of vehicle id. */
-    private final Long2ObjectOpenHashMap<IntArrayList> crowds = new Long2ObjectOpenHashMap<>();
+    /** The slots still parked on a point, in order of vehicle id. Those that arrived in different loads are apart. */
+    private record Crowd(long point, IntArrayList slots) {}
 
+    private final List<Crowd> crowds = new ArrayList<>();
     private final BitSet hidden = new BitSet();
 
     ParkedCrowds(PathStore paths, int window) {
@@ -26,44 +29,54 @@ final class ParkedCrowds {
         this.window = window;
     }
 
-    /** Finds the crowds afresh. A crowd's paths have one centre, so they are neighbours in the grid. */
-    void find(Grid grid) {
+    void forget() {
         crowds.clear();
         hidden.clear();
+    }
+
+    /** Takes the hidden paths out of a new grid. A crowd's paths have one centre, so they are neighbours in it. */
+    Grid thin(Grid grid) {
+        Long2ObjectOpenHashMap<IntArrayList> byPoint = new Long2ObjectOpenHashMap<>();
         int start = 0;
         for (int end = 1; end <= grid.size(); end++) {
             if (end == grid.size() || Grid.placeOf(grid.entry(end)) != Grid.placeOf(grid.entry(start))) {
                 for (int i = start; end - start > SHOWN && i < end; i++) {
-                    joinIfParked(Grid.slotOf(grid.entry(i)));
+                    joinIfParked(Grid.slotOf(grid.entry(i)), byPoint);
                 }
                 start = end;
             }
         }
-        crowds.values().removeIf(crowd -> crowd.size() <= SHOWN);
-        for (IntArrayList crowd : crowds.values()) {
-            crowd.unstableSort((a, b) -> Long.compare(paths.vehicle(a), paths.vehicle(b)));
-            crowd.subList(SHOWN, crowd.size()).forEach(hidden::set);
+        byPoint.values().removeIf(slots -> slots.size() <= SHOWN);
+        for (Long2ObjectMap.Entry<IntArrayList> entry : byPoint.long2ObjectEntrySet()) {
+            IntArrayList slots = entry.getValue();
+            slots.unstableSort((a, b) -> Long.compare(paths.vehicle(a), paths.vehicle(b)));
+            slots.subList(SHOWN, slots.size()).forEach(hidden::set);
+            crowds.add(new Crowd(entry.getLongKey(), slots));
         }
+        if (!byPoint.isEmpty()) {
+            grid.drop(hidden);
+        }
+        return grid;
     }
 
-    private void joinIfParked(int slot) {
+    private void joinIfParked(int slot, Long2ObjectMap<IntArrayList> byPoint) {
         long point = paths.point(slot, 0);
         for (int i = 1; i < window; i++) {
             if (paths.point(slot, i) != point) {
                 return;
             }
         }
-        crowds.computeIfAbsent(point, _ -> new IntArrayList()).add(slot);
+        byPoint.computeIfAbsent(point, _ -> new IntArrayList()).add(slot);
     }
 
     /** Call after every load: adds to the list the hidden paths that have driven off, or moved up their crowd. */
     void reveal(IntArrayList newcomers) {
-        for (Long2ObjectMap.Entry<IntArrayList> entry : crowds.long2ObjectEntrySet()) {
-            IntArrayList crowd = entry.getValue();
+        for (Crowd each : crowds) {
+            IntArrayList crowd = each.slots;
             int parked = 0;
             for (int i = 0; i < crowd.size(); i++) {
                 int slot = crowd.getInt(i);
-                boolean stays = paths.latest(slot) == entry.getLongKey();
+                boolean stays = paths.latest(slot) == each.point;
                 if (hidden.get(slot) && (!stays || parked < SHOWN)) {
                     hidden.clear(slot);
                     newcomers.add(slot);
@@ -74,13 +87,5 @@ final class ParkedCrowds {
             }
             crowd.size(parked);
         }
-    }
-
-    /** The grid less the hidden paths. */
-    Grid thin(Grid grid) {
-        if (!hidden.isEmpty()) {
-            grid.drop(hidden);
-        }
-        return grid;
     }
 }

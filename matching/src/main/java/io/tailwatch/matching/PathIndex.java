@@ -56,7 +56,7 @@ final class PathIndex {
         if (!newcomers.isEmpty()) {
             long[] entries = new long[newcomers.size()];
             Arrays.setAll(entries, i -> entry(newcomers.getInt(i)));
-            grids.add(new Grid(entries, newcomers.size() > SLOTS_PER_TASK ? workers : Workers.INLINE));
+            grids.add(crowds.thin(new Grid(entries, newcomers.size() > SLOTS_PER_TASK ? workers : Workers.INLINE)));
         }
     }
 
@@ -80,10 +80,9 @@ final class PathIndex {
                 entries[slot] = entry(slot);
             }
         });
-        Grid all = new Grid(entries, workers);
-        crowds.find(all);
+        crowds.forget();
         grids.clear();
-        grids.add(crowds.thin(all));
+        grids.add(crowds.thin(new Grid(entries, workers)));
         paths.recycle();
         generation++;
     }

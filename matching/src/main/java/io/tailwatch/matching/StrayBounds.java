@@ -18,7 +18,8 @@ final class StrayBounds {
     private final Plane plane;
     private final Landmarks landmarks;
     private final TermReader reader;
-    private final long[] points = new long[Batch.SIZE];
+    private final Prefetch prefetch = new Prefetch();
+    private final long[] points = new long[Batch.SIZE + 1];
     private final long[] toAnchor = new long[Batch.SIZE];
     private final long[] ends = new long[Batch.SIZE];
     private final long[] endsByAnchor = new long[Batch.SIZE];
@@ -115,10 +116,12 @@ final class StrayBounds {
     void raise(Forecast forecast, Batch batch, long guard) {
         Strays strays = forecast.strays;
         Arrays.fill(ends, 0, batch.size, 0);
+        // In a ring the head and the tail are next to each other.
+        prefetch.keep(paths.touch(
+                batch.slots, batch.size, horizon.window() - Math.max(1, index.head()), Math.max(0, index.tail() - 1)));
         for (int at = 0; at < horizon.window(); at++) {
             long tick = oldestTick() + at;
-            if (!inKey(tick)
-                    && (forecast.distant || (strays != null && Arrays.binarySearch(strays.ticks(), tick) >= 0))) {
+            if (!inKey(tick) && (forecast.distant || (strays != null && strays.has(tick)))) {
                 addLaneGaps(forecast.rider, at, batch);
                 dropAbove(guard, batch);
             }
@@ -161,11 +164,8 @@ final class StrayBounds {
         reader.budget().note(batch.size);
         gather(at, batch);
         int own = batch.size * Landmarks.LANES;
-        Arrays.fill(lanes, 0, own + Landmarks.LANES, 0);
-        landmarks.add(rider.point(at), lanes, own);
-        for (int i = 0; i < batch.size; i++) {
-            landmarks.add(points[i], lanes, i * Landmarks.LANES);
-        }
+        points[batch.size] = rider.point(at);
+        landmarks.sum(points, batch.size + 1, 1, lanes);
         for (int i = 0; i < batch.size; i++) {
             int widest = 0;
             for (int lane = 0; lane < Landmarks.LANES; lane++) {

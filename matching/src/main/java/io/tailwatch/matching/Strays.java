@@ -13,6 +13,10 @@ import java.util.Arrays;
  * @param repaired the sketch of the rider with every stray replaced by its anchor
  */
 record Strays(long[] ticks, long[] points, long[] anchors, long[] gapsDm, Sketch repaired) {
+    boolean has(long tick) {
+        return Arrays.binarySearch(ticks, tick) >= 0;
+    }
+
     /** About what they add to the score of a path that stays near the anchors. */
     long weight() {
         return Arrays.stream(gapsDm).sum();

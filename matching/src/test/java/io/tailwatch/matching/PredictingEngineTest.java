@@ -17,8 +17,10 @@ import io.tailwatch.simulator.Scenario;
 import io.tailwatch.simulator.Traffic;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
@@ -152,6 +154,29 @@ class PredictingEngineTest {
             }
             return batch;
         });
+    }
+
+    @Test
+    void hidesAParkedCrowdThatArrivesInTheMiddleOfAnEpoch() {
+        int crowd = 1000;
+        Traffic traffic = new Traffic(TOWN.graph(), Scenario.STEADY, 4 * crowd, 1, 5);
+        TwoRegions regions = new TwoRegions(TOWN, 60);
+        Engine engine = regions.engine(0);
+        Set<Long> parked = new HashSet<>();
+        for (int tick = 0; tick < 3; tick++) {
+            PositionBatch batch = traffic.next(tick);
+            for (int i = 0; i < crowd; i++) {
+                batch.vehicles()[i] = Long.MAX_VALUE - i;
+                batch.edgeIds()[i] = TOWN.graph().edgeId(40);
+                batch.offsetsDm()[i] = 0;
+                parked.add(batch.vehicles()[i]);
+            }
+            regions.advance(batch, parked::contains);
+        }
+        regions.migrate(parked::contains);
+        Matches matches = engine.watch(10, new long[] {Long.MAX_VALUE}).search(engine.slotOf(Long.MAX_VALUE), 0);
+        assertThat(matches.vehicles()).hasSize(10).startsWith(Long.MAX_VALUE - crowd + 1);
+        assertThat(engine.lookups()).isLessThan(Budget.ordinaryWork(10, 60));
     }
 
     @Test

@@ -41,7 +41,7 @@ final class Contestant {
 
     void step(ShardSet shards, long tick) {
         Holding want = new Holding(tick, window.epochOf(tick), RegionMap.even(1, new int[] {0}));
-        loadNanos += TimedLoad.run(engine, roster, want, shards, meter);
+        loadNanos += TimedLoad.run(engine, roster, want, shards, meter, new Stragglers(0));
         int[] slots = Arrays.stream(riders).mapToInt(engine::slotOf).toArray();
         long[] order = new long[riders.length];
         Arrays.setAll(order, query -> (slots[query] < 0 ? 0 : engine.placeOf(slots[query])) << 31 | query);

@@ -82,6 +82,9 @@ public final class MatchingBenchmark implements Callable<Integer> {
     @Option(names = "--cold", description = "Start every query afresh once an epoch; that tick is the worst.")
     private boolean cold;
 
+    @Option(names = "--stragglers", description = "The share of positions that miss a tick's draft and amend it.")
+    private double stragglers;
+
     public static void main(String[] args) {
         System.exit(new CommandLine(new MatchingBenchmark())
                 .setCaseInsensitiveEnumValuesAllowed(true)
@@ -122,8 +125,21 @@ public final class MatchingBenchmark implements Callable<Integer> {
                 throw new IllegalStateException("The oracle disagrees: " + truth);
             }
         });
+        System.out.println(describeLonely(runs.getFirst().results, window));
         System.out.println(samples + " samples equal the oracle");
         return 0;
+    }
+
+    /** How far away the last match is for the one query in 50 that has it farthest. */
+    private static String describeLonely(Matches[] results, Window window) {
+        long[] metres = Arrays.stream(results)
+                .mapToLong(matches ->
+                        matches.size() == 0 ? 0 : matches.scoresDm()[matches.size() - 1] / window.size() / 10)
+                .sorted()
+                .toArray();
+        int last = metres.length - 1;
+        return "Metres to the last match: median %d, 98th percentile %d, 99th %d, most %d"
+                .formatted(metres[last / 2], metres[last - last / 50], metres[last - last / 100], metres[last]);
     }
 
     private static int compare(Matches a, Matches b) {
@@ -144,6 +160,10 @@ public final class MatchingBenchmark implements Callable<Integer> {
         private final Cpu meter = new Cpu(threads);
         private final long[] phaseNanos = new long[3];
         private long slowestSearchNanos;
+        private final Stragglers late = new Stragglers(stragglers);
+        private long amendNanos;
+        private long repeatNanos;
+        private long stood;
         private long planBytes;
         private long lookupsBefore;
         private int ticksTotalled;
@@ -167,14 +187,17 @@ public final class MatchingBenchmark implements Callable<Integer> {
 
         void step(ShardSet shards, int tick) {
             Holding want = new Holding(tick, window.epochOf(tick), RegionMap.even(1, new int[] {0}));
-            phaseNanos[0] += TimedLoad.run(engine, roster, want, shards, meter);
+            phaseNanos[0] += TimedLoad.run(engine, roster, want, shards, meter, late);
             if (cold && tick % window.period() == window.period() / 2) {
                 Arrays.stream(watches).forEach(Watch::close);
                 openWatches();
             }
-            long searchNanos = search(tick);
+            long searchNanos = search(tick, false);
             phaseNanos[1] += searchNanos;
             slowestSearchNanos = Math.max(slowestSearchNanos, searchNanos);
+            if (stragglers > 0) {
+                amend(tick);
+            }
             long allocated = Cpu.allocatedBytes();
             phaseNanos[2] += meter.total(() -> engine.plan(meter, () -> false));
             planBytes += Cpu.allocatedBytes() - allocated;
@@ -184,7 +207,17 @@ public final class MatchingBenchmark implements Callable<Integer> {
             }
         }
 
-        private long search(int tick) {
+        private void amend(int tick) {
+            amendNanos += meter.total(() -> {
+                engine.beginLoad(tick);
+                late.deliver(engine);
+                engine.endLoad(meter);
+            });
+            stood += Arrays.stream(watches).filter(Watch::stands).count();
+            repeatNanos += search(tick, true);
+        }
+
+        private long search(int tick, boolean amended) {
             int[] slots = new int[queries];
             Arrays.setAll(
                     slots, query -> traffic.queryStart(query) > tick ? Engine.ABSENT : engine.slotOf(riders[query]));
@@ -199,8 +232,10 @@ public final class MatchingBenchmark implements Callable<Integer> {
                         .toList());
                 for (int i = task * QUERIES_PER_TASK; i < end; i++) {
                     int query = (int) order[i] & Integer.MAX_VALUE;
-                    results[query] =
-                            slots[query] < 0 ? Matches.NONE : watches[query].search(slots[query], Watch.NO_LIMIT);
+                    if (!amended || slots[query] < 0 || !watches[query].stands()) {
+                        results[query] =
+                                slots[query] < 0 ? Matches.NONE : watches[query].search(slots[query], Watch.NO_LIMIT);
+                    }
                 }
             }));
         }
@@ -219,6 +254,14 @@ public final class MatchingBenchmark implements Callable<Integer> {
                     (engine.lookups() - lookupsBefore) * perTickMs,
                     planBytes * perTickMs);
             planBytes = 0;
+            if (stragglers > 0) {
+                System.out.printf(
+                        "  and the amendment: load %.1f search %.1f; %.1f%% of the answers stood%n",
+                        amendNanos * perTickMs, repeatNanos * perTickMs, 100.0 * stood / ticksTotalled / queries);
+                amendNanos = 0;
+                repeatNanos = 0;
+                stood = 0;
+            }
             lookupsBefore = engine.lookups();
             Arrays.fill(phaseNanos, 0);
             slowestSearchNanos = 0;
