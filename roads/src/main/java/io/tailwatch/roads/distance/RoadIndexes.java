@@ -3,6 +3,7 @@ package io.tailwatch.roads.distance;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
+import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -48,14 +49,27 @@ public final class RoadIndexes {
     }
 
     private static RoadGraph openGraph(Path graphFolder, String fingerprint, Path userCache) {
-        var cached = IndexCache.GRAPH.load(graphFolder, userCache, fingerprint, store -> {
-            MemorySegment image = GraphFolder.read(graphFolder).image();
-            if (!fingerprint.equals(GraphFolder.fingerprint(graphFolder))) {
-                throw new BadInputException("The graph in " + graphFolder + " changed while it was being read");
+        try {
+            var cached = IndexCache.GRAPH.load(graphFolder, userCache, fingerprint, store -> {
+                MemorySegment image = read(graphFolder, fingerprint).image();
+                store.allocate(Section.GRAPH, image.byteSize()).copyFrom(image);
+            });
+            return new RoadGraph(Objects.requireNonNull(cached.get(Section.GRAPH)));
+        } catch (BadInputException e) {
+            // A read-only folder that has an index but no image must go on working.
+            if (e.getCause() instanceof IOException) {
+                return read(graphFolder, fingerprint);
             }
-            store.allocate(Section.GRAPH, image.byteSize()).copyFrom(image);
-        });
-        return new RoadGraph(Objects.requireNonNull(cached.get(Section.GRAPH)));
+            throw e;
+        }
+    }
+
+    private static RoadGraph read(Path graphFolder, String fingerprint) {
+        RoadGraph graph = GraphFolder.read(graphFolder);
+        if (!fingerprint.equals(GraphFolder.fingerprint(graphFolder))) {
+            throw new BadInputException("The graph in " + graphFolder + " changed while it was being read");
+        }
+        return graph;
     }
 
     private static Path userCache() {

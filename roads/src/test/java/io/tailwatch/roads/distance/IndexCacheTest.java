@@ -96,6 +96,16 @@ class IndexCacheTest {
     }
 
     @Test
+    void anIndexServesWhereNoImageCanBeWritten() throws IOException {
+        open();
+        Files.delete(file.resolveSibling("graph-v1.bin"));
+        Files.delete(file.resolveSibling("lock"));
+        Files.createDirectory(file.resolveSibling("lock"));
+
+        DistancesTest.assertExact(open(), 1);
+    }
+
+    @Test
     void anotherVersionsFileIsRemoved() throws IOException {
         Path old =
                 Files.createFile(Files.createDirectory(folder.resolve("index")).resolve("roads-v0.bin"));
