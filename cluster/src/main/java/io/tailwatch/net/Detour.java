@@ -112,7 +112,7 @@ final class Detour {
         CompletableFuture<?> answered = send(server, Topic.ECHO, NOTHING, LONGEST_STALL)
                 .thenRun(() -> {
                     long now = System.nanoTime();
- if (!direct.isDone() && now - suspectedNanos > SLOWER_BY * (now - leftNanos)) {
+                    if (!direct.isDone() && now - suspectedNanos > SLOWER_BY * (now - leftNanos)) {
                         confirm(server);
                     }
                 });
