@@ -112,6 +112,7 @@ final class Collector {
             Budget budget = reader.budget();
             for (int size = bundles.size(), bundle = from / size; bundle * size < to; bundle++) {
                 budget.spend(1);
+                forecast.examined++;
                 long key = bundles.keyFloor(bundle, sketches, forecast.sketch, budget);
                 long own = key + ends > guard ? ends : bundles.endsFloor(bundle, riderEnds, budget);
                 if (key + own <= guard) {

@@ -1,5 +1,6 @@
 package io.tailwatch.matching;
 
+import io.tailwatch.model.Query;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -110,8 +111,21 @@ final class Convoy {
         }
     }
 
+    /** For a tick that has just been loaded again. */
+    void followLoad(Tracker[] trackers, int from, int to) {
+        long words = 0;
+        for (int i = from; i < to; i++) {
+            words += trackers[i].forecast().pairs.touchSlots() + trackers[i].forecast().rider.slot();
+        }
+        prefetch.keep(words);
+        Budget each = new Budget(Budget.ordinaryWork(Query.DEFAULT_K, window), () -> false);
+        for (int i = from; i < to; i++) {
+            trackers[i].followLoad(search, each.renewed());
+        }
+    }
+
     /** Starts loading the trackers' state. Each loop follows one step of the way to it, for all of them. */
-    void touch(Tracker[] trackers, int from, int to, int head) {
+    private void touch(Tracker[] trackers, int from, int to, int head) {
         long words = 0;
         for (int i = from; i < to; i++) {
             words += trackers[i].touch();

@@ -5,10 +5,10 @@ import java.util.Collection;
 /** Predicts each slot's CPU time a tick from what the watches' forecasts say will come due. */
 final class Costs {
     // Nanoseconds, from profiles of the city. Only their ratios steer the partitioning.
-    private static final float PATH = 60;
+    private static final float PATH = 50;
     private static final float WATCH = 2500;
     private static final float PAIR = 120;
-    private static final float EXAMINED = 50;
+    private static final float EXAMINED = 90;
 
     /** Reading a probe and its rider's window, and writing the reply. */
     private static final float PROBE = 2500;

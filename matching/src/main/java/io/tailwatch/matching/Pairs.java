@@ -194,6 +194,10 @@ final class Pairs {
         table.clear(FIRST_TAIL, firstBlock);
     }
 
+    long touchSlots() {
+        return table.touch(STATE, size);
+    }
+
     /** Starts loading the rows that {@link #nextEpoch} will use. */
     long touchBlocks() {
         long sum = 0;

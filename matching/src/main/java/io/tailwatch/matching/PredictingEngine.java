@@ -5,7 +5,6 @@ import io.tailwatch.paths.VehiclePath;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.roads.distance.RoadIndex;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -26,13 +25,11 @@ public final class PredictingEngine implements Engine {
 
     private static final int WATCHES_PER_TASK = 64;
 
-    private record Question(int k, LongArrayList leftOut) {}
-
     private final RoadIndex roads;
     private final Horizon horizon;
     private final PathStore paths;
     private final PathIndex index;
-    private final Map<Question, Tracker> trackers = new ConcurrentHashMap<>();
+    private final Trackers trackers;
     private final LongAdder lookups = new LongAdder();
 
     /** Not a ThreadLocal, through which a pool's threads would keep a dropped engine's paths in memory. */
@@ -42,6 +39,7 @@ public final class PredictingEngine implements Engine {
         horizon = Horizon.of(window);
         paths = new PathStore(window.size());
         index = new PathIndex(roads, horizon, paths);
+        trackers = new Trackers(paths, horizon);
         this.roads = roads;
     }
 
@@ -84,13 +82,8 @@ public final class PredictingEngine implements Engine {
     public void endLoad(Workers workers) {
         index.update(workers);
         if (paths.reloaded()) {
-            Tracker[] searched = searchedTrackers();
-            inRuns(searched.length, workers, (convoy, from, to) -> {
-                convoy.touch(searched, from, to, index.head());
-                for (int i = from; i < to; i++) {
-                    searched[i].followLoad(convoy.search());
-                }
-            });
+            Tracker[] all = trackers.all();
+            inRuns(all.length, workers, (convoy, from, to) -> convoy.followLoad(all, from, to));
         }
     }
 
@@ -100,19 +93,13 @@ public final class PredictingEngine implements Engine {
             return;
         }
         // Neighbours look at the same paths and roads, which are then still in the cache.
-        Tracker[] active = searchedTrackers();
+        Tracker[] active = Arrays.stream(trackers.all()).filter(tracker -> tracker.searchedTick() == paths.tick()).toArray(Tracker[]::new);
         long[] order = new long[active.length];
         Arrays.setAll(order, i -> Grid.curve(active[i].forecast().sketch.centre()) << 31 | i);
         Arrays.sort(order);
         Tracker[] ordered = new Tracker[active.length];
         Arrays.setAll(ordered, i -> active[(int) order[i] & Integer.MAX_VALUE]);
         inRuns(ordered.length, workers, (convoy, from, to) -> convoy.plan(ordered, from, to, hurry));
-    }
-
-    private Tracker[] searchedTrackers() {
-        return trackers.values().stream()
-                .filter(tracker -> tracker.searchedTick() == paths.tick())
-                .toArray(Tracker[]::new);
     }
 
     private interface Run {
@@ -132,12 +119,7 @@ public final class PredictingEngine implements Engine {
         if (k < 1 || k > Query.MAX_K || k + leftOut.length > ParkedCrowds.SHOWN) {
             throw new IllegalArgumentException("Cannot watch for " + k + " matches leaving out " + leftOut.length);
         }
-        Question question = new Question(k, new LongArrayList(leftOut));
-        return new SharedWatch(question, trackers.compute(question, (_, open) -> {
-            Tracker tracker = open == null ? new Tracker(paths, horizon, k, leftOut.clone()) : open;
-            tracker.watches++;
-            return tracker;
-        }));
+        return new SharedWatch(trackers.open(k, leftOut));
     }
 
     @Override
@@ -178,7 +160,7 @@ public final class PredictingEngine implements Engine {
 
     @Override
     public float[] predictedCosts() {
-        return Costs.predict(paths, index, horizon, trackers.values());
+        return Costs.predict(paths, index, horizon, List.of(trackers.all()));
     }
 
     @Override
@@ -187,7 +169,6 @@ public final class PredictingEngine implements Engine {
     }
 
     private final class SharedWatch implements Watch {
-        private final Question question;
         private final Tracker tracker;
         private boolean closed;
 
@@ -195,8 +176,7 @@ public final class PredictingEngine implements Engine {
         private long answeredLoad = Forecast.UNKNOWN;
         private long bar;
 
-        SharedWatch(Question question, Tracker tracker) {
-            this.question = question;
+        SharedWatch(Tracker tracker) {
             this.tracker = tracker;
         }
 
@@ -247,7 +227,7 @@ public final class PredictingEngine implements Engine {
         public void close() {
             if (!closed) {
                 closed = true;
-                trackers.computeIfPresent(question, (_, open) -> --open.watches == 0 ? null : open);
+                trackers.close(tracker);
             }
         }
     }

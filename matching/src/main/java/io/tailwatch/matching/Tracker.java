@@ -165,10 +165,12 @@ final class Tracker {
                 + rider.slot();
     }
 
-    /** Only for a tracker that was searched in the tick that has just been loaded again. */
-    void followLoad(Search search) {
-        long lowest = search.followLoad(forecast, new Budget(Budget.ordinaryWork(k, window), () -> false));
-        standsBelow = fragile ? Reviser.EVERYTHING : Math.min(standsBelow, lowest);
+    /** For a tick that has just been loaded again. */
+    void followLoad(Search search, Budget budget) {
+        if (searchedTick == paths.tick()) {
+            long lowest = search.followLoad(forecast, budget);
+            standsBelow = fragile ? Reviser.EVERYTHING : Math.min(standsBelow, lowest);
+        }
     }
 
     int k() {
