@@ -164,7 +164,7 @@ public final class MatchingBenchmark implements Callable<Integer> {
         private long amendNanos;
         private long repeatNanos;
         private long stood;
-        private long planBytes;
+        private long allocatedBytes;
         private long lookupsBefore;
         private int ticksTotalled;
 
@@ -192,15 +192,15 @@ public final class MatchingBenchmark implements Callable<Integer> {
                 Arrays.stream(watches).forEach(Watch::close);
                 openWatches();
             }
+            long allocated = Cpu.allocatedBytes();
             long searchNanos = search(tick, false);
             phaseNanos[1] += searchNanos;
             slowestSearchNanos = Math.max(slowestSearchNanos, searchNanos);
             if (stragglers > 0) {
                 amend(tick);
             }
-            long allocated = Cpu.allocatedBytes();
             phaseNanos[2] += meter.total(() -> engine.plan(meter, () -> false));
-            planBytes += Cpu.allocatedBytes() - allocated;
+            allocatedBytes += Cpu.allocatedBytes() - allocated;
             ticksTotalled++;
             if ((tick - firstTick) % span == 0) {
                 report(tick);
@@ -243,7 +243,7 @@ public final class MatchingBenchmark implements Callable<Integer> {
         private void report(int tick) {
             double perTickMs = 1e-6 / ticksTotalled;
             System.out.printf(
-                    "%s to tick %3d, CPU ms a tick: load %6.1f search %6.1f (worst %5.0f) plan %6.1f total %6.1f; %.2fM lookups; %.1f MB allocated by plans%n",
+                    "%s to tick %3d, CPU ms a tick: load %6.1f search %6.1f (worst %5.0f) plan %6.1f total %6.1f; %.2fM lookups; %.1f MB allocated%n",
                     design,
                     tick,
                     phaseNanos[0] * perTickMs,
@@ -252,8 +252,8 @@ public final class MatchingBenchmark implements Callable<Integer> {
                     phaseNanos[2] * perTickMs,
                     Arrays.stream(phaseNanos).sum() * perTickMs,
                     (engine.lookups() - lookupsBefore) * perTickMs,
-                    planBytes * perTickMs);
-            planBytes = 0;
+                    allocatedBytes * perTickMs);
+            allocatedBytes = 0;
             if (stragglers > 0) {
                 System.out.printf(
                         "  and the amendment: load %.1f search %.1f; %.1f%% of the answers stood%n",
