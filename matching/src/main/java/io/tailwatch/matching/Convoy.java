@@ -115,7 +115,8 @@ final class Convoy {
     void followLoad(Tracker[] trackers, int from, int to) {
         long words = 0;
         for (int i = from; i < to; i++) {
-            words += trackers[i].forecast().pairs.touchSlots() + trackers[i].forecast().rider.slot();
+            words += trackers[i].forecast().pairs.touchSlots()
+                    + trackers[i].forecast().rider.slot();
         }
         prefetch.keep(words);
         Budget each = new Budget(Budget.ordinaryWork(Query.DEFAULT_K, window), () -> false);

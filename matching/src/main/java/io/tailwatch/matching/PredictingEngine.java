@@ -93,7 +93,9 @@ public final class PredictingEngine implements Engine {
             return;
         }
         // Neighbours look at the same paths and roads, which are then still in the cache.
-        Tracker[] active = Arrays.stream(trackers.all()).filter(tracker -> tracker.searchedTick() == paths.tick()).toArray(Tracker[]::new);
+        Tracker[] active = Arrays.stream(trackers.all())
+                .filter(tracker -> tracker.searchedTick() == paths.tick())
+                .toArray(Tracker[]::new);
         long[] order = new long[active.length];
         Arrays.setAll(order, i -> Grid.curve(active[i].forecast().sketch.centre()) << 31 | i);
         Arrays.sort(order);

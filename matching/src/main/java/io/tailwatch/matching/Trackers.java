@@ -1,11 +1,11 @@
 package io.tailwatch.matching;
 
-import java.util.Objects;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** The trackers of the open watches, one for each distinct question. Thread-safe. */
 final class Trackers {

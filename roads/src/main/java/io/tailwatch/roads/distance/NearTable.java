@@ -55,6 +55,15 @@ final class NearTable {
         }
     }
 
+    /** Reads the cells in a loop so short that many of their cache misses overlap. The caller must use the result. */
+    int touch(long[] cells, int count) {
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += get(cells[i]);
+        }
+        return sum;
+    }
+
     private int inRow(int from, int to) {
         long cell = cell(from, to);
         return get(cell | Tiles.SIZE) == tag(to) ? get(cell) - 1 : -1;

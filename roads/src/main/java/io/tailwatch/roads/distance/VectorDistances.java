@@ -47,6 +47,9 @@ final class VectorDistances implements Distances {
     /** The four distances, 16 bits each; or -1 if any is missing. */
     private final long[] corners = new long[BATCH];
 
+    @SuppressWarnings("UnusedVariable") // Writing it keeps the compiler from dropping the reads that fetch rows.
+    private int touched;
+
     VectorDistances(ChainTable chains, NearTable near, ScalarDistances scalar) {
         this.chains = chains;
         this.near = near;
@@ -80,6 +83,7 @@ final class VectorDistances implements Distances {
         int runs = findRuns(count);
         readChains(runs);
         findAddresses(runs);
+        touched += near.touch(cells[0], runs) + near.touch(cells[CORNERS - 1], runs);
         for (long[] corner : cells) {
             near.read(corner, runs);
         }
