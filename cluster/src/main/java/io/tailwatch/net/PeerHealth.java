@@ -91,9 +91,9 @@ final class PeerHealth {
         return claimsMajority() && awake - heardAwake < SILENCE_NANOS && echoedSince(awake - DEAFNESS_NANOS);
     }
 
-    /** Whether an idle beat, or its echo, is late. */
+    /** Whether an idle beat is late, or an echo. That may wait for an idle beat each way, unless the peer is asking. */
     boolean isOverdue(long awake) {
-        return !echoedSince(awake - OVERDUE_NANOS);
+        return awake - heardAwake > OVERDUE_NANOS || !echoedSince(awake - (latest.asks() ? 1 : 2) * OVERDUE_NANOS);
     }
 
     /** Early enough that, for a peer that has died, this is known everywhere by the time it is down anywhere. */
