@@ -1,0 +1,62 @@
+# Matching a tick before it closes
+
+## The problem
+
+On 40 servers of 2 cores the city's p99 was 160 ms against a goal of 100, and its *median* was 91. A server's matching took
+only 12 ms of that. The rest was a chain of steps, each of which waited for the slowest of 40 machines: seal, read paths
+(34 ms), search, probe, merge (86 ms), deliver. Ten cities missed their goal for the same reason, with longer steps.
+
+Meanwhile the servers were idle for most of the close delay. A tick closes 500 ms after it ends, and nearly all its
+positions are saved in the first 80.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Tune the chain | The p99 of 300 ticks is about the third worst tick. With pauses of 10 to 40 ms somewhere in most ticks, the median would have to be near 40 ms. No step had that much to give. |
+| Forward positions to regions early, and search after the seal | Saves the read only, about a third of the chain. |
+| Search early, and throw it away if anything more arrives | Simplest, and perfect on a load generator. But real fleets always have a few slow vehicles, so it would usually cost double and gain nothing. |
+| **Search a draft, then amend it** | Built. The work after the seal is in proportion to what the stragglers can change. |
+| Also send draft results to the gateways, and only a confirmation after the seal | Would save perhaps 10 ms, only in ticks with no straggler anywhere. Not built. |
+
+## How a draft is named
+
+Any replica must be able to say what a draft lacks, because its leader may die in between, and that window is a quarter of all
+time. I considered a marker entry in the log (a new stored format and one more commit), and having the region list its
+silent paths (large with sparse reports, and a second way to encode a roster). Instead each replica keeps the order in which
+the last few ticks' positions were stored. That order is the log's, so a *count* names a draft everywhere.
+
+Counts also tell whether two regions may exchange probes. No shard's count can exceed its sealed count, so if the sum over
+shards equals the sealed sum, every count does. The sum is exact where a hash would be probable, and it only rises, which
+orders the stages. Two drafts with equal sums but different counts can be merged wrongly, but both are then short of the
+sealed sum, and results that used another region are never kept from such a draft.
+
+A straggler could have been sent as a departure and an arrival, which needs nothing new in the engine. But a freed slot is not
+reused for two epochs, so 3% of stragglers would have added 60% to the paths' memory, and every pair would lose its sums.
+The engine corrects the one term instead.
+
+## When to draft
+
+Halfway through the close delay, and only if the shard has 96% of the last tick's count. A client that sends a whole tick after
+it ends therefore gets the plain path and no wasted search. Both numbers come from reasoning: at 4% a third or more of
+the queries have a straggler among their pairs.
+
+## Runs
+
+The city in rush hour, with TLS. Stragglers are batches sent 150 ms before the close, so after the draft. Other changes went in
+between rows; [detours.md](detours.md) has the one that removed the long tail.
+
+| Servers | Version | Stragglers | p50 ms | p99 ms | Matching CPU ms a tick |
+| --- | --- | --- | --- | --- | --- |
+| 40 × 2 | No drafts | | 91 | 160 | 830 |
+| 40 × 2 | Drafts | none | 29 | 696 | 746 |
+| 40 × 2 | With detours | none | 27 | 99 | 686 |
+| 40 × 2 | With fewer pauses, in the servers and in `bench` | none | 23 | 36 | 691 |
+| 5 × 4 | No drafts | | 69 | 156 to 186 | 560 to 590 |
+| 5 × 4 | Drafts, and a cheaper engine | none | 20 | 50 | 489 |
+
+## Wrong guesses
+
+- I expected the first run with drafts to meet the goal. Its median fell to a third, and its p99 was the worst yet measured.
+- A probe that was cut short by an amendment used to be answered "too costly", which would have moved its query to the slow
+  lane. It is now answered "too late".
