@@ -9,13 +9,19 @@ final class Endpoint {
     /** Each request in flight holds a connection, so a stalled server must not collect them without limit. */
     private static final int MAX_IN_FLIGHT = 128;
 
+    /** A stall holds up requests at every server, and thousands of TLS handshakes at once would outlast it by far. */
+    private static final int MAX_IN_FLIGHT_TO_ALL = 640;
+
+    private static final int LEAST_IN_FLIGHT = 8;
+
     final URI url;
-    final Semaphore connections = new Semaphore(MAX_IN_FLIGHT);
+    final Semaphore connections;
     final AtomicBoolean beingProbed = new AtomicBoolean();
     private volatile long answeredNanos = System.nanoTime();
     private volatile boolean suspect;
 
-    Endpoint(URI url) {
+    Endpoint(URI url, int servers) {
+        connections = new Semaphore(Math.clamp(MAX_IN_FLIGHT_TO_ALL / servers, LEAST_IN_FLIGHT, MAX_IN_FLIGHT));
         this.url = url;
     }
 

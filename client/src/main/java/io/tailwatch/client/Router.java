@@ -38,7 +38,9 @@ final class Router implements AutoCloseable {
     Router(ClientOptions options) {
         this.options = options;
         http = new Http(options);
-        endpoints = options.servers().stream().map(Endpoint::new).toList();
+        endpoints = options.servers().stream()
+                .map(url -> new Endpoint(url, options.servers().size()))
+                .toList();
     }
 
     /** A blocking job that stops when the client is closed. */
