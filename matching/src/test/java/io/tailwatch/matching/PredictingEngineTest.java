@@ -7,6 +7,7 @@ import io.tailwatch.model.PositionBatch;
 import io.tailwatch.paths.VehiclePath;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
+import io.tailwatch.roads.GraphBuilder;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.city.CityGenerator;
@@ -154,6 +155,36 @@ class PredictingEngineTest {
             }
             return batch;
         });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 3", "true, 3", "false, 9", "true, 9", "true, 10"})
+    void aDistantRiderSeesAFarPathJumpToIt(boolean straggles, int jumpTick) {
+        GraphBuilder road = new GraphBuilder();
+        road.addEdge(0, road.addNode(0, 0, 0), road.addNode(1, 0, 0.9), 1_000_000);
+        TwoRegions regions = new TwoRegions(RoadIndexes.build(road.build()), 60);
+        Engine engine = regions.engine(0);
+        Watch watch = engine.watch(10, new long[] {0});
+        long jumper = 1500;
+        for (int tick = 0; tick <= jumpTick; tick++) {
+            boolean jumps = tick == jumpTick;
+            PositionBatch.Builder batch = new PositionBatch.Builder(tick);
+            batch.add(0, 0, 0);
+            // The second thousand are beyond the guard, in bundles that only their ends rule out.
+            for (int vehicle = 1; vehicle <= 2000; vehicle++) {
+                int offsetDm = (vehicle <= 1000 ? 500_000 : 504_000) + vehicle % 1000 / 20;
+                batch.add(vehicle, 0, jumps && vehicle == jumper ? 0 : offsetDm);
+            }
+            regions.advance(batch.build(), _ -> false, vehicle -> straggles && jumps && vehicle == jumper);
+            Matches matches = watch.search(engine.slotOf(0), Watch.NO_LIMIT);
+            if (straggles && jumps) {
+                regions.amend(_ -> true, _ -> false, _ -> false);
+                assertThat(watch.stands()).isFalse();
+                matches = watch.search(engine.slotOf(0), Watch.NO_LIMIT);
+            }
+            assertThat(matches.vehicles()[0]).isEqualTo(jumps ? jumper : 1);
+            engine.plan(Workers.INLINE, () -> false);
+        }
     }
 
     @Test
