@@ -13,8 +13,29 @@ was 77 to 91. That made it a fair test of false alarms. Every server's view was 
 | 5 | 50 ms | 0.016 | 0 in 10 s | 1 ms | 72 ms |
 | 40 | 100 ms | 0.025 | 0 in 15 s | 1 ms | 145 ms |
 
-Five times the messages cost only half as much again, so most of the cost is waking the thread. No other design was
-built; the choices below are reasoned, and `LivenessTest` holds them to it through relays that lose bytes silently.
+Five times the messages cost only half as much again, so most of the cost is waking the thread. Except for the next
+section, the choices below are reasoned, and `LivenessTest` holds them to it through relays that lose bytes silently.
+
+## Watching four, and asking the rest
+
+On separate machines packets are dear, and 780 of an idle server's 1,200 a second were beats and their TCP acknowledgements.
+Beating less often would notice a death later, or leave less margin for a stall. Beats that ride on other messages would
+save about a third, and only under load. Instead each server watches four neighbours. When one fades for 200 ms it tells
+everybody at once, and each then asks the suspect itself. Nobody is called down on another's word, and the lease is still
+each server's own count of round trips.
+
+The same benchmark with 40 servers on 8 cores, one run a row, with eight pauses in each and no false alarm:
+
+| | Packets a second, each | Cores, all | Half see a paused server down | All do |
+| --- | --- | --- | --- | --- |
+| Every 100 ms to all | 780 | 0.94 | 291 to 307 ms | 356 to 363 ms |
+| Neighbours; an echo is overdue after 400 ms | 591 | 1.06 | 268 to 326 ms | 328 to 365 ms |
+| **Neighbours; after 800 ms** | 317 | 0.51 | 272 to 306 ms | 324 to 359 ms |
+
+In the first attempt each answer shifted the beats so that the next echo seemed late, and pairs kept asking each other.
+
+By the rules, three things take up to 200 ms longer in a large cluster: noticing one broken link between servers that are no
+neighbours, or a deaf server, and spreading a disk's counter.
 
 ## One-way beats that echo each other
 

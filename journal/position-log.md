@@ -91,3 +91,47 @@ positions all fare alike is three bytes.
   withdrawn, as all replicas give the same bytes.
 - **Reading one vehicle commits an empty entry first.** A deposed leader may not know it, and would miss acknowledged
   positions.
+
+## One relay for each leader
+
+On 40 servers a batch was acknowledged in 34 ms at the median, of which 18 were waits of our own: half of a 20 ms slot, 4 ms
+for the hop to the relay, and 4 ms at the leader for the other two relays. Sharing the *leaders* among the relays, instead
+of the gateways, sends each leader one message a slot, so it has nobody to wait for. By count, 15 ms slots then take
+5,700 requests a second where 20 ms took 7,000. The price is a third more entries, and three messages for each batch
+instead of one, which matters more as batches become more frequent.
+
+`bench --servers 10 --vehicles 500000`, rush hour, 40 ticks, 2 GB heaps, one run a row, on 8 cores of a busy machine:
+
+| | Ack p50 / p99 ms | Appends a second for each follower |
+| --- | --- | --- |
+| Relays by gateway, 20 ms | 25 / 42 | 66 |
+| Relays by leader, 15 ms | 15 / 31 | 212 |
+| The same with the two faults below mended, on 8 servers (four runs) | 16 to 19 / 31 to 53 | 84 |
+
+The faults: a batch that reached its relay before the slot began went out with the slot before. And entries under 4 KB
+were taken for seals, whose commit followers are told at once. One more run of 10 servers had 25 / 108, during a burst
+of compilation on a machine with a load average of 76.
+
+On five servers a quarter of the slots took a second entry, for a gateway that missed the 4 ms. Leaders now count the
+gateways in instead.
+
+## Copies and lookups
+
+A server of five allocated 210 MB/s, and two thirds of it was batches being copied or unpacked. They are now views of the
+message that brought them, and are unpacked into arrays that each thread keeps. That left 120 MB/s, of which HTTP bodies
+and Raft's messages are the largest parts. The stored bytes are the same, and a test holds them to the first release's.
+
+Finding each vehicle's slot was 6.6% of all CPU. Trying the next *slot* first gained nothing: a twelve-hundredth of the
+fleet changes every tick, so the slots lose their order, and each miss then waited alone. `UsualOrder` remembers the order
+of a recent *tick* instead, for 17 bytes a vehicle. Batches in any other order fall back to the hash.
+
+## What an entry costs
+
+About 34 wake-ups over its three replicas. That is now the largest cost of a
+small server. These were weighed and not built:
+
+- **Preallocating segments.** A 5 KB write and sync took 0.16 ms of CPU into written space, against 0.20 when extending
+  the file. But a power cut could then tear an entry in the middle, which `LogTail` cannot tell from damage.
+- **Feeding the third replica lazily** would save a third of the followers' work, but every commit would depend on one follower.
+- **Sending appends without the appender's thread** would save 4 of the 34.
+- **Smaller or larger segments.** Rolling one took 1 ms and deleting one 2 ms, so they are not in the tail.
