@@ -125,6 +125,16 @@ class EndToEndTest {
     }
 
     @Test
+    void positionsThatComeJustBeforeTheCloseCount() {
+        String report = Run.succeeding(
+                folder,
+                "bench --graph @/g --servers 3 --shards 3 --window 6 --vehicles 600 --queries 100 --batch 4"
+                        + " --stragglers 0.015 --warmup 2 --ticks 6 --samples 400");
+
+        assertThat(report).contains("no fault").doesNotContain(", 0 against the oracle");
+    }
+
+    @Test
     void benchChecksAClusterWithTlsAndTokens() throws IOException, InterruptedException {
         Run.succeeding(
                 folder, "init --hosts 127.0.0.1:" + Ports.freeRun(3, 0, 0) + " --shards 2 --window 2 --out @/secure");
