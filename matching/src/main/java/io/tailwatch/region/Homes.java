@@ -10,6 +10,7 @@ import io.tailwatch.paths.Workers;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -23,6 +24,10 @@ final class Homes implements PathSink {
     private final Long2ObjectMap<Home> byQuery = new Long2ObjectOpenHashMap<>();
     private final List<Home> inCurveOrder = new ArrayList<>();
     private final ConcurrentLinkedQueue<Long> arrivedRiders = new ConcurrentLinkedQueue<>();
+
+    /** Since the last update. Every other rider still has its slot. */
+    private final BitSet removedSlots = new BitSet();
+
     private QuerySet queries = QuerySet.EMPTY;
 
     Homes(Engine engine, PathKeys keys) {
@@ -32,6 +37,7 @@ final class Homes implements PathSink {
 
     @Override
     public void remove(int slot) {
+        removedSlots.set(slot);
         engine.remove(slot);
     }
 
@@ -58,7 +64,9 @@ final class Homes implements PathSink {
         boolean changed = wanted != queries;
         queries = wanted;
         inCurveOrder.removeIf(home -> {
-            home.slot = engine.slotOf(home.query.rider());
+            if (removedSlots.get(home.slot)) {
+                home.slot = engine.slotOf(home.query.rider());
+            }
             boolean left = home.slot == Engine.ABSENT
                     || (changed && !wanted.ofRider(home.query.rider()).contains(home.query));
             if (left) {
@@ -66,6 +74,7 @@ final class Homes implements PathSink {
             }
             return left;
         });
+        removedSlots.clear();
         for (Long rider = arrivedRiders.poll(); rider != null; rider = arrivedRiders.poll()) {
             // It may be on a new trip, with a new centre.
             adopt(rider, home -> home.centreEpoch = Long.MIN_VALUE);

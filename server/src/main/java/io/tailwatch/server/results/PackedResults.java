@@ -3,27 +3,31 @@ package io.tailwatch.server.results;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.model.wire.ResultCodec;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 
-/** Results in order of query id, encoded in one array, so that keeping a minute of them costs the collector little. */
+/** Results by query id, encoded in one array, so that keeping a minute of them costs the collector little. */
 final class PackedResults {
     private final long[] ids;
-    private final int[] starts;
+
+    /** For each id, where its record starts and then its length, in 32 bits each. */
+    private final long[] places;
+
     private final byte[] records;
 
+    /** Encodes the results in the order given, which is that of their memory, and sorts only their places. */
     PackedResults(List<Result> results) {
-        Result[] sorted = results.toArray(Result[]::new);
-        Arrays.sort(sorted, Comparator.comparingLong(Result::query));
-        ids = new long[sorted.length];
-        starts = new int[sorted.length + 1];
-        ByteWriter out = new ByteWriter(96 * sorted.length);
-        for (int i = 0; i < sorted.length; i++) {
-            ids[i] = sorted[i].query();
-            ResultCodec.write(sorted[i], out);
-            starts[i + 1] = out.size();
+        ids = new long[results.size()];
+        places = new long[ids.length];
+        ByteWriter out = new ByteWriter(96 * ids.length);
+        for (int i = 0; i < ids.length; i++) {
+            int start = out.size();
+            ids[i] = results.get(i).query();
+            ResultCodec.write(results.get(i), out);
+            places[i] = (long) start << Integer.SIZE | (out.size() - start);
         }
+        LongArrays.radixSort(ids, places);
         records = out.toArray();
     }
 
@@ -35,7 +39,7 @@ final class PackedResults {
                 at = atOrAfter(id, at);
             }
             if (at < ids.length && ids[at] == id) {
-                out.raw(records, starts[at], starts[at + 1] - starts[at]);
+                out.raw(records, (int) (places[at] >>> Integer.SIZE), (int) places[at]);
                 at++;
             }
         }
@@ -51,6 +55,6 @@ final class PackedResults {
     }
 
     int bytes() {
-        return records.length + 12 * ids.length + 256;
+        return records.length + 16 * ids.length + 256;
     }
 }
