@@ -48,6 +48,9 @@ entries, and a client that knows its last tick does not reconnect. The next run 
 Single PUTs and DELETEs are one Raft entry each, and we planned to bundle them. At 2,000 a second they took 7 ms at the median
 and 68 ms at the 99th percentile beside the city, so that was not built.
 
+Beside 10,000 single streams, on three servers that shared 4 cores, they were about a fifth of the servers' CPU. Bundling is the next
+gain there.
+
 ## The largest request
 
 10,000 queries with 16 long ids each and 128 three-byte characters in the feed's name met the 8 MiB limit on bodies, and would
@@ -64,8 +67,7 @@ not have fitted a Raft entry of 4 MiB. The name's limit is now in bytes, and the
 | Ten times the thresholds of the optimising compiler | 14.9 s | 12.9 s |
 | No huge pages | 14.5 s | 15.6 s |
 
-Small replays now take one shard a server, which on 8 cores is 9.5 s against 10.9 s. The compiler's settings stay, since they
-would distort the CPU times in the report. The rest is mostly four JVMs starting and compiling.
+What came of this is in [starts.md](starts.md).
 
 ## A whole fleet that jumps
 
