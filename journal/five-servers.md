@@ -27,4 +27,4 @@ The hour in the manual ran on `c51f15e`, and its stage-by-stage profile on `5b06
 - **A misread profile.** Sampling every 2 ms gave a total of 1.8 core-seconds against a measured 4.4, probably because the kernel's
   timer ticks less often than that. At 10 ms the totals agree within 6%.
 - **Parked ties got worse** once searches had a budget: 146 results were given up in one tick, in a run with 16M lookups and 20,510
-  moved paths a tick against 4.4M and 2,712 before. The seed differed too, and the cause has not been found.
+  moved paths a tick against 4.4M and 2,712 before. The seed differed too. [jumps.md](jumps.md#parked-ties) has the likely cause.

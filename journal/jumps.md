@@ -44,6 +44,22 @@ distinct ones would cost 4 core-seconds.
 
 The horizon of zero is forced. A floor that counted next tick's term would assume a speed limit.
 
+### A thousand lonely riders
+
+That scenario hid the cost, as its queries shared 8 riders. A thousand riders cannot each be 20 km from a tenth neighbour:
+they could be in groups of ten at most, and a hundred such discs would cover the city many times. So 8 stay, and 992 more
+are spread over an empty fifth of the city, about 2.5 km from their tenth.
+
+Three quarters of their time was in collections. A bundle bounded only the key, so every path in the slab had its ten end
+points read, by every rider in every tick. Bundles now also have a box round the lanes of their end points, which grows by
+one point a path each tick and serves all riders. Bundles of 512 are tried before those of 32. Strips are four times as tall,
+so a bundle is about square, and its spread is taken from its middle. Side by side, the scenario fell from 517 to 346, against a
+steady 290 and 250.
+
+We considered an observed speed limit instead: check every path's step in every tick, and let floors last the epoch. It
+would cost about 15 ms a tick whenever one rider is distant, and would not spare the pairs. What is left for a rider at 33 km is,
+by our estimate, a few thousand far distances a tick, as landmarks cannot tell the vehicles along the edge of the traffic apart.
+
 ## Parked ties
 
 Paths that have stood on one point for a whole window tie for every rider, so only the lowest 117 ids can ever appear.
@@ -53,6 +69,11 @@ past the crowd, which breaking ties by id in the floors would not: their floors 
 
 The first test of this passed with the promotion of hidden paths switched off, because its crowd left too slowly. It now
 leaves in waves. Five other rules were each broken on purpose, and the tests caught them all.
+
+On a cluster one run read 16M distances a tick and gave up 146 results, while 20,510 paths a tick changed region. Crowds were
+looked for only when the whole grid was built, so one that arrived in mid-epoch was shown in full. A test moves 1,000 parked
+paths that way: one query read 59,940 distances, four times its cheap budget. Every grid of newcomers is now thinned too.
+We did not see the cluster's run again, so this is the likely cause and not a proven one.
 
 ## What is still costly
 
@@ -68,3 +89,8 @@ riders at once, since a wild first position fills a whole window:
 The worst tick's search took 22.6 s, which is about half a second a rider. One exact search from each of the two places
 to every junction looked like the cure, but a profile showed that the time went elsewhere:
 see [costly-queries.md](costly-queries.md).
+
+The bundles' boxes took `TELEPORTS` from 4,060 to 1,891 over the 60 ticks from the jump, and its worst tick only from 45 s to
+36 s. In a trace of one rider, the tick of the even split took 0.9 s
+and 34,000 pairs, and most others 5 to 60 ms. Bounding the key tick by tick with landmarks before the anchors, and treating three
+strays as distant, gained 5% on 40 riders and was dropped.

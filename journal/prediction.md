@@ -89,6 +89,5 @@ dependent cache misses, about a seventh.
 | After | 159, 190, 222, 186, 176 | 286, 343, 645, 340, 316 |
 
 The search was faster on four of five, and its median fell from 204 to 186. That is little more than the noise. The
-totals of 560 and 645 come from plans of 299 and 401, with and without the change. We have not explained those.
-
-Not tried: overlapping the later waits of a search, for paths and distances, across queries in the same way.
+totals of 560 and 645 come from plans of 299 and 401, with and without the change. [searching-together.md](searching-together.md)
+explains those, and goes on to overlap a search's later waits.
