@@ -112,8 +112,17 @@ The faults: a batch that reached its relay before the slot began went out with t
 were taken for seals, whose commit followers are told at once. One more run of 10 servers had 25 / 108, during a burst
 of compilation on a machine with a load average of 76.
 
-On five servers a quarter of the slots took a second entry, for a gateway that missed the 4 ms. Leaders now count the
-gateways in instead.
+On five servers leaders count the gateways in instead of waiting 4 ms. I expected that to save a quarter of the entries. It
+saved a few in a hundred, and shortened the wait, which then paid for a longer slot. The city on five processes, rush hour,
+50 ticks after 60, 4 GB heaps, all on 8 cores of a busy machine; one run a row, in this order:
+
+| | Process CPU, ms a tick | Wake-ups a second | Ack p50 / p99 ms | Pauses in 35 s, and their sum |
+| --- | --- | --- | --- | --- |
+| 30 ms slots | 2,199 | 26,000 | 23 / 46 | 17, 379 ms |
+| The first release; it refused 0.03% as late | 2,445 | 30,300 | 28 / 141 | 96, 2,044 ms |
+| **35 ms slots** | 2,075 | 23,200 | 26 / 52 | 23, 508 ms |
+
+The release differs in its matching and path reads too, but those threads cost the same in all three, to within 2%.
 
 ## Copies and lookups
 

@@ -19,7 +19,7 @@ final class Proposer implements Coalescer.Work<List<Proposer.Offer>> {
     record Offer(int shard, PackedPositions batch, CompletableFuture<Verdict> verdict) {}
 
     /** The longest wait for the rest of the messages that the gateways sent at the same moment. */
-    private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
     /** On the manual clock a client waits for its replies, so every wait slows it. */
     private static final long MANUAL_GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     /** A relay's message is all that a slot brings. Only those that come directly need spacing out. */

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class RollCall {
     /** A gateway that has skipped two slots is not waited for. */
-    private static final long EXPECTED_NANOS = TimeUnit.MILLISECONDS.toNanos(75);
+    private static final long EXPECTED_NANOS = TimeUnit.MILLISECONDS.toNanos(85);
 
     private final Map<Integer, Long> heardAt = new HashMap<>();
     private long startedAt;

@@ -17,7 +17,8 @@ import java.util.concurrent.TimeUnit;
  * and waits for no other. Servers need not agree on the relays; they only save messages.
  */
 record Slots(Liveness liveness, boolean manual, int self) {
-    private static final long SLOT_MILLIS = 30;
+    /** With the leader's gathering, it must stay under the last call of {@link Closings}. */
+    private static final long SLOT_MILLIS = 35;
     /** Relays make slots cheap, and their extra hop has to be won back. */
     static final long RELAYED_SLOT_MILLIS = 15;
     /** On the manual clock a client waits for its replies, so every wait slows it. */
