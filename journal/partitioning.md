@@ -4,32 +4,38 @@ In the rush-hour scenario 40% of the riders are on 2% of the streets. Regions of
 times the mean work, and regions of equal measured work held from 1,166 to 133,378 paths: over 100 times the cost a path.
 The aim is a busiest server within 1.15 times the mean over any 10 ticks, and 1.3 while the crowd moves.
 
-All figures are from `benchmarks.regions.PartitionBenchmark`: the city, 2M vehicles, 50,000 queries, all servers stepped in
-one process, thread CPU time, one run each. The machine was shared (load average 27 to 135 on 32 cores), which adds noise
-to every "busiest" figure. All designs gave the same digest of results over the same ticks.
+Stepped figures are from `benchmarks.regions.PartitionBenchmark`: the city, 2M vehicles, 50,000 queries, all servers in one
+process, thread CPU time, one run each. The machine was shared, which adds noise to every "busiest" figure.
 
 ## Three designs
 
-Rush hour. "After close" is the busiest server's CPU time from a tick's close to its results, on one thread, in the worst
-tick. It stands in for p99 latency and has no network in it. Bytes are paths plus queries.
+Stepped, rush hour, ticks 70–89. All six runs gave the same digest of results. "After close" is the busiest server's CPU time
+for loading and searching, on one thread, in the worst tick. It has no network in it. Bytes are paths plus queries.
 
-| Servers | Design | Ticks | Busiest | Matching ms a tick | MB a tick | After close, ms |
-| --- | --- | --- | --- | --- | --- | --- |
-| 5 | cost | 70–89 | 1.13 | 866 | 5.1 + 1.0 | 133 |
-| 5 | count | 70–89 | 2.62 | 821 | 4.9 + 0.2 | 302 |
-| 5 | hash | 70–89 | 1.03 | 1,597 | 4.8 + 5.8 | 267 |
-| 40 | cost | 70–89 | 1.15 | 943 | 5.3 + 3.6 | 32 |
-| 40 | count | 70–89 | 8.04 | 830 | 5.1 + 1.1 | 131 |
-| 40 | cost | 20–29 | 1.30 | 872 | 5.4 + 1.6 | 22 |
-| 40 | count | 20–29 | 7.81 | 782 | 4.9 + 0.5 | 134 |
-| 40 | hash | 20–29 | 1.09 | 6,668 | 4.7 + 14.0 | 195 |
+| Servers | Design | Busiest | Matching ms a tick | MB a tick | After close, ms |
+| --- | --- | --- | --- | --- | --- |
+| 5 | cost | 1.06 | 336 | 4.9 + 0.5 | 57 |
+| 5 | count | 2.56 | 314 | 4.9 + 0.1 | 109 |
+| 5 | hash | 1.02 | 700 | 4.8 + 5.8 | 138 |
+| 40 | cost | 1.13 | 417 | 5.4 + 2.7 | 12 |
+| 40 | count | 8.25 | 361 | 5.1 + 0.7 | 64 |
+| 40 | hash | 1.05 | 3,377 | 4.8 + 14.6 | 96 |
 
-Hashing by vehicle (`ByHash`) was run for only 30 ticks on 40 servers, so the others are shown for those ticks too. It was
-given a limit from each query's last result, a free merge, and only the rider's newest point as traffic.
+Hashing by vehicle (`ByHash`) exists only stepped. It was given a limit from each query's last result, a free merge, and only
+the rider's newest point as traffic.
 
-Where cost loses: hashing is better balanced from the first tick, with no controller and no moves. Equal counts take 5–12%
-less CPU in total and a fifth to a third of the query bytes, because downtown is not cut into slivers that queries span.
-Cost wins on the figure that decides lateness, by a factor of at least 2 on 5 servers and 4 on 40.
+As processes on one machine, with `bench` in rush hour from tick 70, each on its own seed. Bytes were not measured.
+
+| Servers | Vehicles | Design | Ticks | Busiest: matching, process | Matching ms a tick | All CPU, ms a tick | p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 5 | 2M | cost | 60 | 1.08, 1.11 | 470 | 2,330 | 50 ms |
+| 5 | 2M | count | 60 | 1.80, 1.31 | 419 | 2,269 | 34 ms |
+| 40 | 1M | cost | 110 | 1.27, 1.47 | 731 | 8,408 | 96 ms |
+
+Where cost loses: hashing is better balanced from the first tick, with no controller and no moves. Equal counts take 7–13%
+less matching CPU and a quarter of the query bytes, because downtown is not cut into slivers that queries span. On five
+servers they also had the lower p99: a tick is matched before it closes, so an unequal share that fits in the close delay costs
+no latency. What cost buys is headroom, by a factor of 2 on 5 servers and 5 on 40.
 
 ## Tuning, on 40 servers
 
@@ -47,7 +53,7 @@ last three rows, so they are not a clean comparison.
   about 22 ms more, 8% of its whole epoch, and every shard keyed all its paths again. At an epoch's start that work is being
   done anyway.
 - **The balancer chased noise.** Measured time strayed about 7% from the best linear fit, and a gain of 0.5 turned that into
-  a new map every 5 ticks. The gain is now 0.15, and rises to 0.6 only as far as two reports in a row agree.
+  a new map every 5 ticks. The gain became 0.15, rising to 0.6 only as far as two reports in a row agreed.
 - **It was always an epoch behind.** Keys jump every 10 ticks. One region in the crowd's way went from 7.3 to 10.2 ms of
   predicted cost at the epoch, and was cut back 3 ticks later, again and again. Profiles now use the next epoch's keys. The
   median barely moved, within this noise; a unit test shows the effect without noise.
@@ -55,9 +61,43 @@ last three rows, so they are not a clean comparison.
 - **Tick 60 spiked in most runs** (1.26 to 1.40). The first paths expire then, and I suspect compilation. The
   benchmark's steady period starts at 70.
 
-A longer run of the steady scenario (ticks 70–169) had a median of 1.10 and a worst of 1.18, so the aim of 1.15 over *any*
-10 ticks is not yet shown. The busiest of 40 noisy measurements is well above their mean even under a perfect map, and no run
-had a quiet machine.
+## What makes the busiest process busy
+
+From 16 processes on 14 cores, with a fortieth of the city each, logging every report and sampling every thread's CPU time.
+
+| Suspect | Finding | Change |
+| --- | --- | --- |
+| Noise | The planning tick is a third of an epoch's time, and took from 47 to 77 ms on regions of equal cost. After a linear fit, 10-tick means strayed by 5%. Serving reads, which hashing makes equal, had a busiest server of 1.07 to 1.56. | None. The worst of 40 servers over many spans lies about three such deviations up, which is the goal itself. |
+| Chasing noise | Two reports in a row hold the same planning tick, so they "agreed" on its noise, and about half of it went into the map. | Only measurements with no tick in common can agree. The least gain is 0.08. |
+| Slack | The leader expected up to 1.07 and left it. | It acts at 1.03 and levels to 1.01. Expected times then strayed by 1.1–1.7% instead of 1.5–3.3%. |
+| Model error | A regression gave 2.5 µs more for each probe answered. Suburban paths were overrated, and one region underrated by 20%. | Probes are charged. The learnt speeds absorb the rest; a fitted price for paths cut the residual only from 1.56 to 1.49 ms. |
+| Roles | The control leader used about 20 ms of 250 more, 5 of them in its steering loop. | The loop no longer sums every profile each time round. |
+| Compilation | Every process peak over 1.25 but one was the optimising compiler, up to 310 ms a second above the mean on one server. Without those threads the busiest was at 1.05 to 1.23, and once 1.33. | None. It still took 15–30 ms a second after three minutes. |
+
+The changes went in together, and no 40-process run of the old code held its load, so their effect on the worst span is not
+isolated. [The manual](../docs/regions.md#measured) has the results.
+
+**Forty processes did not fit at first.** On 32 cores with the full city, old and new code alike lost their majority within
+seconds and never recovered, with under 3% of positions accepted. On 14 cores even 100,000 vehicles did that. Each cold JVM
+wants about 0.75 of a core, and what loads it is the number of batches more than their size: 40,000 vehicles in batches of
+1,000 overloaded the 32 cores, and 1M in batches of 50,000 then ran on time. The full city in batches of 20,000 did not.
+
+## Growth
+
+Growing from 5 servers to 40 once made a tick stale, eight seconds in. I had blamed the founders' load. Adding servers at the
+same pace on one machine logged `Cut off from the majority of the 10 servers`, also eight seconds in: five had been added and
+none had finished starting. Members count from the moment they are added, as the majority promise needs. So an addition that
+would leave no majority running is now refused until an earlier one has started, and `add-server` retries.
+
+| Code | Growth | Cores for five founders and `bench` | Stale ticks | Late positions |
+| --- | --- | --- | --- | --- |
+| Before | 5 to 16 | 14, shared with the new servers | 37 | 5,120,290 |
+| Before | 5 to 12 | 6 | 9 | 1,025,026 |
+| After | 5 to 12 | 6 | 5 | 0 |
+| After | 5 to 10, then one retired | 9 | 0 | 0 |
+
+The five stale ticks followed two planning ticks, while the founders' CPU had more than doubled with the new members, and
+matching runs at a low priority. A server that has only just started also takes its turn as a relay, which slowed acknowledgements.
 
 ## Choices made by reasoning
 
@@ -74,6 +114,9 @@ had a quiet machine.
 
 ## Still open
 
-- A crowd of 10,000 queries within a few blocks is balanced (3.99 while it arrives, 1.17 in the next 10 ticks), but it spans
-  so many regions that probes rise from 1.2 to 19 MB a tick.
+- A crowd of 10,000 queries within a few blocks spans so many regions that nearly every query probes several. Writing a probe's
+  window as a handoff does took its probes from 19 to 14 MB a tick. Sending only the newest point would save more, but a probe
+  would then depend on the tick before.
+- On 40 processes a crowd is still at 1.40 in the 10 ticks after it has arrived. The map for those ticks is made from a report
+  that has seen only 70% of it.
 - Servers report time per thread, so that one with more cores gets more. No cluster of mixed sizes has been measured.
