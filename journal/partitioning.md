@@ -24,7 +24,8 @@ for loading and searching, on one thread, in the worst tick. It has no network i
 Hashing by vehicle (`ByHash`) exists only stepped. It was given a limit from each query's last result, a free merge, and only
 the rider's newest point as traffic.
 
-As processes on one machine, with `bench` in rush hour from tick 70, each on its own seed. Bytes were not measured.
+As processes on one machine, with `bench` in rush hour from tick 70, each on its own seed. Bytes were not measured, and a run of
+equal counts on 40 processes did not finish in its time limit.
 
 | Servers | Vehicles | Design | Ticks | Busiest: matching, process | Matching ms a tick | All CPU, ms a tick | p99 |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -95,9 +96,15 @@ would leave no majority running is now refused until an earlier one has started,
 | Before | 5 to 12 | 6 | 9 | 1,025,026 |
 | After | 5 to 12 | 6 | 5 | 0 |
 | After | 5 to 10, then one retired | 9 | 0 | 0 |
+| After | 5 to 40, with 40 shards | 12, and 20 for the new servers | 97 | 740,637 |
 
 The five stale ticks followed two planning ticks, while the founders' CPU had more than doubled with the new members, and
-matching runs at a low priority. A server that has only just started also takes its turn as a relay, which slowed acknowledgements.
+matching runs at a low priority. A server that has only just started also takes its turn as a relay, which probably slowed acknowledgements.
+
+In the growth to 40, server 0 never lost its majority, but results were stale from about 40 s after the first addition to the end,
+with 15 recovery maps. The additions took 144 s instead of under a minute, so the 35 cold JVMs had probably filled their 20 cores.
+Threads were not sampled, and only a run on separate machines can tell that from a fault in joining. Every result that was sampled
+for the oracle was incomplete, so that run checked order only.
 
 ## Choices made by reasoning
 
