@@ -53,6 +53,7 @@ final class Heartbeats implements Liveness, Notes {
     private final Map<Integer, PeerHealth> health = new HashMap<>();
     private final Map<Integer, BeatPace> paces = new HashMap<>();
     private final Set<Integer> up = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> refusing = ConcurrentHashMap.newKeySet();
 
     private volatile long majorityUntil = System.nanoTime();
     private volatile boolean alone;
@@ -101,6 +102,11 @@ final class Heartbeats implements Liveness, Notes {
     @Override
     public boolean isMissedByOthers(int server) {
         return members().size() <= SMALL_CLUSTER || witnesses.missedByAny(up).contains(server);
+    }
+
+    @Override
+    public boolean hasEnded(int server) {
+        return refusing.contains(server);
     }
 
     @Override
@@ -257,6 +263,11 @@ final class Heartbeats implements Liveness, Notes {
             links.reopenIfOlderThan(REDIAL_NANOS);
         }
         links.keepOpen();
+        if (links.urgent().refused()) {
+            refusing.add(server);
+        } else {
+            refusing.remove(server);
+        }
         BeatPace pace = paceOf(server);
         if (peer != null && up.contains(server) && pace.isAsking() && peer.isFading(awake)) {
             links.detour().suspect();

@@ -22,6 +22,11 @@ public interface Liveness {
         return true;
     }
 
+    /** Whether that server's machine turns connections away, as it does once the process has ended. */
+    default boolean hasEnded(int server) {
+        return false;
+    }
+
     /** The majority's Unix time. To be trusted only while {@link #hasMajority()}. */
     long nowMillis();
 

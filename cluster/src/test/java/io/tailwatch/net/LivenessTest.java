@@ -48,6 +48,8 @@ class LivenessTest {
 
         networks.stop(2);
         await("2 down", () -> !liveness(0).isUp(2));
+        await("2 ended", () -> liveness(0).hasEnded(2));
+        assertThat(liveness(0).hasEnded(1)).isFalse();
         assertThat(liveness(0).hasMajority()).isTrue();
         networks.stop(1);
         await("no majority", () -> !liveness(0).hasMajority());

@@ -46,7 +46,7 @@ final class MapPlanner {
     private final Window window;
     private final Map<Integer, RegionReport> reports = new ConcurrentHashMap<>();
     private final Map<Integer, Long> upSinceNanos = new HashMap<>();
-    private final Losses losses = new Losses();
+    private final Losses losses;
     private final Balancer balancer = new Balancer();
     private long balancedTick = Long.MIN_VALUE;
 
@@ -62,6 +62,7 @@ final class MapPlanner {
                 .toArray();
         this.hasDeadlines = hasDeadlines;
         this.liveness = liveness;
+        losses = new Losses(liveness::hasEnded);
     }
 
     void report(int server, RegionReport report) {

@@ -6,7 +6,14 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class LossesTest {
-    private final Losses losses = new Losses();
+    private final Losses losses = new Losses(server -> server >= 100);
+
+    @Test
+    void serversWhoseProcessesHaveEndedAreLostAtOnceEvenInARow() {
+        assertThat(losses.confirms(Set.of(100), _ -> false, 0)).isTrue();
+        assertThat(losses.confirms(Set.of(101, 102), _ -> false, 1)).isTrue();
+        assertThat(losses.confirms(Set.of(103, 1), _ -> true, 2)).isFalse();
+    }
 
     @Test
     void aServerThatOnlyTheLeaderMissesMustStaySilent() {
