@@ -1,7 +1,6 @@
 package io.tailwatch.client;
 
 import java.net.URI;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** One server, and what this client has seen of its health. */
@@ -15,13 +14,13 @@ final class Endpoint {
     private static final int LEAST_IN_FLIGHT = 8;
 
     final URI url;
-    final Semaphore connections;
+    final Turnstile connections;
     final AtomicBoolean beingProbed = new AtomicBoolean();
     private volatile long answeredNanos = System.nanoTime();
     private volatile boolean suspect;
 
     Endpoint(URI url, int servers) {
-        connections = new Semaphore(Math.clamp(MAX_IN_FLIGHT_TO_ALL / servers, LEAST_IN_FLIGHT, MAX_IN_FLIGHT));
+        connections = new Turnstile(Math.clamp(MAX_IN_FLIGHT_TO_ALL / servers, LEAST_IN_FLIGHT, MAX_IN_FLIGHT));
         this.url = url;
     }
 

@@ -145,7 +145,7 @@ final class Router implements AutoCloseable {
     private void attempt(Endpoint endpoint, Call call, AtomicBoolean wanted, BlockingQueue<Reply> replies)
             throws InterruptedException {
         Duration timeout = MIN_ATTEMPT_TIMEOUT.plus(options.patience());
-        if (!endpoint.connections.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
+        if (!endpoint.connections.enter(timeout)) {
             replies.add(Reply.problem(endpoint.url, ClientException.NO_REPLY, "too many requests waiting", false));
             return;
         }
@@ -160,7 +160,7 @@ final class Router implements AutoCloseable {
                 replies.add(reply);
             }
         } finally {
-            endpoint.connections.release();
+            endpoint.connections.leave();
         }
     }
 

@@ -1,0 +1,58 @@
+package io.tailwatch.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+
+class TurnstileTest {
+    private final Turnstile turnstile = new Turnstile(1);
+
+    @Test
+    void letsTheNewestInFirst() throws InterruptedException {
+        assertThat(turnstile.enter(Duration.ZERO)).isTrue();
+        List<Integer> order = new CopyOnWriteArrayList<>();
+        List<Thread> waiters = new ArrayList<>();
+        for (int i = 0; i < 3; i++) {
+            int number = i;
+            waiters.add(startWaiting(() -> order.add(number)));
+        }
+        turnstile.leave();
+        for (Thread waiter : waiters) {
+            waiter.join();
+        }
+        assertThat(order).containsExactly(2, 1, 0);
+    }
+
+    @Test
+    void thoseWhoGiveUpTakeNoPlace() throws InterruptedException {
+        assertThat(turnstile.enter(Duration.ZERO)).isTrue();
+        assertThat(turnstile.enter(Duration.ZERO)).isFalse();
+        Thread interrupted = startWaiting(() -> {});
+        interrupted.interrupt();
+        interrupted.join();
+        turnstile.leave();
+        assertThat(turnstile.enter(Duration.ZERO)).isTrue();
+        assertThat(turnstile.enter(Duration.ZERO)).isFalse();
+    }
+
+    private Thread startWaiting(Runnable inside) {
+        Thread thread = Thread.ofPlatform().start(() -> {
+            try {
+                if (turnstile.enter(Duration.ofMinutes(1))) {
+                    inside.run();
+                    turnstile.leave();
+                }
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+            }
+        });
+        while (thread.getState() != Thread.State.TIMED_WAITING) {
+            Thread.onSpinWait();
+        }
+        return thread;
+    }
+}
