@@ -34,7 +34,7 @@ final class Run implements AutoCloseable {
     private @Nullable Region region;
 
     /** The reads that will complete the held tick, while it is a draft. */
-    private @Nullable ShardReads amendments;
+    private @Nullable ShardReads<byte[]> amendments;
 
     private QuerySet queries = QuerySet.EMPTY;
     private long queriesTick = Long.MAX_VALUE;
@@ -125,7 +125,7 @@ final class Run implements AutoCloseable {
         }
         PositionLog log = parts.log();
         boolean takesDraft = early && target.takesDraft(want);
-        ShardReads reads = new ShardReads(
+        ShardReads<byte[]> reads = new ShardReads<>(
                 IntStream.range(0, parts.config().shards()),
                 shard -> takesDraft
                         ? log.readPathsEarly(shard, want.tick(), target.request(shard, want))
@@ -136,10 +136,10 @@ final class Run implements AutoCloseable {
         }
         trace("read");
         beforeChange.run();
-        target.load(want, reads.replies(), workers);
+        target.load(want, bytesOf(reads), workers);
         int[] drafts = target.drafts();
         if (drafts.length > 0) {
-            amendments = new ShardReads(
+            amendments = new ShardReads<>(
                     IntStream.of(drafts), shard -> log.readPaths(shard, want.tick(), target.amendmentRequest(shard)));
         }
         trace("loaded");
@@ -149,7 +149,7 @@ final class Run implements AutoCloseable {
     /** Applies the amendments, if any were asked for. They must have come. */
     private void amend(Region holder) {
         if (amendments != null) {
-            holder.amend(amendments.replies(), workers);
+            holder.amend(bytesOf(amendments), workers);
             amendments = null;
             trace("amended");
         }
@@ -177,14 +177,14 @@ final class Run implements AutoCloseable {
     /** Nothing that was found on a draft is kept before the seal has confirmed it. */
     private void search(Region holder, Holding held, QuerySet asked, BooleanSupplier stop) throws InterruptedException {
         TickSearch search = holder.search(asked, workers);
-        ShardReads awaited = amendments;
+        ShardReads<byte[]> awaited = amendments;
         try (Probing probing = new Probing(search, exchange, workers)) {
             // Once the tick has closed, the amendments are only a round trip away.
             if (awaited != null
                     && !(hasClosed(held.tick()) ? awaited.await(stop) : probing.workUntil(awaited.ended(), stop))) {
                 return;
             }
-            if (awaited == null || !holder.hasStragglers(awaited.replies())) {
+            if (awaited == null || !holder.hasStragglers(bytesOf(awaited))) {
                 amend(holder);
                 finish(search, probing, held, stop);
                 return;
@@ -197,6 +197,10 @@ final class Run implements AutoCloseable {
         try (Probing probing = new Probing(revised, exchange, workers)) {
             finish(revised, probing, held, stop);
         }
+    }
+
+    private static byte[][] bytesOf(ShardReads<byte[]> reads) {
+        return reads.replies().toArray(byte[][]::new);
     }
 
     private boolean hasClosed(long tick) {

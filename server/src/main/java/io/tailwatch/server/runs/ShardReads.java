@@ -8,11 +8,11 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** A request to each of several shards, whose replies are used together. */
-final class ShardReads {
-    private final List<CompletableFuture<byte[]>> reads;
+final class ShardReads<T> {
+    private final List<CompletableFuture<T>> reads;
     private final CompletableFuture<Void> all;
 
-    ShardReads(IntStream shards, IntFunction<CompletableFuture<byte[]>> read) {
+    ShardReads(IntStream shards, IntFunction<CompletableFuture<T>> read) {
         reads = shards.mapToObj(read).toList();
         all = CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new));
     }
@@ -28,8 +28,8 @@ final class ShardReads {
     }
 
     /** In the order asked. Throws if a read failed. */
-    byte[][] replies() {
-        return reads.stream().map(CompletableFuture::join).toArray(byte[][]::new);
+    List<T> replies() {
+        return reads.stream().map(CompletableFuture::join).toList();
     }
 
     void cancel() {

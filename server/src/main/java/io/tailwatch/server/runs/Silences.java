@@ -1,9 +1,6 @@
 package io.tailwatch.server.runs;
 
-import io.tailwatch.control.Waits;
 import io.tailwatch.model.Schedule;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -36,15 +33,15 @@ final class Silences {
             return false;
         }
         int window = parts.window().size();
-        List<CompletableFuture<Long>> asked = IntStream.range(0, parts.config().shards())
-                .mapToObj(shard -> parts.log().firstNotSilent(shard, Math.max(0, tick - window + 1), closed))
-                .toList();
-        if (!Waits.until(CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new)), stop)) {
-            asked.forEach(answer -> answer.cancel(false));
+        ShardReads<Long> asked = new ShardReads<>(
+                IntStream.range(0, parts.config().shards()),
+                shard -> parts.log().firstNotSilent(shard, Math.max(0, tick - window + 1), closed));
+        if (!asked.await(stop)) {
+            asked.cancel();
             return false;
         }
         // No tick from this one up to that has a position in its window.
-        long until = asked.stream().mapToLong(CompletableFuture::join).reduce(closed, Math::min);
+        long until = asked.replies().stream().reduce(closed, Math::min);
         if (until <= tick) {
             liveUntil = until + window;
             return false;
