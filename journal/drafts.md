@@ -54,6 +54,14 @@ between rows; [detours.md](detours.md) has the one that removed the long tail.
 | 40 × 2 | With fewer pauses, in the servers and in `bench` | none | 23 | 36 | 691 |
 | 5 × 4 | No drafts | | 69 | 156 to 186 | 560 to 590 |
 | 5 × 4 | Drafts, and a cheaper engine | none | 20 | 50 | 489 |
+| 5 × 4 | `48c4e29`, two runs | none | 16, 17 | 46, 49 | 414, 418 |
+| 5 × 4 | `48c4e29` | 1% | 31 | 61 | 534 |
+
+So stragglers cost about 15 ms and a quarter more matching, and the result is still over twice as quick as without drafts. One run on 40 × 2
+with 1% had a median of 48 ms; its tail was spoilt by [the load generator](scaling.md#the-load-generator).
+
+Where drafts lose: each tick has a second round of messages between shards and regions, and a recovery map that comes while a draft is
+held waits up to 250 ms for the seal.
 
 ## Wrong guesses
 

@@ -14,11 +14,9 @@ marked * is on the load generator's clock, which was later found to be tens of m
 | `6cd8a06` | sparse reports, 15, 60 | 100% | 133* | 723 | 3,046 | 7.3 |
 | `c51f15e` | rush hour, 21, 3,600 | 100% | 111* | 624 | 3,027 | 7.4 |
 | `5b06aae` | rush hour, 31, 300 | 100% | 165* | 564 | 3,116 | 7.2 |
-| `5b06aae` | seven scenarios, 41 to 47, 60 | [in the manual](../docs/performance.md#hard-traffic) | | | | |
+| `5b06aae` | seven scenarios, 41 to 47, 60 | 99.93% or more | | | | |
 | `4ee9a41` | rush hour, 32, 300 | 100% | 186 | 561 | 3,127 | 7.3 |
 | `4ee9a41` | rush hour, 33, 300 | 100% | 156 | 590 | 3,185 | 7.4 |
-
-The hour in the manual ran on `c51f15e`, and its stage-by-stage profile on `5b06aae`.
 
 - **Memory.** The first long run passed the 8 GB goal, though the heap held only 2.4 GB after collection: G1 grows to its limit. The
   limit went from 45% of the machine to 35%.
@@ -28,3 +26,20 @@ The hour in the manual ran on `c51f15e`, and its stage-by-stage profile on `5b06
   timer ticks less often than that. At 10 ms the totals agree within 6%.
 - **Parked ties got worse** once searches had a budget: 146 results were given up in one tick, in a run with 16M lookups and 20,510
   moved paths a tick against 4.4M and 2,712 before. The seed differed too. [jumps.md](jumps.md#parked-ties) has the likely cause.
+
+## With drafts
+
+All on the cluster's clock. No check found a fault.
+
+| Commit | Traffic, seed, ticks | On time | p99 ms | Matching ms | All CPU ms | Resident GB |
+| --- | --- | --- | --- | --- | --- | --- |
+| `d3744f0` | rush hour, 305, 80 | 100% | 50 | 489 | 2,390 | 7.4 |
+| `48c4e29` | rush hour, 421, 300 | 100% | 46 | 414 | 1,992 | 7.4 |
+| `48c4e29` | rush hour, 422, 300 | 100% | 49 | 418 | 2,028 | 7.5 |
+| `48c4e29` | rush hour with 1% stragglers, 423, 300 | 100% | 61 | 534 | 2,227 | 7.4 |
+| `48c4e29` | seven scenarios, 431 to 437, 60 | [in the manual](../docs/performance.md#hard-traffic) | | | | |
+| `a8effa3` | rush hour under the profiler, 472, 120; its verdict was not collected | 100% | 46 | 431 | 2,142 | |
+| `067c278` | rush hour, 401, 3,600 | 100% | 35 | 441 | 2,277 | 7.4 |
+
+The manual's hour and profile are the last two rows. At `5b06aae` the seven scenarios had cost 562, 723, 793, 818, 698, 703 and 2,708 ms of
+matching, in the manual's order, with p99s of 174 to 782 ms.

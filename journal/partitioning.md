@@ -106,6 +106,36 @@ with 15 recovery maps. The additions took 144 s instead of under a minute, so th
 Threads were not sampled, and only a run on separate machines can tell that from a fault in joining. Every result that was sampled
 for the oracle was incomplete, so that run checked order only.
 
+On separate machines, with 35 servers added in 51 s and a control voter retired 90 s later:
+
+| Founders | Load | Stale ticks | Late positions | Matching of the 40, against the mean |
+| --- | --- | --- | --- | --- |
+| 5 × 2 cores | 1M vehicles | 3, partly, 10 to 22 s in | 0 | 0.8 to 1.3 |
+| 5 × 4 cores | 2M vehicles | 0 | 0 | 0.8 to 1.4 |
+
+So joining is sound, and the founders need spare CPU: the small ones were using most of their two cores while they fed replicas and
+compiled the relay code. I stopped the second cluster two ticks before `bench` ended, so that run checked order and no samples. The first checked six.
+The shares are one reading of `status`, rounded to whole milliseconds.
+
+## Forty separate machines
+
+The city on 40 × 2 cores. Busiest over mean, in the worst run of 10 ticks and (in brackets) the median.
+
+| Commit | Traffic, ticks | Matching | Process |
+| --- | --- | --- | --- |
+| `7481fdb` | rush hour, 120 | 1.64 (1.29) | 1.99 (1.62) |
+| `1e5eff1` | rush hour, 90 | 1.35 (1.21) | 1.92 (1.59) |
+| `48c4e29` | rush hour, 300, twice | 1.55 (1.27), 1.55 (1.24) | 2.37 (1.78), 1.90 (1.54) |
+| `a8effa3` | a crowd, 70 | 3.25 as it arrives, then 1.22, 1.22 and 1.27 | 1.81 (1.54) |
+
+Over a whole run the balancer does its job: in the second row every server's matching was 16 to 19 ms a tick. What is left is
+the scatter of 170 ms of CPU on shared hosts. Whole processes differ by machine and not by role: the same machines took about 310 ms a tick in
+three new clusters, while others took 190. Matching is 8% of that, so no region map can level it. Moving shard leaders and relay turns
+away from slow machines could, and has not been tried.
+
+Equal counts were measured on such machines only [before drafts](scaling.md): a busiest of 9.9, 12.8 core-seconds and a p99 of 171 ms,
+against 12.1 and 142 for equal cost on the same code. A repeat was lost when I stopped its servers too soon.
+
 ## Choices made by reasoning
 
 - **Sample, do not locate every path.** A profile locates about one path in 64, at least 1,024, at equal steps of cost.

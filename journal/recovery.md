@@ -53,3 +53,47 @@ server as retiring was rejected unbuilt: that would leave a cluster of three wit
 
 Eviction was then changed to need a second witness, so six more trials were run, two of each kind. Both pauses made one tick stale,
 and the others none. One pause had 15,317 positions refused and one cut 14,947. No return made a tick stale.
+
+## Thirty trials before drafts
+
+The city on five machines of 4 cores, at `26a4582`, in steady traffic. At most one tick was stale in each, and none when the server returned.
+*When* is the place in its epoch of the last tick to have closed, and the time since. The 64 results that were compared with brute force were right.
+
+| Fault | Server | When | Away, s | Stale ticks | Stale results | Positions refused | Slowest result, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `kill -9` | 1, control leader | 0 + 647 ms | 30 | 0 | 0 | 0 | 473 |
+| `kill -9` | 4 | 0 + 247 ms | 30 | 0 | 0 | 0 | 134 |
+| `kill -9` | 2 | 1 + 848 ms | 3 | 0 | 0 | 0 | 494 |
+| `kill -9` | 3 | 2 + 553 ms | 1 | 0 | 0 | 0 | 153 |
+| `kill -9` | 0, control leader | 4 + 947 ms | 8 | 0 | 0 | 0 | 528 |
+| `kill -9` | 1 | 4 + 48 ms | 4 | 0 | 0 | 0 | 848 |
+| `kill -9` | 0, control leader | 6 + 345 ms | 5 | 0 | 0 | 0 | 158 |
+| `kill -9` | 0, control leader | 7 + 447 ms | 8 | 0 | 0 | 0 | 117 |
+| `kill -9` | 0 | 7 + 747 ms | 5 | 0 | 0 | 0 | 153 |
+| `kill -9` | 1, control leader | 9 + 148 ms | 2 | 0 | 0 | 0 | 133 |
+| SIGSTOP | 2 | 1 + 549 ms | 1 | 0 | 0 | 10,000 | 778 |
+| SIGSTOP | 0, control leader | 1 + 48 ms | 8 | 1 | 5,256 | 0 | 971 |
+| SIGSTOP | 1, control leader | 2 + 747 ms | 5 | 0 | 0 | 0 | 852 |
+| SIGSTOP | 4 | 4 + 447 ms | 4 | 1 | 20,234 | 43,778 | 942 |
+| SIGSTOP | 0, control leader | 5 + 249 ms | 30 | 0 | 0 | 0 | 299 |
+| SIGSTOP | 1, control leader | 6 + 345 ms | 3 | 0 | 0 | 0 | 426 |
+| SIGSTOP | 3 | 7 + 147 ms | 8 | 0 | 0 | 0 | 206 |
+| SIGSTOP | 1, control leader | 7 + 845 ms | 2 | 0 | 0 | 0 | 774 |
+| SIGSTOP | 0, control leader | 8 + 946 ms | 30 | 1 | 26,522 | 0 | 1073 |
+| SIGSTOP | 0, control leader | 9 + 644 ms | 5 | 0 | 0 | 0 | 475 |
+| Cut off | 1, control leader | 0 + 460 ms | 3 | 0 | 0 | 0 | 512 |
+| Cut off | 4 | 1 + 164 ms | 5 | 0 | 0 | 0 | 500 |
+| Cut off | 0, control leader | 1 + 868 ms | 2 | 0 | 0 | 0 | 602 |
+| Cut off | 3 | 2 + 559 ms | 5 | 0 | 0 | 0 | 403 |
+| Cut off | 2 | 3 + 763 ms | 8 | 0 | 0 | 0 | 700 |
+| Cut off | 1 | 5 + 65 ms | 30 | 0 | 0 | 0 | 130 |
+| Cut off | 1, control leader | 6 + 259 ms | 8 | 0 | 0 | 0 | 455 |
+| Cut off | 1, control leader | 7 + 362 ms | 30 | 0 | 0 | 0 | 420 |
+| Cut off | 1, control leader | 7 + 966 ms | 4 | 1 | 6,079 | 0 | 918 |
+| Cut off | 0 | 8 + 667 ms | 1 | 1 | 9 | 0 | 913 |
+
+## A quick restart
+
+Once servers started in under 1.5 s on a small graph, a rolling restart cost 9 stale ticks instead of 3. Each server came back within the
+patience that is meant for overload, and kept its region with nothing loaded or compiled. Overload never closes a port, so a server
+that refuses connections now counts as lost at once, however recent the last loss. Four rolling restarts since then cost at most one stale tick each.
