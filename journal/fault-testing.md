@@ -90,3 +90,20 @@ The check has no rule or load for these promises:
   the client library's handling of late events.
 - The loss of two disks of a shard, `accept-loss`, and restoring a whole cluster from copies.
 - Scale, balance and pruning: every run has 5,000 vehicles and 100 standing queries.
+
+## Drafts, detours and thinner heartbeats
+
+A second black-box check, written from the contract alone with its own Dijkstra, aimed at these changes. It sent stragglers in the last 250 ms and
+around the close, with windows of 1, 7, 12 and 60, killed leaders between draft and seal, stalled and cut single links, ran up to 10 servers, read
+binary feeds, used the manual clock, and opened data folders written by 0.1.0. It is not part of this repository.
+
+| Commit | What ran | Result |
+| --- | --- | --- |
+| `e4d5111` | That check, about 318,000 results | Nothing wrong or lost. Seven 503s took over 2 s while the tester itself was stalled, at a load average over 130. |
+| `48c4e29`, `e4d5111` | Batches a to i | Clean. On five shared cores batch a needed 53 s to be well after `all-down`. |
+| `e4d5111` | Batch j | Aborted: a paused server was ended, it seems by a signal from outside. |
+| `a8effa3` | Batch j | Clean |
+| `0104c1a` | That check on two seeds, 966,000 results; batches a and c; ten faults on 10 servers | Clean. A single fault cost at most one stale tick. |
+
+The check's limit for a manual close to catch up was changed from 60 s in all to 60 s without an event, after it fired on 0.1.0's slow but
+steady progress. A review found that looser for the new code too, and that it had hidden nothing: the longest round took 23 s.

@@ -39,8 +39,33 @@ generators of ten cities.
 | 206 | 300 | A 20% reserve, second witness, the cluster's clock | 99.45%; 98.3% accepted, so it does not count | 492 to 504 in four parts, 1,581 in one |
 
 Seed 101's oracle check, and the second half of one part's check for seed 205, ended without a verdict. Each shared its
-machine's memory with the next run. Seed 109 grew a cluster from 5 servers to 40. Every check that finished found no fault. The smaller clusters are in
-[the manual](../docs/scaling.md), failures included.
+machine's memory with the next run. Seed 109 grew a cluster from 5 servers to 40. Every check that finished found no fault. 
+
+**Smaller clusters** of 4 cores, for 180 ticks
+
+| Servers | Vehicles | On time | p99* | Core-seconds a tick for a million vehicles |
+| --- | --- | --- | --- | --- |
+| 5 | 2.5M | 100% | 166 ms | 1.36 |
+| 5 | **3.75M** | 100% | 315 ms | 1.20 |
+| 5 | 5M | 98.3% | 913 ms | 1.25 |
+| 10 | 5M | 100% | 248 ms | 1.67 |
+| 10 | **7.5M** | 100% | 385 ms | 1.45 |
+| 20 | **10M** | 100% | 369 ms | 1.66 |
+| 20 | 15M | 90.3% | 1,004 ms | 1.65 |
+| 40 | **20M** | 99.997% | 586 ms | 1.63 |
+
+**Losing one of 40**, in seeds 106, 111 and 112
+
+| Run | Killed | Paused | Cut off |
+| --- | --- | --- | --- |
+| Faults 0.1 to 0.5 s after a close, a minute apart | 0 stale ticks | 0 | 0 |
+| Faults just before a close, 20 s apart | **13**, and 8.5% of the run's positions late | **2** | 0 |
+| The same timing, with an idle client machine | 0 | 0 | 1 |
+
+After the second run's kill, the servers finished that tick in 0.93 s and the next eleven in under 0.3 s each. The client
+took twelve seconds to recover, on a machine that was also busy with another run's oracle check. A healthy server was evicted
+meanwhile, and a loss within 10 s of another is acted on only after 1.5 s more: hence the pause's two ticks. The third run
+points to the busy client machine, but one run does not prove it.
 
 ## Packets, not bytes
 
@@ -96,18 +121,55 @@ The oracle's record of 20 million vehicles would take 19 GB. Each part of a spli
 riders that all parts send. It merges its own best matches with those that the result claims from other parts, and must get
 the result back. If every part does, each match has the right score and nobody has a better one. Parts exchange nothing.
 
+## With drafts and detours
+
+[Drafts](drafts.md), [detours](detours.md) and [the collector's settings](collector.md) brought the city on 40 servers and ten cities within
+their goals. All runs, on the cluster's clock:
+
+| Seed | Commit | Servers, vehicles | Ticks | On time | p99 | Stale in the warm-up | Note |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 301 | `929f628` | 40 × 2, 2M | 70 | 99.9993% | 696 | 2 | No detours |
+| 302 | `7481fdb` | 40 × 2, 2M | 120 | 100% | 99 | 15 | |
+| 303 | `1e5eff1` | 40 × 2, 2M | 90 | 100% | 36 | 1 | |
+| 304 | `1e5eff1` | 40 × 2, 2M | 100 | 97.1% | 1,794 | 2 | Kill, pause and cut; see below |
+| 411, 412 | `48c4e29` | 40 × 2, 2M | 300 | 100% | 50, 54 | 20, 24 | |
+| 461 | `a8effa3` | 40 × 2, 2M | 70 | 100% | 123 | 1 | A crowd |
+| 462 | `a8effa3` | 40 × 2, 2M | 130 | 100% | 218 | 14 | Kill, pause and cut |
+| 307 | `d3744f0` | 40 × 4, 28M | 200 | 97.7 to 98.4% | 926 | 46 | No samples; one generator lost 1.2% |
+| 441 | `48c4e29` | 40 × 4, 20M | 300 | 100% | 124 | 6 to 35 | |
+| 442 | `e4d5111` | 40 × 4, 28M | 300 | 99.2% | 909 | 15 to 31 | |
+| 447 | `a8effa3` | 40 × 4, 25M | 300 | 98.4 to 99.0% | 909 | 31 to 43 | |
+| 443 | `a8effa3` | 20 × 4, 15M | 240 | 97.5% | 909 | 39 to 48 | |
+| 444 | `a8effa3` | 10 × 4, 10M | 240 | 54.6% | 950 | | 421 full collections; no sample could be checked |
+| 445 | `a8effa3` | 5 × 4, 5M | 240 | 98.1% | 913 | 15 | 21 full collections |
+| 446 | `a8effa3` | 5 × 4, 4.375M | 300 | 100% | 74 | | Its verdict was not collected |
+
+No check that finished found a fault. An earlier run of 5M on five servers was stopped before its report, after five full collections.
+
+The ratio of vehicles a core fell from 67% to 57% only because five servers were shown to hold more. At 28M a server's live heap was 4.5 GB: 2.5 of
+stored positions, 1.4 of paths and keys, and 0.2 of queries. The log's 225 ticks on three replicas are the thing to shrink.
+
+## The load generator
+
+In seed 304 a kill cost three late ticks and 4M late positions, while the servers finished every tick within 210 ms. `bench` had just moved to ZGC, which
+let its heap grow into untouched memory, and was slow for seconds at a time. It now collects every 2 s. Before that, G1's pauses of 25 ms in `bench`
+had been about 1% of its time, and so had set the p99s that it reported.
+
+The client library had faults of its own, each found by a cold start:
+
+1. It opened up to 128 connections to each server: 4,000 TLS handshakes at once, and it stayed behind for 45 s. The limit is now 640 in all.
+2. That made a queue, served in order. In seed 412 every batch waited until it was late, and almost nothing was saved for 25 s while the servers
+   were at their usual CPU. The newest request now goes first. The city's next two starts had 1 and 14 stale ticks, so this is not yet shown to be enough.
+
 ## Still open
 
-- **The client after a stall.** In seed 111, and in one part of seed 206, a generator stayed many seconds behind after the servers
-  had recovered. Both machines were also running an earlier oracle check, so the runs do not show whether the client's retries and
-  new TLS connections would do this alone.
-- **Patience has a price.** A real loss within 10 s of a false one cost two stale ticks in seed 111.
-- **Growth** made one tick stale. The five founders were near their limit while their replicas moved.
-- **The city's p99s** on 40 servers. Collector pauses of 10 to 40 ms came about seven times a second somewhere in the cluster, and
-  every batch and every tick waits for all servers.
+- **A start at full load** leaves up to 50 ticks stale. Where it was looked at, the client was behind and the servers were not. At 15M to 28M
+  the ticks after it that start an epoch are also slow, probably because the gaps in the windows make keys and searches dearer. That is what fails those runs.
+- **A server without enough heap** collects in circles, and stays stale for as long as the load lasts.
+- **Patience has a price.** A pause or a cut within 10 s of another loss is acted on 1.5 s later.
 
 ## Wrong guesses
 
 - I blamed the 200 to 400 ms ticks on lost packets. In a minute at full load the one machine I sampled had no timeout, and all 214
-  of its retransmissions were needless. The cause is still open.
+  of its retransmissions were needless. The network was [holding them](detours.md).
 - I trusted the machines' clocks until `bench` printed a p99 of 0 ms. It now measures on the cluster's clock.
