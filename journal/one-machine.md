@@ -46,6 +46,27 @@ the oracle's.
 - Lookups did not change. The median of the largest resident memory rose from 6.2 to 7.0 GB, inside the old range.
 - New 2 had one slow tick, at 672 ms, and its slowest acknowledgement took 618 ms. The cause was not found.
 
+## Drafts, against 0.1.0
+
+Old is `eaed781` and new is `e4d5111`, alternately in the order of the columns, with 4 samples. These six are all the runs made. Each had every
+position accepted, every result on time and in order, and its samples right.
+
+| | Old 1 | New 1 | Old 2 | New 2 | Old 3 | New 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Seed | 7310 | 7310 | 7311 | 7311 | 7312 | 7312 |
+| Close to receipt, p50 (ms) | 78 | 18 | 79 | 19 | 76 | 19 |
+| Close to receipt, p99 (ms) | 170 | 40 | 118 | 40 | 122 | 37 |
+| Close to receipt, max (ms) | 216 | 118 | 146 | 125 | 173 | 129 |
+| Acknowledgement, p99 (ms) | 80 | 54 | 59 | 57 | 57 | 54 |
+| Matching CPU a tick (ms) | 1,004 | 897 | 1,007 | 928 | 958 | 899 |
+| Process CPU a tick, all servers (ms) | 4,509 | 3,410 | 4,304 | 3,617 | 4,154 | 3,522 |
+| Largest resident memory (MB) | 7,808 | 7,365 | 6,785 | 7,363 | 6,723 | 7,357 |
+| Busiest server / mean, matching | 1.39 | 1.10 | 1.24 | 1.13 | 1.19 | 1.22 |
+| Host wait (s) | 15 | 3 | 10 | 15 | 77 | 7 |
+
+By the medians, process CPU fell 18%, which brings it under the target of 4, and p99 fell to a third. Each side ran its own `bench`, and the new one
+pauses less, which accounts for some of the gain in p99. Matching fell only 10% here, against over 25% on separate machines.
+
 ## Collectors and shards
 
 G1's young pauses can land inside a tick, so another collector or a fixed heap seemed likely to cut p99. Each option

@@ -129,8 +129,8 @@ The city on 40 × 2 cores. Busiest over mean, in the worst run of 10 ticks and (
 | `a8effa3` | a crowd, 70 | 3.25 as it arrives, then 1.22, 1.22 and 1.27 | 1.81 (1.54) |
 
 Over a whole run the balancer does its job: in the second row every server's matching was 16 to 19 ms a tick. What is left is
-the scatter of 170 ms of CPU on shared hosts. Whole processes differ by machine and not by role: the same machines took about 310 ms a tick in
-three new clusters, while others took 190. Matching is 8% of that, so no region map can level it. Moving shard leaders and relay turns
+the scatter of 170 ms of CPU on shared hosts. Whole processes differ by machine and not by role: the same machines took 310 ms a tick or more in
+three new clusters, while others took about 200. Matching is 8% of that, so no region map can level it. Moving shard leaders and relay turns
 away from slow machines could, and has not been tried.
 
 Equal counts were measured on such machines only [before drafts](scaling.md): a busiest of 9.9, 12.8 core-seconds and a p99 of 171 ms,

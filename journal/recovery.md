@@ -96,4 +96,4 @@ The city on five machines of 4 cores, at `26a4582`, in steady traffic. At most o
 
 Once servers started in under 1.5 s on a small graph, a rolling restart cost 9 stale ticks instead of 3. Each server came back within the
 patience that is meant for overload, and kept its region with nothing loaded or compiled. Overload never closes a port, so a server
-that refuses connections now counts as lost at once, however recent the last loss. Four rolling restarts since then cost at most one stale tick each.
+that refuses connections now counts as lost at once, however recent the last loss. Three rolling restarts since then cost at most one stale tick each.

@@ -151,7 +151,7 @@ stored positions, 1.4 of paths and keys, and 0.2 of queries. The log's 225 ticks
 
 ## The load generator
 
-In seed 304 a kill cost three late ticks and 4M late positions, while the servers finished every tick within 210 ms. `bench` had just moved to ZGC, which
+In seed 304 a kill cost three late ticks and 4M late positions, while the servers finished those ticks in about 200 ms. `bench` had just moved to ZGC, which
 let its heap grow into untouched memory, and was slow for seconds at a time. It now collects every 2 s. Before that, G1's pauses of 25 ms in `bench`
 had been about 1% of its time, and so had set the p99s that it reported.
 
