@@ -4,6 +4,7 @@ import io.tailwatch.harness.Progress;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.city.CityGenerator;
+import io.tailwatch.roads.city.CountryRoads;
 import io.tailwatch.roads.distance.RoadIndexes;
 import io.tailwatch.roads.osm.OsmImport;
 import java.io.IOException;
@@ -33,11 +34,17 @@ final class GraphCommand {
                             defaultValue = "1",
                             description = "The same seed gives the same city.")
                     long seed,
+            @Option(
+                            names = "--country-roads",
+                            paramLabel = "N",
+                            defaultValue = "0",
+                            description = "Roads that lead 20 to 40 km out of the city, for the countryside scenario.")
+                    int countryRoads,
             @Option(names = "--out", paramLabel = "DIR", required = true, description = "The folder to write.")
                     Path out)
             throws IOException {
         Progress.note("Generating the city...");
-        write(CityGenerator.generate(intersections, seed), out);
+        write(CountryRoads.around(CityGenerator.generate(intersections, seed), countryRoads, seed), out);
     }
 
     @Command(

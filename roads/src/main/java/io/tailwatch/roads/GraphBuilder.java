@@ -39,6 +39,11 @@ public final class GraphBuilder {
 
     /** The kept nodes, with their ids, and the edges between them, with new ids counted from 0. */
     public static RoadGraph subgraph(RoadGraph graph, IntPredicate kept) {
+        return part(graph, kept).build();
+    }
+
+    /** The same, still open for more. Nodes are added in the graph's order. */
+    public static GraphBuilder part(RoadGraph graph, IntPredicate kept) {
         GraphBuilder part = new GraphBuilder();
         int[] added = new int[graph.nodeCount()];
         Arrays.setAll(
@@ -51,7 +56,7 @@ public final class GraphBuilder {
                 part.addEdge(part.edgeCount(), from, to, graph.lengthDm(edge));
             }
         }
-        return part.build();
+        return part;
     }
 
     public int nodeCount() {

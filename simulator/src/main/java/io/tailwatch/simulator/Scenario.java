@@ -14,7 +14,7 @@ public enum Scenario {
     DIRTY,
     /** Every vehicle reports once in 2 to 5 ticks. */
     SPARSE_REPORTS,
-    /** One rider in 50 is outside the traffic: 8 in an empty tenth of the city, and the rest spread over an empty fifth. */
+    /** One rider in 50 is outside the traffic: far out on the graph's country roads, or else in its emptied outskirts. */
     COUNTRYSIDE,
     /** In tick 90 one rider in 250 moves to anywhere in the city, and drives on from there. */
     TELEPORTS

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A city's traffic, tick by tick, in its steady state from the first. The same arguments give the same positions.
@@ -27,9 +28,6 @@ public final class Traffic {
     private static final int FEATURE_SPREAD_TICKS = 10;
     private static final int SHIFT_TICKS = 145;
     private static final int VENUE_NODES = 30;
-    /** Riders are vehicles too, so with more of them the tenth neighbour would be another rider. */
-    private static final int LONE_RIDERS = 8;
-
     private static final int RARE = 50;
     private static final int RIDERS_PER_TELEPORT = 250;
 
@@ -37,6 +35,7 @@ public final class Traffic {
     private final Followers followers;
     private final SplittableRandom random;
     private final Geography places;
+    private final @Nullable Countryside countryside;
     private final Fleet fleet;
     private final Telemetry telemetry;
     private final int queries;
@@ -97,11 +96,8 @@ public final class Traffic {
         places = new Geography(graph);
         int parkedEdge = graph.arcEdge(graph.firstArc(places.nodeAt(0.05)));
         parkingSpot = Telemetry.position(graph.edgeId(parkedEdge), graph.lengthDm(parkedEdge) / 2);
-        IntPredicate inhabited = scenario == Scenario.COUNTRYSIDE
-                ? Geography.nearest(places.waysTo(1), graph.nodeCount() / 10)
-                        .or(Geography.nearest(places.waysToOtherEnd(), graph.nodeCount() / 5))
-                        .negate()
-                : _ -> true;
+        countryside = scenario == Scenario.COUNTRYSIDE ? Countryside.of(graph, places) : null;
+        IntPredicate inhabited = countryside == null ? _ -> true : countryside::inhabited;
         SplittableRandom routes = city.split();
         fleet = new Fleet(graph, vehicles, inhabited, routes, variant == 0 ? routes : random.split());
         fleet.spreadOverCity(firstOrdinary);
@@ -146,27 +142,8 @@ public final class Traffic {
                 shiftTree = fleet.addTree(RouteTree.around(graph, places.waysTo(0.5), 1 + graph.nodeCount() / 50));
             case EVENT_CROWD ->
                 fleet.spread(featured, fleet.addTree(RouteTree.around(graph, places.waysTo(0.2), VENUE_NODES)));
-            case COUNTRYSIDE -> scatterInCountryside(graph, featured);
+            case COUNTRYSIDE -> Objects.requireNonNull(countryside).scatter(fleet, featured, random);
             case STEADY, PARKED_TIES, DIRTY, SPARSE_REPORTS, TELEPORTS -> {}
-        }
-    }
-
-    private void scatterInCountryside(RoadGraph graph, int[] riders) {
-        int lone = Math.min(LONE_RIDERS, riders.length);
-        RouteTree wilderness = RouteTree.around(graph, places.waysTo(1), 1 + graph.nodeCount() / 500);
-        fleet.spread(Arrays.copyOf(riders, lone), fleet.addTree(wilderness));
-
-        // Each of the others drives to and from a home of its own, so that they stay apart.
-        int[] farmland = Arrays.copyOf(places.waysToOtherEnd().nearestFirst(), 1 + graph.nodeCount() / 5);
-        int[] homes = random.ints(riders.length - lone, 0, farmland.length)
-                .map(i -> farmland[i])
-                .toArray();
-        if (homes.length > 0) {
-            IntPredicate onFarmland = Geography.nearest(places.waysToOtherEnd(), farmland.length);
-            int lanes = fleet.addTree(new RouteTree(graph, new ShortestPaths(graph, homes), onFarmland));
-            for (int i = 0; i < homes.length; i++) {
-                fleet.place(riders[lone + i], lanes, homes[i]);
-            }
         }
     }
 
