@@ -2,6 +2,7 @@ package io.tailwatch.matching;
 
 import io.tailwatch.roads.distance.Landmarks;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
@@ -21,30 +22,38 @@ final class Bundles {
     static final int BOX = 2 * Landmarks.LANES;
 
     private final Grid grid;
+    private final Sketches sketches;
     private final int size;
 
     /** The bundles that these are made of. */
     private final @Nullable Bundles parts;
 
-    /** One more than the spread, or 0. */
-    private final int[] spreads;
+    /** One more than the spread, or 0 until the middle sketch has been copied. */
+    private final AtomicIntegerArray spreads;
 
+    /** The middle entries' sketches. Side by side they cost a scan no cache miss each. */
+    private final short[] middles;
+
+    private final Prefetch prefetch = new Prefetch();
     private final int[] boxes;
 
     /** The load that each box has taken in, and under it how long the head was then; or 0. */
     private final AtomicLongArray boxStamps;
 
-    Bundles(Grid grid) {
-        this(grid, LARGE, new Bundles(grid, SMALL, null));
+    Bundles(Grid grid, Sketches sketches) {
+        this(grid, sketches, LARGE, new Bundles(grid, sketches, SMALL, null));
     }
 
-    private Bundles(Grid grid, int size, @Nullable Bundles parts) {
+    private Bundles(Grid grid, Sketches sketches, int size, @Nullable Bundles parts) {
         this.grid = grid;
+        this.sketches = sketches;
         this.size = size;
         this.parts = parts;
-        spreads = new int[Math.ceilDiv(grid.size(), size)];
-        boxes = new int[spreads.length * BOX];
-        boxStamps = new AtomicLongArray(spreads.length);
+        int count = Math.ceilDiv(grid.size(), size);
+        spreads = new AtomicIntegerArray(count);
+        middles = sketches.newShelf(count);
+        boxes = new int[count * BOX];
+        boxStamps = new AtomicLongArray(count);
     }
 
     int size() {
@@ -56,17 +65,29 @@ final class Bundles {
         return parts;
     }
 
-    long keyFloor(int bundle, Sketches sketches, Sketches.Sketch rider, Budget budget) {
-        int middle = Grid.slotOf(grid.entry((bundle * size + end(bundle)) >>> 1));
-        int known = spreads[bundle];
+    long keyFloor(int bundle, Sketches.Sketch rider, Budget budget) {
+        int known = spreads.getAcquire(bundle);
         if (known == 0) {
             budget.note(size);
-            for (int i = bundle * size; i < end(bundle); i++) {
-                known = Math.max(known, 1 + sketches.apart(middle, Grid.slotOf(grid.entry(i))));
-            }
-            spreads[bundle] = known;
+            known = 1 + measureSpread(bundle);
+            spreads.setRelease(bundle, known);
         }
-        return sketches.floor(rider, middle, known - 1);
+        return sketches.floor(rider, middles, bundle, known - 1);
+    }
+
+    private int measureSpread(int bundle) {
+        long words = 0;
+        for (int i = bundle * size; i < end(bundle); i++) {
+            words += sketches.touch(Grid.slotOf(grid.entry(i)));
+        }
+        prefetch.keep(words);
+        int middle = Grid.slotOf(grid.entry((bundle * size + end(bundle)) >>> 1));
+        sketches.shelve(middle, middles, bundle);
+        int spread = 0;
+        for (int i = bundle * size; i < end(bundle); i++) {
+            spread = Math.max(spread, sketches.apart(middle, Grid.slotOf(grid.entry(i))));
+        }
+        return spread;
     }
 
     long endsFloor(int bundle, RiderEnds ends, Budget budget) {

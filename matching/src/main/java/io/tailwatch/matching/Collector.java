@@ -95,7 +95,7 @@ final class Collector {
         int x = Grid.x(forecast.sketch.centre());
         int from = grid.seek(strip, x - reach);
         if (forecast.distant) {
-            scanBundles(grid, grid.bundles(), from, grid.seek(strip, x + reach + 1), 0, reach, forecast);
+            scanBundles(grid, grid.bundles(sketches), from, grid.seek(strip, x + reach + 1), 0, reach, forecast);
         } else {
             scanEntries(grid, from, grid.end(strip), 0, reach, forecast);
         }
@@ -113,7 +113,7 @@ final class Collector {
             for (int size = bundles.size(), bundle = from / size; bundle * size < to; bundle++) {
                 budget.spend(1);
                 forecast.examined++;
-                long key = bundles.keyFloor(bundle, sketches, forecast.sketch, budget);
+                long key = bundles.keyFloor(bundle, forecast.sketch, budget);
                 long own = key + ends > guard ? ends : bundles.endsFloor(bundle, riderEnds, budget);
                 if (key + own <= guard) {
                     int first = Math.max(from, bundle * size);

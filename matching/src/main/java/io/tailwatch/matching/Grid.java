@@ -88,10 +88,10 @@ final class Grid {
     }
 
     /** Made when a search first needs them, as most grids are never searched from afar. */
-    Bundles bundles() {
+    Bundles bundles(Sketches sketches) {
         Bundles known = bundles;
         if (known == null) {
-            known = new Bundles(this);
+            known = new Bundles(this, sketches);
             bundles = known;
         }
         return known;

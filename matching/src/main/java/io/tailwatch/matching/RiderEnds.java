@@ -73,8 +73,11 @@ final class RiderEnds {
             slots[count] = Grid.slotOf(grid.entry(i));
             count += paths.holds(slots[count]) ? 1 : 0;
         }
-        // The newest point that the box has seen may have been amended since.
-        int headSeen = Math.max(0, (int) (stamp & ((1 << HEAD_BITS) - 1)) - 1);
+        int headSeen = (int) (stamp & ((1 << HEAD_BITS) - 1));
+        // Unless each load since brought a new tick, the newest point that the box has seen may have been amended.
+        if (paths.loads() - (stamp >>> HEAD_BITS) != index.head() - headSeen) {
+            headSeen = Math.max(0, headSeen - 1);
+        }
         for (int i = headSeen - index.head(); i < (stamp == 0 ? index.tail() : 0); i++) {
             long words = 0;
             for (int n = 0; n < count; n++) {

@@ -48,7 +48,7 @@ final class Sketches {
         for (int chunk = PathStore.chunk(slotCount + PathStore.CHUNK_SLOTS - 1) - 1;
                 chunk >= 0 && lanes[chunk] == null;
                 chunk--) {
-            lanes[chunk] = new short[PathStore.CHUNK_SLOTS * size + LaneGaps.PADDING];
+            lanes[chunk] = newShelf(PathStore.CHUNK_SLOTS);
             places[chunk] = new int[PathStore.CHUNK_SLOTS * blocks];
         }
     }
@@ -81,8 +81,7 @@ final class Sketches {
     }
 
     void copy(int slot, Sketch rider) {
-
-        System.arraycopy(lanes[PathStore.chunk(slot)], PathStore.within(slot) * size, rider.lanes, 0, size);
+        shelve(slot, rider.lanes, 0);
         rider.centre = centre(slot);
     }
 
@@ -119,12 +118,25 @@ final class Sketches {
      * only narrow it.
      */
     long floor(Sketch rider, int slot) {
-        return floor(rider, slot, 0);
+        return floorOf(gaps(rider.lanes, 0, slot));
     }
 
-    /** The same for every path that is at most {@code spread} {@link #apart} from this one. */
-    long floor(Sketch rider, int slot, int spread) {
-        return (long) Math.max(0, gaps(rider.lanes, 0, slot) - spread - blocks) << laneShift;
+    /** The same for every path that is at most {@code spread} {@link #apart} from a shelved one. */
+    long floor(Sketch rider, short[] shelf, int place, int spread) {
+        return floorOf(LaneGaps.BEST.sum(rider.lanes, 0, shelf, place * size, blocks) - spread);
+    }
+
+    private long floorOf(int gaps) {
+        return (long) Math.max(0, gaps - blocks) << laneShift;
+    }
+
+    /** Room for copies of this many paths' lanes. */
+    short[] newShelf(int count) {
+        return new short[count * size + LaneGaps.PADDING];
+    }
+
+    void shelve(int slot, short[] shelf, int place) {
+        System.arraycopy(lanes[PathStore.chunk(slot)], PathStore.within(slot) * size, shelf, place * size, size);
     }
 
     /** The gaps between two paths' sketches, in lane units. */
