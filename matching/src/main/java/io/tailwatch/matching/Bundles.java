@@ -76,11 +76,7 @@ final class Bundles {
     }
 
     private int measureSpread(int bundle) {
-        long words = 0;
-        for (int i = bundle * size; i < end(bundle); i++) {
-            words += sketches.touch(Grid.slotOf(grid.entry(i)));
-        }
-        prefetch.keep(words);
+        prefetch.keep(sketches.touch(grid, bundle * size, end(bundle)));
         int middle = Grid.slotOf(grid.entry((bundle * size + end(bundle)) >>> 1));
         sketches.shelve(middle, middles, bundle);
         int spread = 0;

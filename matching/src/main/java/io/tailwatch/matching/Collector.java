@@ -35,18 +35,36 @@ final class Collector {
         sketches = index.sketches();
     }
 
-    /** Replaces the sleepers. The guard ends up lower than asked if too many paths are under it. */
-    void collect(Forecast forecast, long wantedGuard) {
+    /**
+     * Replaces the sleepers. The guard ends up lower than asked if too many paths are under it, or if the forecast's
+     * frontier does for the guess.
+     */
+    void collect(Forecast forecast, long guess, long wantedGuard) {
         forecast.sleepers.clear();
-        forecast.gridsSeen = 0;
         forecast.examined = 0;
-        forecast.guard = wantedGuard;
-        admit(forecast);
+        Frontier frontier = forecast.distant ? forecast.frontier : null;
+        begin(forecast);
+        guard = frontier == null
+                ? Forecast.UNKNOWN
+                : Math.min(wantedGuard, frontier.guardNow(riderEnds, reader.budget()));
+        if (frontier != null && guard >= guess) {
+            finish(forecast, frontier);
+        } else {
+            guard = wantedGuard;
+            forecast.gridsSeen = 0;
+            forecast.frontier = forecast.distant ? new Frontier() : null;
+            finish(forecast, null);
+        }
     }
 
     /** Adds the paths of the grids that the watch has not yet seen. */
     void admit(Forecast forecast) {
+        begin(forecast);
         guard = forecast.guard;
+        finish(forecast, null);
+    }
+
+    private void begin(Forecast forecast) {
         room = LEAST_ROOM + 4 * forecast.pairs.size();
         found.clear();
         paired.clear();
@@ -55,14 +73,27 @@ final class Collector {
         if (forecast.distant) {
             riderEnds.take(forecast);
         }
+    }
+
+    private void finish(Forecast forecast, @Nullable Frontier revisited) {
         try {
+            if (revisited != null) {
+                spend(revisited.size(), forecast);
+                revisited.paths().forEach(path -> enlist(Sleepers.slotOf(path), Sleepers.floorOf(path), forecast));
+            }
             for (; forecast.gridsSeen < index.grids().size(); forecast.gridsSeen++) {
                 scan(index.grids().get(forecast.gridsSeen), forecast);
             }
             examine(forecast);
         } catch (Budget.Exhausted stopped) {
             forecast.dropSleepers();
+            forecast.frontier = null;
             throw stopped;
+        }
+        Frontier frontier = forecast.frontier;
+        if (frontier != null) {
+            frontier.guard = guard;
+            forecast.frontier = frontier.complete() ? frontier : null;
         }
         if (!found.isEmpty()) {
             Arrays.sort(found.elements(), 0, found.size());
@@ -95,35 +126,74 @@ final class Collector {
         int x = Grid.x(forecast.sketch.centre());
         int from = grid.seek(strip, x - reach);
         if (forecast.distant) {
-            scanBundles(grid, grid.bundles(sketches), from, grid.seek(strip, x + reach + 1), 0, reach, forecast);
+            scanBundles(grid, grid.bundles(sketches), from, grid.seek(strip, x + reach + 1), 0, forecast);
         } else {
-            scanEntries(grid, from, grid.end(strip), 0, reach, forecast);
+            scanEntries(grid, from, grid.end(strip), reach, forecast);
         }
     }
 
-    /** Takes a floor for the ends of all these entries. */
-    private void scanBundles(
-            Grid grid, @Nullable Bundles bundles, int from, int to, long ends, int reach, Forecast forecast) {
+    /** Takes a floor for the ends of all these entries, and returns the lowest key floor that it ruled out with that. */
+    private long scanBundles(Grid grid, @Nullable Bundles bundles, int from, int to, long ends, Forecast forecast) {
         if (bundles == null) {
-            scanEntries(grid, from, to, ends, reach, forecast);
-        } else if (to - from < bundles.size() / 4) {
-            scanBundles(grid, bundles.parts(), from, to, ends, reach, forecast);
-        } else {
-            Budget budget = reader.budget();
-            for (int size = bundles.size(), bundle = from / size; bundle * size < to; bundle++) {
-                budget.spend(1);
-                forecast.examined++;
-                long key = bundles.keyFloor(bundle, forecast.sketch, budget);
-                long own = key + ends > guard ? ends : bundles.endsFloor(bundle, riderEnds, budget);
-                if (key + own <= guard) {
-                    int first = Math.max(from, bundle * size);
-                    scanBundles(grid, bundles.parts(), first, Math.min(to, (bundle + 1) * size), own, reach, forecast);
-                }
+            return scanFromAfar(grid, from, to, ends, forecast);
+        }
+        int size = bundles.size();
+        if (to - from < size / 4) {
+            return scanBundles(grid, bundles.parts(), from, to, ends, forecast);
+        }
+        long lowest = Pairs.NEVER;
+        for (int bundle = from / size; bundle * size < to; bundle++) {
+            spend(1, forecast);
+            long key = bundles.keyFloor(bundle, forecast.sketch, reader.budget());
+            if (key + ends > guard) {
+                lowest = Math.min(lowest, key);
+                continue;
+            }
+            long own = bundles.endsFloor(bundle, riderEnds, reader.budget());
+            if (key + own <= guard) {
+                int first = Math.max(from, bundle * size);
+                key = scanBundles(grid, bundles.parts(), first, Math.min(to, (bundle + 1) * size), own, forecast);
+            }
+            if (key <= guard && forecast.frontier != null) {
+                forecast.frontier.addBundle(bundles, bundle, key);
             }
         }
+        return lowest;
     }
 
-    private void scanEntries(Grid grid, int from, int to, long ends, int reach, Forecast forecast) {
+    private long scanFromAfar(Grid grid, int from, int to, long ends, Forecast forecast) {
+        spend(to - from, forecast);
+        prefetch.keep(sketches.touch(grid, from, to));
+        long lowest = Pairs.NEVER;
+        for (int i = from; i < to; i++) {
+            int slot = Grid.slotOf(grid.entry(i));
+            long key = sketches.floor(forecast.sketch, slot);
+            if (key + ends > guard) {
+                lowest = Math.min(lowest, key);
+                continue;
+            }
+            if (forecast.frontier != null) {
+                forecast.frontier.addPath(slot, key);
+            }
+            enlist(slot, key, forecast);
+        }
+        return lowest;
+    }
+
+    private void enlist(int slot, long keyFloor, Forecast forecast) {
+        batch.slots[batch.size] = slot;
+        batch.floors[batch.size++] = keyFloor;
+        if (batch.size == Batch.SIZE) {
+            examine(forecast);
+        }
+    }
+
+    private void spend(int floors, Forecast forecast) {
+        reader.budget().spend(floors);
+        forecast.examined += floors;
+    }
+
+    private void scanEntries(Grid grid, int from, int to, int reach, Forecast forecast) {
         int x = Grid.x(forecast.sketch.centre());
         int y = Grid.y(forecast.sketch.centre());
         for (int i = from; i < to; i++) {
@@ -133,7 +203,6 @@ final class Collector {
                 return;
             }
             batch.slots[batch.size] = Grid.slotOf(entry);
-            batch.floors[batch.size] = ends;
             batch.size += (Math.abs(Grid.y(place) - y) - reach - 1) >>> 31;
             if (batch.size == Batch.SIZE) {
                 examine(forecast);
@@ -142,9 +211,9 @@ final class Collector {
     }
 
     private void examine(Forecast forecast) {
-        reader.budget().spend(batch.size);
-        forecast.examined += batch.size;
-        keepSketchesUnderGuard(forecast);
+        if (!forecast.distant) {
+            keepSketchesUnderGuard(forecast);
+        }
         if ((forecast.strays != null || forecast.distant) && batch.size > 0) {
             strayBounds.raise(forecast, batch, guard);
         }
@@ -159,8 +228,8 @@ final class Collector {
         }
     }
 
-    /** Replaces each path's floor for its ends, from its bundle, with the one for its key. */
     private void keepSketchesUnderGuard(Forecast forecast) {
+        spend(batch.size, forecast);
         long words = 0;
         for (int i = 0; i < batch.size; i++) {
             words += sketches.touch(batch.slots[i]);
@@ -168,10 +237,9 @@ final class Collector {
         prefetch.keep(words);
         int kept = 0;
         for (int i = 0; i < batch.size; i++) {
-            long ends = batch.floors[i];
             batch.floors[i] = sketches.floor(forecast.sketch, batch.slots[i]);
             batch.move(i, kept);
-            kept += (int) ((batch.floors[i] + ends - guard - 1) >>> 63);
+            kept += (int) ((batch.floors[i] - guard - 1) >>> 63);
         }
         batch.size = kept;
     }

@@ -48,6 +48,10 @@ final class Forecast {
 
     long collectedTick;
 
+    /** What spares a distant forecast's next collection most of its work. It belongs with {@link #gridsSeen}. */
+    @Nullable
+    Frontier frontier;
+
     /** How many sketches the last collection compared. */
     int examined;
 

@@ -67,6 +67,7 @@ final class Forecaster {
             sketchRider(forecast);
             forecast.generation = index.generation();
             forecast.epoch = index.epoch();
+            forecast.frontier = null;
             forecast.dropSleepers();
             if (forecast.strays != null) {
                 inspectRider(forecast);
@@ -114,7 +115,7 @@ final class Forecaster {
         forecast.distant = guess - forecast.strayWeight > DISTANT_DM * horizon.window()
                 || (strays != null && strays.ticks().length > horizon.period());
         forecast.collectedTick = paths.tick();
-        collector.collect(forecast, forecast.above(guess, guardMargin));
+        collector.collect(forecast, guess, forecast.above(guess, guardMargin));
     }
 
     /** The part of the first sleeper's floor that holds for its key alone. */

@@ -80,8 +80,12 @@ final class RiderEnds {
         }
         for (int i = headSeen - index.head(); i < (stamp == 0 ? index.tail() : 0); i++) {
             long words = 0;
-            for (int n = 0; n < count; n++) {
-                points[n] = paths.point(slots[n], Math.floorMod(i, window));
+            if (i == -1) {
+                paths.latest(slots, count, points);
+            } else {
+                for (int n = 0; n < count; n++) {
+                    points[n] = paths.point(slots[n], Math.floorMod(i, window));
+                }
             }
             for (int n = 0; n < count; n++) {
                 words += landmarks.touch(points[n]);

@@ -78,7 +78,7 @@ final class Search {
         reader.chargeTo(budget);
         try {
             forecaster.catchUp(forecast);
-            if (forecast.expected != Forecast.UNKNOWN && !forecast.distant) {
+            if (forecast.expected != Forecast.UNKNOWN) {
                 wake(forecast, forecast.expected);
             }
         } catch (Budget.Exhausted stopped) {

@@ -94,6 +94,15 @@ final class Sketches {
                 + chunk[PathStore.within(slot) * size + size + 2];
     }
 
+    /** The same for some of a grid's entries. */
+    long touch(Grid grid, int from, int to) {
+        long words = 0;
+        for (int i = from; i < to; i++) {
+            words += touch(Grid.slotOf(grid.entry(i)));
+        }
+        return words;
+    }
+
     /** The same for a rider, whose places are wanted too. The slot may be {@link Engine#ABSENT}. */
     int touchWhole(int slot) {
         return slot < 0 ? 0 : touch(slot) + places[PathStore.chunk(slot)][PathStore.within(slot) * blocks];

@@ -10,6 +10,7 @@ import io.tailwatch.roads.Earth;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.city.CityGenerator;
+import io.tailwatch.roads.city.CountryRoads;
 import io.tailwatch.simulator.oracle.Oracle;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
@@ -126,6 +127,20 @@ class TrafficTest {
         Traffic traffic = traffic(Scenario.COUNTRYSIDE);
         assertThat(traffic.riders()).doesNotHaveDuplicates();
         assertThat(answerAfterAWindow(traffic, 451).scoresDm()[9] / 60 / 10).isGreaterThan(500);
+    }
+
+    @Test
+    void ridersOnCountryRoadsHaveNoTenthNeighbourForTensOfKilometres() {
+        RoadGraph country = CountryRoads.around(TOWN, 4, 1);
+        Traffic traffic = new Traffic(country, Scenario.COUNTRYSIDE, VEHICLES, 1600, 1);
+        Oracle oracle = new Oracle(country, 10);
+        for (int tick = 0; tick < 400; tick++) {
+            oracle.add(traffic.next(tick));
+        }
+        for (int rider = 1; rider < 1600; rider += 50) {
+            Result result = oracle.answer(Query.of(1, traffic.riders()[rider], 10), 399);
+            assertThat(result.scoresDm()[9] / 10 / 10).isGreaterThan(17_000);
+        }
     }
 
     @Test

@@ -14,6 +14,7 @@ import io.tailwatch.paths.Holding;
 import io.tailwatch.paths.PathRoster;
 import io.tailwatch.paths.RegionMap;
 import io.tailwatch.paths.Window;
+import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.roads.distance.RoadIndexes;
 import io.tailwatch.simulator.Scenario;
@@ -23,6 +24,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -85,6 +87,9 @@ public final class MatchingBenchmark implements Callable<Integer> {
     @Option(names = "--stragglers", description = "The share of positions that miss a tick's draft and amend it.")
     private double stragglers;
 
+    @Option(names = "--jumps", description = "The share of positions that are moved to anywhere, in any scenario.")
+    private double jumps;
+
     public static void main(String[] args) {
         System.exit(new CommandLine(new MatchingBenchmark())
                 .setCaseInsensitiveEnumValuesAllowed(true)
@@ -105,6 +110,7 @@ public final class MatchingBenchmark implements Callable<Integer> {
         CompletableFuture<PositionBatch> next = CompletableFuture.completedFuture(traffic.next(0));
         for (int tick = 0; tick <= lastTick; tick++) {
             PositionBatch batch = next.join();
+            scatter(batch, roads.graph());
             next = CompletableFuture.supplyAsync(() -> traffic.next(batch.tick() + 1));
             shards.close(batch);
             next.join();
@@ -128,6 +134,14 @@ public final class MatchingBenchmark implements Callable<Integer> {
         System.out.println(describeLonely(runs.getFirst().results, window));
         System.out.println(samples + " samples equal the oracle");
         return 0;
+    }
+
+    private void scatter(PositionBatch batch, RoadGraph on) {
+        SplittableRandom random = new SplittableRandom(seed << 32 | batch.tick());
+        random.ints((long) (jumps * batch.size()), 0, batch.size()).forEach(i -> {
+            batch.edgeIds()[i] = on.edgeId(random.nextInt(on.edgeCount()));
+            batch.offsetsDm()[i] = 0;
+        });
     }
 
     /** How far away the last match is for the one query in 50 that has it farthest. */
