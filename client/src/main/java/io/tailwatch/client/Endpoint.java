@@ -13,14 +13,21 @@ final class Endpoint {
 
     private static final int LEAST_IN_FLIGHT = 8;
 
+    /** Each new stream is a TLS handshake. Thousands at once would all time out, and hold up positions meanwhile. */
+    static final int MAX_OPENING_TO_ALL = 64;
+
+    private static final int LEAST_OPENING = 4;
+
     final URI url;
     final Turnstile connections;
+    final Turnstile openings;
     final AtomicBoolean beingProbed = new AtomicBoolean();
     private volatile long answeredNanos = System.nanoTime();
     private volatile boolean suspect;
 
     Endpoint(URI url, int servers) {
         connections = new Turnstile(Math.clamp(MAX_IN_FLIGHT_TO_ALL / servers, LEAST_IN_FLIGHT, MAX_IN_FLIGHT));
+        openings = new Turnstile(Math.max(MAX_OPENING_TO_ALL / servers, LEAST_OPENING));
         this.url = url;
     }
 

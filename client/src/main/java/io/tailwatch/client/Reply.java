@@ -36,6 +36,11 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome) {
         return problem(server, COME_AGAIN, "it ended the stream", false);
     }
 
+    /** The client had no turn for this server, which is no fault of the server's. */
+    static Reply noTurn(URI server) {
+        return problem(server, COME_AGAIN, "too many streams are being opened", false);
+    }
+
     static Reply problem(URI server, int status, String text, boolean hidesOutcome) {
         return new Reply(server, status, text.getBytes(StandardCharsets.UTF_8), hidesOutcome);
     }

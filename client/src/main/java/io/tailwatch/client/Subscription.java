@@ -5,6 +5,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -27,6 +28,7 @@ public final class Subscription implements AutoCloseable {
 
     private static final int MAX_LEGS = 2;
     private static final int NO_MORE_RESULTS = 204;
+    private static final Duration LONGEST_QUEUING = Duration.ofSeconds(10);
 
     private final Router router;
     private final String path;
@@ -108,6 +110,12 @@ public final class Subscription implements AutoCloseable {
         if (done.isDone()) {
             return 0;
         }
+        for (Leg leg : legs) {
+            // Until it has asked, the server owes it nothing. The legs ahead of it find out if the server is silent.
+            if (leg.queuing && !leg.endpoint.isSuspect()) {
+                leg.heardMillis = now;
+            }
+        }
         if (legs.isEmpty()) {
             open(router.best(), now);
         } else if (now - legs.getLast().heardMillis >= silenceMillis) {
@@ -171,6 +179,11 @@ public final class Subscription implements AutoCloseable {
         }
     }
 
+    private synchronized void admitted(Leg leg) {
+        leg.queuing = false;
+        leg.heardMillis = System.currentTimeMillis();
+    }
+
     private synchronized void keptAlive(Leg leg) {
         leg.heardMillis = System.currentTimeMillis();
         backoff = new Backoff(router.options.giveUpAfter());
@@ -194,6 +207,7 @@ public final class Subscription implements AutoCloseable {
         final Endpoint endpoint;
         final String target;
         long heardMillis;
+        boolean queuing = true;
 
         @Nullable
         Future<?> reader;
@@ -211,9 +225,12 @@ public final class Subscription implements AutoCloseable {
 
         void read() throws InterruptedException {
             boolean json = router.options.json();
+            if (!endpoint.openings.enter(LONGEST_QUEUING)) {
+                ended(this, Reply.noTurn(endpoint.url));
+                return;
+            }
             try {
-                HttpResponse<InputStream> response =
-                        router.http.open(endpoint.url, target, EventReader.mediaType(json));
+                HttpResponse<InputStream> response = ask(json);
                 try (InputStream body = response.body()) {
                     if (response.statusCode() == 200) {
                         readEvents(EventReader.of(body, json));
@@ -228,6 +245,15 @@ public final class Subscription implements AutoCloseable {
             } catch (RuntimeException e) {
                 done.completeExceptionally(e);
                 wakeUps.release();
+            }
+        }
+
+        private HttpResponse<InputStream> ask(boolean json) throws IOException, InterruptedException {
+            try {
+                admitted(this);
+                return router.http.open(endpoint.url, target, EventReader.mediaType(json));
+            } finally {
+                endpoint.openings.leave();
             }
         }
 

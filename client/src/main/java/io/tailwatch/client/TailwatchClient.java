@@ -28,10 +28,11 @@ public final class TailwatchClient implements AutoCloseable {
     private record Ended(long lastTick) {}
 
     private final Router router;
-    private final Backlog backlog = new Backlog();
+    private final Outbox outbox;
 
     public TailwatchClient(ClientOptions options) {
         router = new Router(options);
+        outbox = new Outbox(router);
     }
 
     public List<URI> servers() {
@@ -46,7 +47,7 @@ public final class TailwatchClient implements AutoCloseable {
         if (batch.size() > PositionBatch.MAX_SIZE) {
             throw new IllegalArgumentException("a batch holds at most " + PositionBatch.MAX_SIZE + " positions");
         }
-        return new Delivery(router, backlog, batch).start();
+        return outbox.send(batch);
     }
 
     /** Starts any number of queries, and returns them in the same order with the ticks they will cover. */

@@ -15,8 +15,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -27,6 +29,14 @@ class SendingTest {
 
     private static PositionBatch batchIn(HttpExchange exchange) throws IOException {
         return PositionBatchCodec.decode(exchange.getRequestBody().readAllBytes());
+    }
+
+    /** Refuses every third vehicle, and other ones in each tick. */
+    private static String conflictsOf(PositionBatch batch) {
+        return IntStream.range(0, batch.size())
+                .filter(i -> batch.vehicles()[i] % 3 == batch.tick())
+                .mapToObj(i -> "{'index':" + i + ",'reason':'conflict'}")
+                .collect(Collectors.joining(",", "{'rejected':[", "]}"));
     }
 
     private static List<Outcome> send(ClientOptions options) {
@@ -126,17 +136,61 @@ class SendingTest {
     }
 
     @Test
-    void theBatcherGivesEachPositionItsOwnOutcome() throws IOException {
+    void batchesThatWaitShareARequestAndKeepTheirOwnOutcomes() throws IOException, InterruptedException {
+        Semaphore arrived = new Semaphore(0);
+        CountDownLatch recovered = new CountDownLatch(1);
         try (FakeServer server = new FakeServer((_, exchange) -> {
                     PositionBatch batch = batchIn(exchange);
-                    reply(
-                            exchange,
-                            200,
-                            IntStream.range(0, batch.size())
-                                    .filter(i -> batch.vehicles()[i] % 3 == batch.tick())
-                                    .mapToObj(i -> "{'index':" + i + ",'reason':'conflict'}")
-                                    .collect(Collectors.joining(",", "{'rejected':[", "]}")));
+                    arrived.release();
+                    recovered.await();
+                    reply(exchange, 200, conflictsOf(batch));
                 });
+                TailwatchClient client = new TailwatchClient(options(server))) {
+            for (int lane = 0; lane < Outbox.LANES; lane++) {
+                var _ = client.send(FOUR);
+                arrived.acquire();
+            }
+            int size = Bundle.MAX_POSITIONS / 4;
+            List<PositionBatch> batches = IntStream.range(0, 10)
+                    .mapToObj(i -> new PositionBatch(
+                            i % 2, LongStream.range(i, i + size).toArray(), new int[size], new int[size]))
+                    .toList();
+            List<CompletableFuture<Receipt>> receipts =
+                    batches.stream().map(client::send).toList();
+            recovered.countDown();
+
+            for (int i = 0; i < batches.size(); i++) {
+                PositionBatch batch = batches.get(i);
+                Receipt receipt = receipts.get(i).join();
+                assertThat(receipt.tick()).isEqualTo(batch.tick());
+                assertThat(IntStream.range(0, receipt.codes().length).mapToObj(receipt::outcome))
+                        .containsExactlyElementsOf(LongStream.of(batch.vehicles())
+                                .mapToObj(vehicle -> vehicle % 3 == batch.tick() ? Outcome.CONFLICT : Outcome.ACCEPTED)
+                                .toList());
+            }
+            // Each tick's five batches are a full bundle and one more.
+            assertThat(server.requests()).isEqualTo(Outbox.LANES + 4);
+        }
+    }
+
+    @Test
+    void aRefusedRequestGivesBackItsLaneAndItsRoom() throws IOException {
+        int size = PositionBatch.MAX_SIZE;
+        PositionBatch large = new PositionBatch(7, new long[size], new int[size], new int[size]);
+        try (FakeServer server = new FakeServer((_, exchange) -> {
+                    batchIn(exchange);
+                    reply(exchange, 403, "no");
+                });
+                TailwatchClient client = new TailwatchClient(options(server))) {
+            for (int i = 0; i < 257; i++) {
+                assertThatThrownBy(client.send(large)::join).hasMessageContaining("403");
+            }
+        }
+    }
+
+    @Test
+    void theBatcherGivesEachPositionItsOwnOutcome() throws IOException {
+        try (FakeServer server = new FakeServer((_, exchange) -> reply(exchange, 200, conflictsOf(batchIn(exchange))));
                 TailwatchClient client = new TailwatchClient(options(server));
                 PositionBatcher batcher = new PositionBatcher(client)) {
             List<CompletableFuture<Outcome>> outcomes = IntStream.range(0, 9001)

@@ -14,10 +14,13 @@ import io.tailwatch.model.wire.FeedCodec;
 import io.tailwatch.model.wire.ResultJson;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,6 +123,43 @@ class SubscriptionTest {
             assertThat(follow(options(cutOff, healthy), 0, 2))
                     .extracting(Result::tick)
                     .containsExactly(0L, 1L, 2L);
+        }
+    }
+
+    private static void followMany(ClientOptions options, int streams) {
+        try (TailwatchClient client = new TailwatchClient(options)) {
+            AtomicInteger events = new AtomicInteger();
+            IntStream.range(0, streams)
+                    .mapToObj(query -> client.subscribeToQuery(query, 0, 0, (_, _) -> events.incrementAndGet()))
+                    .toList()
+                    .forEach(subscription -> subscription.done().join());
+            assertThat(events).hasValue(streams);
+        }
+    }
+
+    @Test
+    void opensOnlySoManyStreamsAtOnce() throws IOException {
+        CountDownLatch full = new CountDownLatch(Endpoint.MAX_OPENING_TO_ALL);
+        AtomicInteger unanswered = new AtomicInteger();
+        AtomicInteger most = new AtomicInteger();
+        try (FakeServer server = new FakeServer((_, exchange) -> {
+            most.accumulateAndGet(unanswered.incrementAndGet(), Math::max);
+            full.countDown();
+            full.await();
+            Thread.sleep(50); // Gives any opening too many the time to show.
+            unanswered.decrementAndGet();
+            write(exchange, event(0, 0, false));
+        })) {
+            followMany(options(server).withPatience(Duration.ofSeconds(30)), 4 * Endpoint.MAX_OPENING_TO_ALL);
+            assertThat(most).hasValue(Endpoint.MAX_OPENING_TO_ALL);
+        }
+    }
+
+    @Test
+    void streamsThatQueueForAPausedServerMoveToo() throws IOException {
+        try (FakeServer paused = FakeServer.paused();
+                FakeServer healthy = new FakeServer((_, exchange) -> write(exchange, event(0, 0, false)))) {
+            followMany(options(paused, healthy), 4 * Endpoint.MAX_OPENING_TO_ALL);
         }
     }
 

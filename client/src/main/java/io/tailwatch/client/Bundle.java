@@ -1,0 +1,69 @@
+package io.tailwatch.client;
+
+import io.tailwatch.model.PositionBatch;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Batches of one tick that travel as one request, and each get a receipt of their own. Not thread-safe. */
+final class Bundle {
+    /** Servers refuse large requests first, so a bundle stays well below the limit. */
+    static final int MAX_POSITIONS = 16_384;
+
+    private record Share(int from, int to, CompletableFuture<Receipt> receipt) {}
+
+    private final long tick;
+    private final List<PositionBatch> batches = new ArrayList<>();
+    private final List<Share> shares = new ArrayList<>();
+    private int size;
+
+    Bundle(long tick) {
+        this.tick = tick;
+    }
+
+    long tick() {
+        return tick;
+    }
+
+    boolean hasRoomFor(PositionBatch batch) {
+        return size + batch.size() <= MAX_POSITIONS;
+    }
+
+    CompletableFuture<Receipt> add(PositionBatch batch) {
+        Share share = new Share(size, size + batch.size(), new CompletableFuture<>());
+        batches.add(batch);
+        shares.add(share);
+        size = share.to;
+        return share.receipt;
+    }
+
+    /** All positions in the order added. The bundle lets go of them, so that settled ones take no memory. */
+    PositionBatch takePositions() {
+        PositionBatch all = batches.size() == 1 ? batches.getFirst() : joined();
+        batches.clear();
+        return all;
+    }
+
+    private PositionBatch joined() {
+        PositionBatch all = new PositionBatch(tick, new long[size], new int[size], new int[size]);
+        int at = 0;
+        for (PositionBatch batch : batches) {
+            System.arraycopy(batch.vehicles(), 0, all.vehicles(), at, batch.size());
+            System.arraycopy(batch.edgeIds(), 0, all.edgeIds(), at, batch.size());
+            System.arraycopy(batch.offsetsDm(), 0, all.offsetsDm(), at, batch.size());
+            at += batch.size();
+        }
+        return all;
+    }
+
+    void complete(Receipt ofAll) {
+        for (Share share : shares) {
+            share.receipt.complete(new Receipt(tick, Arrays.copyOfRange(ofAll.codes(), share.from, share.to)));
+        }
+    }
+
+    void fail(Exception cause) {
+        shares.forEach(share -> share.receipt.completeExceptionally(cause));
+    }
+}

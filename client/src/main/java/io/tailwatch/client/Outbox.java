@@ -1,0 +1,134 @@
+package io.tailwatch.client;
+
+import io.tailwatch.model.PositionBatch;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides when a client's unsettled batches are sent. Only a few requests are under way at once, and batches that have
+ * to wait share a request. So the further a client falls behind, the less each position costs it and the servers.
+ */
+final class Outbox {
+    /** About what the city keeps busy. With more, a slow moment costs TLS handshakes that make the next one slower. */
+    static final int LANES = 64;
+
+    /** About 400 MB, or seven seconds of a city. */
+    private static final int MAX_POSITIONS = 1 << 24;
+
+    /** A batch's thread costs about as much memory as this many positions. */
+    private static final int THREAD_WEIGHT = 128;
+
+    /** A settled position keeps two bytes of the 22 that an open one takes. */
+    private static final int SETTLED_PER_OPEN = 11;
+
+    /** By this age a batch's tick has usually closed. It is repeated only to learn its outcome, which can wait. */
+    private static final Duration OLD = Duration.ofMillis(1500);
+
+    private static final int OLD_REQUESTS_AT_ONCE = 32;
+
+    private final Router router;
+    private final Turnstile lanes = new Turnstile(LANES);
+
+    /** Counted in positions. */
+    private final Semaphore room = new Semaphore(MAX_POSITIONS);
+
+    /**
+     * An old request holds a turn through an attempt and the pause after it. An outage leaves thousands of them, and
+     * without turns they would greet the recovering cluster with many times its usual load.
+     */
+    private final Semaphore turns = new Semaphore(OLD_REQUESTS_AT_ONCE, true);
+
+    /** By tick, the newest bundle that has yet to leave. */
+    private final Map<Long, Bundle> boarding = new HashMap<>();
+
+    Outbox(Router router) {
+        this.router = router;
+    }
+
+    CompletableFuture<Receipt> send(PositionBatch batch) {
+        int lasting = THREAD_WEIGHT + batch.size() / SETTLED_PER_OPEN;
+        if (!room.tryAcquire(lasting + batch.size())) {
+            return CompletableFuture.completedFuture(new Delivery(batch).receipt());
+        }
+        try {
+            CompletableFuture<Receipt> receipt = board(batch);
+            // On a copy, so that a caller who cancels it frees no room.
+            return receipt.whenComplete((_, _) -> room.release(lasting)).copy();
+        } catch (ClientException closed) {
+            room.release(lasting + batch.size());
+            return CompletableFuture.failedFuture(closed);
+        }
+    }
+
+    private synchronized CompletableFuture<Receipt> board(PositionBatch batch) {
+        Bundle waiting = boarding.get(batch.tick());
+        if (waiting != null && waiting.hasRoomFor(batch)) {
+            return waiting.add(batch);
+        }
+        Bundle bundle = new Bundle(batch.tick());
+        Future<?> _ = router.start(() -> deliver(bundle));
+        boarding.put(batch.tick(), bundle);
+        return bundle.add(batch);
+    }
+
+    /** Nothing can join the bundle after this. */
+    private synchronized void depart(Bundle bundle) {
+        boarding.remove(bundle.tick(), bundle);
+    }
+
+    private void deliver(Bundle bundle) {
+        try {
+            Backoff backoff = new Backoff(router.options.giveUpAfter());
+            boolean hasLane;
+            try {
+                hasLane = lanes.enter(backoff.left());
+            } finally {
+                depart(bundle);
+            }
+            Delivery delivery = new Delivery(bundle.takePositions());
+            try {
+                if (hasLane && attempt(delivery, backoff)) {
+                    repeatUntilSettled(delivery, backoff);
+                }
+            } finally {
+                room.release(delivery.unsettled());
+            }
+            bundle.complete(delivery.receipt());
+        } catch (RuntimeException | InterruptedException e) {
+            bundle.fail(e);
+        }
+    }
+
+    private void repeatUntilSettled(Delivery delivery, Backoff backoff) throws InterruptedException {
+        boolean again = true;
+        while (again && backoff.spent().compareTo(OLD) < 0) {
+            again = lanes.enter(backoff.left()) && attempt(delivery, backoff);
+        }
+        while (again && turns.tryAcquire(backoff.left().toNanos(), TimeUnit.NANOSECONDS)) {
+            try {
+                again = lanes.enter(backoff.left()) && attempt(delivery, backoff);
+            } finally {
+                turns.release();
+            }
+        }
+    }
+
+    /** Uses and gives back the lane that the caller has entered. Returns whether to try again, having paused if so. */
+    private boolean attempt(Delivery delivery, Backoff backoff) throws InterruptedException {
+        int unsettled = delivery.unsettled();
+        Reply reply;
+        try {
+            reply = router.ask(delivery.call(router.options.json()));
+            delivery.learn(reply);
+        } finally {
+            lanes.leave();
+        }
+        room.release(unsettled - delivery.unsettled());
+        return delivery.unsettled() > 0 && backoff.pauseAfter(reply);
+    }
+}
