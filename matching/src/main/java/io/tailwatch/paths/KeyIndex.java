@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeyIndex {
     private static final int RANK_BITS = 30;
-    private static final int DIGIT_BITS = 11;
 
     private final int[] slotsByVehicle;
     private final long[] vehicles;
@@ -23,13 +22,18 @@ final class KeyIndex {
     /** The earlier index, of any tick, saves sorting the vehicles that it shares with this one. */
     KeyIndex(SealedTicks ticks, BitSet live, int[] keyBySlot, @Nullable KeyIndex earlier) {
         slotsByVehicle = orderByVehicle(ticks, live, earlier);
-        vehicles = new long[slotsByVehicle.length];
-        long[] unsorted = new long[slotsByVehicle.length];
-        for (int rank = 0; rank < unsorted.length; rank++) {
-            vehicles[rank] = ticks.vehicle(slotsByVehicle[rank]);
-            unsorted[rank] = Integer.toUnsignedLong(keyBySlot[slotsByVehicle[rank]]) << RANK_BITS | rank;
+        vehicles = ticks.vehicles(slotsByVehicle);
+        entries = new long[slotsByVehicle.length];
+        int[] ranks = new int[entries.length];
+        for (int rank = 0; rank < entries.length; rank++) {
+            entries[rank] = Integer.toUnsignedLong(keyBySlot[slotsByVehicle[rank]]);
+            ranks[rank] = rank;
         }
-        entries = sortByKey(unsorted);
+        // The sort is stable, so equal keys stay in order of rank.
+        RadixSort.sort(entries, ranks);
+        for (int i = 0; i < entries.length; i++) {
+            entries[i] = entries[i] << RANK_BITS | ranks[i];
+        }
     }
 
     /** The slots of the paths within the bounds, in order of vehicle id. */
@@ -65,31 +69,8 @@ final class KeyIndex {
                 ordered.add(slot);
             }
         }
-        int[] others = SealedTicks.without(live, known);
+        int[] others = SealedTicks.toArray(SealedTicks.without(live, known));
         ticks.sortByVehicle(others);
         return ticks.mergeByVehicle(ordered.elements(), ordered.size(), others);
-    }
-
-    /** A radix sort of the key bits alone: it is stable, and the ranks are already in order. */
-    private static long[] sortByKey(long[] entries) {
-        long[] source = entries;
-        long[] target = new long[entries.length];
-        int mask = (1 << DIGIT_BITS) - 1;
-        for (int shift = RANK_BITS; shift < RANK_BITS + 2 * Curve.BITS; shift += DIGIT_BITS) {
-            int[] next = new int[mask + 2];
-            for (long entry : source) {
-                next[((int) (entry >>> shift) & mask) + 1]++;
-            }
-            for (int digit = 0; digit < mask; digit++) {
-                next[digit + 1] += next[digit];
-            }
-            for (long entry : source) {
-                target[next[(int) (entry >>> shift) & mask]++] = entry;
-            }
-            long[] sorted = target;
-            target = source;
-            source = sorted;
-        }
-        return source;
     }
 }

@@ -2,7 +2,6 @@ package io.tailwatch.paths;
 
 import io.tailwatch.roads.distance.Plane;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +13,7 @@ final class Ownership {
     private record TickInEpoch(long tick, long epoch) {}
 
     /** The trips that start in a tick, in order of vehicle id. */
-    private record NewTrips(int[] slots, long[] keys) {}
+    private record NewTrips(int[] slots, long[] vehicles, long[] keys) {}
 
     private static final int RECENT_TICKS = 8;
     private static final int RECENT_INDEXES = 3;
@@ -58,7 +57,7 @@ final class Ownership {
         NewTrips started = newTrips(ticks, share.tick());
         IntArrayList joining = new IntArrayList();
         for (int i = 0; i < started.slots.length; i++) {
-            if (share.owns(started.keys[i], ticks.vehicle(started.slots[i]))) {
+            if (share.owns(started.keys[i], started.vehicles[i])) {
                 joining.add(started.slots[i]);
             }
         }
@@ -71,8 +70,7 @@ final class Ownership {
         centres.helpWith(ticks, epoch);
         return indexes.get(new TickInEpoch(tick, epoch), () -> {
             BitSet slots = live(ticks, tick);
-            KeyIndex index = new KeyIndex(
-                    ticks, slots, centres.keys(ticks, SealedTicks.toArray(slots), tick, epoch), latestIndex);
+            KeyIndex index = new KeyIndex(ticks, slots, centres.keys(ticks, slots, tick, epoch), latestIndex);
             latestIndex = index;
             return index;
         });
@@ -85,12 +83,11 @@ final class Ownership {
 
     private NewTrips newTrips(SealedTicks ticks, long tick) {
         return newTrips.get(ticks.edition(tick), () -> {
-            int[] slots = SealedTicks.without(live(ticks, tick), live(ticks, tick - 1));
+            int[] slots = SealedTicks.toArray(SealedTicks.without(live(ticks, tick), live(ticks, tick - 1)));
             ticks.sortByVehicle(slots);
-            long[] newKeys = new long[slots.length];
-            Column column = ticks.column(tick);
-            Arrays.setAll(newKeys, i -> keys.key(keys.centreOfNewTrip(column.point(slots[i]))));
-            return new NewTrips(slots, newKeys);
+            long[] points = new long[slots.length];
+            ticks.gather(slots, 0, slots.length, tick, 1, points);
+            return new NewTrips(slots, ticks.vehicles(slots), keys.keysOfNewTrips(points));
         });
     }
 }

@@ -38,7 +38,7 @@ public final class PathKeys {
         window.checkEpoch(tick, epoch);
         long[] places = points.clone();
         locate(places, 1, places.length);
-        return centreOfPlaces(places, 0, tick, epoch);
+        return centreOfPlaces(places, tick, epoch);
     }
 
     /** The same for an epoch whose last key ticks may be still to come, if the vehicle were to stay where it is. */
@@ -70,9 +70,15 @@ public final class PathKeys {
         }
     }
 
-    /** The centre of the located window that starts at {@code places[start]}. */
-    long centreOfPlaces(long[] places, int start, long tick, long epoch) {
-        int first = start + window.size() - 1 - (int) (tick - epoch) - periods * period;
+    /** Turns the points at these indexes into places. A loop of nothing else lets their cache misses overlap. */
+    void locate(int[] indexes, long[] points) {
+        for (int index : indexes) {
+            points[index] = plane.locate(points[index]);
+        }
+    }
+
+    private long centreOfPlaces(long[] places, long tick, long epoch) {
+        int first = window.size() - 1 - (int) (tick - epoch) - periods * period;
         long x = 0;
         long y = 0;
         for (int i = 0; i < periods; i++) {
@@ -83,9 +89,14 @@ public final class PathKeys {
         return centreOfSums(x, y);
     }
 
-    /** The centre of a trip that starts at this point, no earlier than the last key tick: every slot holds it. */
-    long centreOfNewTrip(long point) {
-        return periods == 0 ? 0 : plane.locate(point);
+    /** The keys of trips that start at these points, no earlier than the last key tick: every slot holds the point. */
+    long[] keysOfNewTrips(long[] points) {
+        long[] keys = points.clone();
+        locate(keys, keys.length, 1);
+        for (int i = 0; i < keys.length; i++) {
+            keys[i] = key(periods == 0 ? 0 : keys[i]);
+        }
+        return keys;
     }
 
     /** The centre, given the sums of the periods' means. A window of one tick has no periods, and one centre. */

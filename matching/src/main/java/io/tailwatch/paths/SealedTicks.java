@@ -1,7 +1,6 @@
 package io.tailwatch.paths;
 
 import io.tailwatch.roads.Point;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -66,7 +65,11 @@ final class SealedTicks implements AutoCloseable {
     }
 
     long[] vehicles(int[] slots) {
-        return Arrays.stream(slots).mapToLong(this::vehicle).toArray();
+        long[] ids = new long[slots.length];
+        for (int i = 0; i < slots.length; i++) {
+            ids[i] = vehicles[slots[i]];
+        }
+        return ids;
     }
 
     int slotLimit() {
@@ -86,12 +89,12 @@ final class SealedTicks implements AutoCloseable {
         return reporting(tick - size + 1, tick);
     }
 
-    /** The members of one set that another lacks, ascending. */
-    static int[] without(BitSet all, BitSet others) {
+    /** The members of one set that another lacks. */
+    static BitSet without(BitSet all, BitSet others) {
         BitSet rest = new BitSet(all.length());
         rest.or(all);
         rest.andNot(others);
-        return toArray(rest);
+        return rest;
     }
 
     static int[] toArray(BitSet set) {
@@ -108,13 +111,7 @@ final class SealedTicks implements AutoCloseable {
 
     /** Sorts slots by vehicle id, the one order on which all replicas agree. */
     void sortByVehicle(int[] slots) {
-        long[] ids = new long[slots.length];
-        Arrays.setAll(ids, i -> vehicles[slots[i]]);
-        int[] order = new int[slots.length];
-        Arrays.setAll(order, i -> i);
-        LongArrays.radixSortIndirect(order, ids, false);
-        int[] unsorted = slots.clone();
-        Arrays.setAll(slots, i -> unsorted[order[i]]);
+        RadixSort.sort(vehicles(slots), slots);
     }
 
     /** Merges two lists of slots that are each in order of vehicle id. Quick when the second is short. */
@@ -146,11 +143,15 @@ final class SealedTicks implements AutoCloseable {
         return low;
     }
 
-    /** Copies {@code ticks} positions of each of up to {@link #BATCH} slots, one row after another, gaps and all. */
+    /** Copies {@code ticks} positions of some slots, one row after another, gaps and all. */
     void gather(int[] slots, int from, int count, long fromTick, int ticks, long[] rows) {
         long[] codes = new long[count];
+        Arrays.fill(rows, 0, count * ticks, Point.NONE);
         for (int t = 0; t < ticks; t++) {
             Column column = column(fromTick + t);
+            if (column.size() == 0) {
+                continue;
+            }
             for (int i = 0; i < count; i++) {
                 codes[i] = column.code(slots[from + i]);
             }
@@ -197,16 +198,53 @@ final class SealedTicks implements AutoCloseable {
             first++;
         }
         if (first > 0) {
-            // An earlier position is of the same trip if it is at most W ticks before the row's first one.
-            long earlier = Point.NONE;
-            for (long tick = oldestTick - 1;
-                    mayHaveEarlier && earlier == Point.NONE && tick >= oldestTick + first - size;
-                    tick--) {
-                earlier = column(tick).point(slot);
-            }
+            long earlier = mayHaveEarlier ? earlierInTrip(slot, oldestTick, oldestTick + first) : Point.NONE;
             Arrays.fill(rows, start, start + first, earlier == Point.NONE ? rows[start + first] : earlier);
         }
         return first;
+    }
+
+    /** A slot's latest position before a gap that reaches back to {@code oldestTick}, unless the gap ended its trip. */
+    private long earlierInTrip(int slot, long oldestTick, long tickAfterGap) {
+        long earlier = Point.NONE;
+        for (long tick = oldestTick - 1; earlier == Point.NONE && tick >= tickAfterGap - size; tick--) {
+            earlier = column(tick).point(slot);
+        }
+        return earlier;
+    }
+
+    /**
+     * Writes, by slot, the points that paths at {@code tick} have for an earlier tick of their window. It reads only
+     * those positions, where whole paths would take W each.
+     *
+     * @param slots live at {@code tick}
+     */
+    void pointsAt(BitSet slots, long at, long tick, long[] bySlot) {
+        long oldestTick = tick - size + 1;
+        BitSet unfound = (BitSet) slots.clone();
+        for (long before = at; before >= oldestTick && !unfound.isEmpty(); before--) {
+            for (int slot : takeReporting(unfound, before)) {
+                bySlot[slot] = column(before).point(slot);
+            }
+        }
+        if (unfound.isEmpty()) {
+            return;
+        }
+        BitSet reportedEarlier = reporting(oldestTick - size + 1, oldestTick - 1);
+        for (long after = at + 1; after <= tick && !unfound.isEmpty(); after++) {
+            for (int slot : takeReporting(unfound, after)) {
+                long earlier = reportedEarlier.get(slot) ? earlierInTrip(slot, oldestTick, after) : Point.NONE;
+                bySlot[slot] = earlier == Point.NONE ? column(after).point(slot) : earlier;
+            }
+        }
+    }
+
+    /** Removes from the set, and lists, the slots with a position in the tick. */
+    private int[] takeReporting(BitSet slots, long tick) {
+        BitSet taken = reporting(tick, tick);
+        taken.and(slots);
+        slots.andNot(taken);
+        return toArray(taken);
     }
 
     /** Applies the path rule to one gathered row, and returns the ticks since its latest position. */

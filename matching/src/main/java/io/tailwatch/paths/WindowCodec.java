@@ -15,17 +15,19 @@ public final class WindowCodec {
 
     /** The paths of these slots, in the order listed. They are read in the order of the table, which is far quicker. */
     static byte[] writeAll(SealedTicks ticks, int[] slots, long tick, int size) {
-        long[] slotThenIndex = new long[slots.length];
-        Arrays.setAll(slotThenIndex, i -> (long) slots[i] << Integer.SIZE | i);
-        Arrays.sort(slotThenIndex);
+        long[] keys = new long[slots.length];
+        Arrays.setAll(keys, i -> slots[i]);
+        int[] indexes = new int[slots.length];
+        Arrays.setAll(indexes, i -> i);
+        RadixSort.sort(keys, indexes);
         int[] ascending = new int[slots.length];
-        Arrays.setAll(ascending, i -> (int) (slotThenIndex[i] >>> Integer.SIZE));
+        Arrays.setAll(ascending, i -> (int) keys[i]);
         int[] starts = new int[slots.length];
         int[] lengths = new int[slots.length];
         ByteWriter out = new ByteWriter(slots.length * (size + size / 2));
         ticks.forEachBatch(ascending, tick, (from, count, rows, silentTicks) -> {
             for (int i = 0; i < count; i++) {
-                int index = (int) slotThenIndex[from + i];
+                int index = indexes[from + i];
                 starts[index] = out.size();
                 write(rows, i * size, size, silentTicks[i], out);
                 lengths[index] = out.size() - starts[index];
