@@ -195,11 +195,14 @@ final class PathService {
     }
 
     private boolean isWorthADraft(PositionTable table, long tick) {
-        if (!closings.isTimeForDraft(tick) || !table.canDraft(tick)) {
-            return false;
-        }
-        int expected = table.positionCount(tick - 1);
-        return table.positionCount(tick) >= expected - expected / MOST_MISSING_ONE_IN;
+        return closings.isTimeForDraft(tick)
+                && table.canDraft(tick)
+                && seemsWhole(table.positionCount(tick), table.positionCount(tick - 1));
+    }
+
+    /** Goes by the tick before. While a fleet is arriving, that says nothing of how much is still to come. */
+    static boolean seemsWhole(int positions, int before) {
+        return positions >= before - before / MOST_MISSING_ONE_IN && positions <= 2L * before;
     }
 
     private void release(Read read) {
