@@ -170,7 +170,7 @@ final class LiveRun implements AutoCloseable {
         if (remapped.getAsBoolean()) {
             return;
         }
-        finishedThrough = tick;
+        finish(tick);
         parts.results().liveRunAt(tick + 1);
         prepare(tick, mapFor(tick + 1), remapped);
         meter.finished(Objects.requireNonNull(run.region()));
@@ -182,7 +182,7 @@ final class LiveRun implements AutoCloseable {
                 () -> closed || mapFor(Long.MAX_VALUE).number() != future.number() || pace.next(tick) != tick;
         if (run.load(new Holding(tick, parts.window().epochOf(tick), future), replanned)) {
             finishedMap = future.number();
-            finishedThrough = tick;
+            finish(tick);
             run.skip();
             run.rehearse(() -> pace.presses(tick + 1));
             prepare(tick, future, replanned);
@@ -192,6 +192,11 @@ final class LiveRun implements AutoCloseable {
                 rehearsedMap = future.number();
             }
         }
+    }
+
+    private void finish(long tick) {
+        finishedThrough = tick;
+        pace.finished(tick, Objects.requireNonNull(run.region()).edition());
     }
 
     private void prepare(long tick, RegionMap nextMap, BooleanSupplier stop) throws InterruptedException {
