@@ -8,6 +8,7 @@ import io.tailwatch.net.Member;
 import io.tailwatch.server.http.Tokens;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 
 /** The keys and tokens in a cluster's folder. */
 final class Credentials {
@@ -19,13 +20,23 @@ final class Credentials {
         config.members().forEach(member -> issue(folder, member));
     }
 
-    static void issue(ClusterFolder folder, Member member) {
-        String name = "server-" + member.id();
-        CertificateAuthority.open(folder.path())
-                .issue(
-                        member,
-                        folder.path().resolve(name + ".pem"),
-                        folder.path().resolve(name + ".key"));
+    private static void issue(ClusterFolder folder, Member member) {
+        CertificateAuthority.open(folder.path()).issue(member, certOf(folder, member), keyOf(folder, member));
+    }
+
+    /** For a member that is not recorded yet. What an interrupted attempt left may be cut off, or for another host. */
+    static void issueAfresh(ClusterFolder folder, Member member) throws IOException {
+        Files.deleteIfExists(certOf(folder, member));
+        Files.deleteIfExists(keyOf(folder, member));
+        issue(folder, member);
+    }
+
+    private static Path certOf(ClusterFolder folder, Member member) {
+        return folder.path().resolve("server-" + member.id() + ".pem");
+    }
+
+    private static Path keyOf(ClusterFolder folder, Member member) {
+        return folder.path().resolve("server-" + member.id() + ".key");
     }
 
     /** Reaches all of the folder's servers, with every right. */

@@ -135,6 +135,23 @@ class EndToEndTest {
     }
 
     @Test
+    void addServerReplacesTheKeysOfAnInterruptedAttempt() throws IOException {
+        int port = Ports.freeRun(4, 0, 0);
+        Run.succeeding(folder, "init --hosts 127.0.0.1:" + port + " --out @/grown");
+        ClusterFolder grown = new ClusterFolder(folder.resolve("grown"));
+        Path key = Files.writeString(grown.path().resolve("server-1.key"), "cut off");
+        Path cert = Files.writeString(grown.path().resolve("server-1.pem"), "");
+        try (var _ = Server.start(
+                new ServerOptions(grown.configFile(), 0, folder.resolve("g"), folder.resolve("grown-data"), 1))) {
+            assertThat(Run.succeeding(folder, "add-server --cluster @/grown --host 127.0.0.1:" + (port + 2)))
+                    .contains("Added server 1");
+        }
+        assertThat(grown.members()).hasSize(2);
+        assertThat(key).content().contains("END PRIVATE KEY");
+        assertThat(cert).content().contains("END CERTIFICATE");
+    }
+
+    @Test
     void benchChecksAClusterWithTlsAndTokens() throws IOException, InterruptedException {
         Run.succeeding(
                 folder, "init --hosts 127.0.0.1:" + Ports.freeRun(3, 0, 0) + " --shards 2 --window 2 --out @/secure");
