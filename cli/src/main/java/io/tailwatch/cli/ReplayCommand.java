@@ -67,7 +67,7 @@ final class ReplayCommand implements Callable<Integer> {
                 LocalCluster cluster = start(settings, ReplaySize.of(positions, queries, report != null));
                 TailwatchClient client =
                         new TailwatchClient(cluster.clientOptions().withPatience(PATIENCE))) {
-            summary = new Replay(client, graph, positions, queries, results).run();
+            summary = new Replay(client, positions, queries, results).run();
             costs.write(Json.write(Map.of("ticks", summary.ticks())));
         }
         System.out.printf(
@@ -86,8 +86,8 @@ final class ReplayCommand implements Callable<Integer> {
     }
 
     private LocalCluster start(ClusterSettings settings, ReplaySize size) throws IOException, InterruptedException {
-        return LocalCluster.startTemporary(
-                recording.graph, size.fit(settings), threads.orElse(0), size.stint(settings));
+        ClusterSettings fitted = size.fit(settings, Runtime.getRuntime().availableProcessors());
+        return LocalCluster.startTemporary(recording.graph, fitted, threads.orElse(0), size.stint(settings));
     }
 
     private OutputStream create(Path file) throws IOException {

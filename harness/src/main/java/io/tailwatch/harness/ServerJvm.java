@@ -40,7 +40,12 @@ final class ServerJvm {
             throws IOException {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(stint == Stint.LIGHT ? lightened(commonFlags()) : commonFlags());
+        command.addAll(
+                switch (stint) {
+                    case LIGHT -> lightened(commonFlags());
+                    case RUSH -> rushed(commonFlags());
+                    case HEAVY -> commonFlags();
+                });
         command.addAll(archiveFlags());
         command.add("-Xmx" + heapMegabytes(servers) + "m");
         if (hasDeadlines && stint != Stint.LIGHT && takesHeapAtStart(graph, servers)) {
@@ -68,6 +73,15 @@ final class ServerJvm {
         return Stream.concat(
                         flags.stream().filter(flag -> !flag.contains("jdk.incubator.vector")),
                         Stream.of("-XX:TieredStopAtLevel=1", "-XX:-UseTransparentHugePages"))
+                .toList();
+    }
+
+    /**
+     * Copying a growing heap into untouched memory pauses a server for so long that the others take its region. With
+     * small regions large arrays are never copied, and the rest is copied once.
+     */
+    private static List<String> rushed(List<String> flags) {
+        return Stream.concat(flags.stream(), Stream.of("-XX:G1HeapRegionSize=1m", "-XX:MaxTenuringThreshold=0"))
                 .toList();
     }
 

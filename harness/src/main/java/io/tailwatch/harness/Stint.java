@@ -4,5 +4,7 @@ package io.tailwatch.harness;
 public enum Stint {
     /** So little that the optimising compiler would cost more than it saves. */
     LIGHT,
+    /** A burst without deadlines, from a cold start and on all the cores. */
+    RUSH,
     HEAVY
 }

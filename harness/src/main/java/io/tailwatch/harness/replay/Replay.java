@@ -9,7 +9,6 @@ import io.tailwatch.harness.recording.Timeline;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
-import io.tailwatch.roads.RoadGraph;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -71,12 +70,12 @@ public final class Replay {
     private long resultsDue;
 
     /** The queries must be in the default feed, in order of first tick. */
-    public Replay(TailwatchClient client, RoadGraph graph, Positions positions, List<Query> queries, OutputStream out) {
+    public Replay(TailwatchClient client, Positions positions, List<Query> queries, OutputStream out) {
         this.client = client;
         this.positions = positions;
         timeline = new Timeline(positions.ticks(), queries);
         waitingQueries = new ArrayDeque<>(queries);
-        sender = new TickSender(client, graph, outcomes);
+        sender = new TickSender(client, outcomes);
         writer = new ResultWriter(out, this::done);
         costs = new TickCosts(client);
     }
@@ -137,8 +136,8 @@ public final class Replay {
     private void finishSending(int leave) throws IOException, InterruptedException {
         while (sending.size() > leave) {
             Stride oldest = sending.removeFirst();
-            oldest.stored().join();
             startQueries(oldest.last());
+            oldest.stored().join();
             close(oldest.first(), oldest.last());
         }
     }

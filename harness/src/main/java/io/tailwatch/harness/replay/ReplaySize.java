@@ -7,7 +7,7 @@ import io.tailwatch.model.Query;
 import java.util.List;
 
 /**
- * Fits a replay's cluster to its recording. The limits are measured in journal/starts.md.
+ * Fits a replay's cluster to its recording. The limits are measured in journal/starts.md and journal/replay.md.
  *
  * @param work in positions; each match that is written counts as several
  * @param measured whether the servers' CPU times will be reported
@@ -24,6 +24,9 @@ public record ReplaySize(double work, long positionsPerTick, boolean measured) {
     /** With fewer in a tick, a shard's Raft entries and path reads cost more than its positions do. */
     private static final int POSITIONS_PER_SHARD = 32_768;
 
+    /** Shards spread the log's work over cores. More than those can run at once only add Raft entries. */
+    private static final int CORES_PER_SHARD = 2;
+
     public static ReplaySize of(Positions positions, List<Query> queries, boolean measured) {
         double matches = queries.stream()
                 .mapToDouble(query -> query.k() * (query.untilTick() - query.fromTick() + 1.0))
@@ -36,12 +39,15 @@ public record ReplaySize(double work, long positionsPerTick, boolean measured) {
 
     public Stint stint(ClusterSettings settings) {
         long limit = measured ? LIGHT_WORK_IF_MEASURED : LIGHT_WORK_PER_SERVER * settings.serverCount();
-        return work <= limit ? Stint.LIGHT : Stint.HEAVY;
+        return work <= limit ? Stint.LIGHT : Stint.RUSH;
     }
 
     /** Measured servers each get a shard, so that their shares of the log are alike. */
-    public ClusterSettings fit(ClusterSettings settings) {
-        long wanted = Math.ceilDiv(positionsPerTick, POSITIONS_PER_SHARD);
-        return settings.withShardsAtMost(Math.max(wanted, measured ? settings.serverCount() : 1));
+    public ClusterSettings fit(ClusterSettings settings, int cores) {
+        int servers = settings.serverCount();
+        long wanted = Math.min(
+                Math.ceilDiv(positionsPerTick, POSITIONS_PER_SHARD),
+                (long) servers * Math.ceilDiv(cores, CORES_PER_SHARD * servers));
+        return settings.withShardsAtMost(Math.max(wanted, measured ? servers : 1));
     }
 }
