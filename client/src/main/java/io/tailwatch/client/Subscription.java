@@ -3,8 +3,6 @@ package io.tailwatch.client;
 import io.tailwatch.model.FeedEvent;
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -175,7 +173,8 @@ public final class Subscription implements AutoCloseable {
         }
         lastDeadlineMillis = deadline;
         if (event.tick() >= untilTick) {
-            close();
+            // The leg ends with whatever comes next. Closing it now would hold up other streams' events of this tick.
+            done.complete(null);
         }
     }
 
@@ -224,19 +223,20 @@ public final class Subscription implements AutoCloseable {
         }
 
         void read() throws InterruptedException {
-            boolean json = router.options.json();
             if (!endpoint.openings.enter(LONGEST_QUEUING)) {
                 ended(this, Reply.noTurn(endpoint.url));
                 return;
             }
-            try {
-                HttpResponse<InputStream> response = ask(json);
-                try (InputStream body = response.body()) {
-                    if (response.statusCode() == 200) {
-                        readEvents(EventReader.of(body, json));
-                    } else {
-                        ended(this, Reply.of(endpoint.url, response.statusCode(), body.readAllBytes()));
-                    }
+            try (StreamConnection connection = ask()) {
+                if (connection.status() == 200) {
+                    readEvents(EventReader.of(connection.body(), router.options.json()));
+                } else {
+                    ended(
+                            this,
+                            Reply.of(
+                                    endpoint.url,
+                                    connection.status(),
+                                    connection.body().readAllBytes()));
                 }
             } catch (EOFException e) {
                 ended(this, Reply.streamEnded(endpoint.url));
@@ -248,18 +248,17 @@ public final class Subscription implements AutoCloseable {
             }
         }
 
-        private HttpResponse<InputStream> ask(boolean json) throws IOException, InterruptedException {
+        private StreamConnection ask() throws IOException {
             try {
                 admitted(this);
-                return router.http.open(endpoint.url, target, EventReader.mediaType(json));
+                return new StreamConnection(router, endpoint.url.resolve(target));
             } finally {
                 endpoint.openings.leave();
             }
         }
 
         private void readEvents(EventReader events) throws IOException {
-            while (!done.isDone()) {
-                byte[] bytes = events.next();
+            for (byte[] bytes = events.next(); !done.isDone(); bytes = events.next()) {
                 long receivedMillis = System.currentTimeMillis();
                 keptAlive(this);
                 if (bytes.length > 0) {

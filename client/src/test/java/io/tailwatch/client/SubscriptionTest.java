@@ -13,6 +13,10 @@ import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.FeedCodec;
 import io.tailwatch.model.wire.ResultJson;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
@@ -172,6 +176,48 @@ class SubscriptionTest {
             assertThat(follow(options(server), 0, 1))
                     .extracting(Result::status)
                     .containsExactly(Status.LATE, Status.EXACT);
+        }
+    }
+
+    @Test
+    void hangsUpAfterItsLastTickAndDeliversNothingBeyond() throws IOException, InterruptedException {
+        CountDownLatch hungUp = new CountDownLatch(1);
+        List<Long> ticks = new CopyOnWriteArrayList<>();
+        try (FakeServer endless = new FakeServer((_, exchange) -> {
+                    try {
+                        for (long tick = from(exchange); ; tick++) {
+                            write(exchange, event(tick, 0, false));
+                        }
+                    } finally {
+                        hungUp.countDown();
+                    }
+                });
+                TailwatchClient client = new TailwatchClient(options(endless).withPatience(Duration.ofHours(1)))) {
+            client.subscribeToFeed("f", 0, 2, (event, _) -> ticks.add(event.tick()));
+
+            hungUp.await();
+
+            assertThat(ticks).containsExactly(0L, 1L, 2L);
+        }
+    }
+
+    @Test
+    void closingTheClientHangsUpOnASilentServer() throws IOException {
+        try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            URI url = URI.create("http://127.0.0.1:" + silent.getLocalPort());
+            TailwatchClient client = new TailwatchClient(ClientOptions.of(List.of(url))
+                    .withCredentials(null, "secret")
+                    .withPatience(Duration.ofHours(1)));
+            client.subscribeToFeed("f", 0, 2, (_, _) -> {});
+            try (Socket accepted = silent.accept()) {
+                assertThat(accepted.getInputStream().read()).isEqualTo('G');
+
+                client.close();
+
+                assertThat(accepted.getInputStream())
+                        .asString(StandardCharsets.UTF_8)
+                        .contains("Bearer secret");
+            }
         }
     }
 
