@@ -26,6 +26,7 @@ final class Subscriber {
     private static final int MIN_TICKS_AHEAD = 3;
     private static final int MAX_TICKS_AHEAD = 64;
     private static final long NOT_KNOWN = -1;
+    private static final long FINISH_DELAY_MILLIS = 250;
 
     /** Ticks age while a client connects. */
     private static final int SLACK_TICKS = 5;
@@ -44,6 +45,7 @@ final class Subscriber {
     private int ticksAhead;
     private long lastWriteMillis;
     private @Nullable CompletableFuture<?> awaited;
+    private boolean finishing;
     private boolean ended;
 
     Subscriber(
@@ -130,13 +132,24 @@ final class Subscriber {
         while (!ended) {
             long lastTick = subscription.subject().lastTick(streams.book());
             if (nextTick > lastTick) {
-                end(Ending.FINISHED);
+                finishAfter(lastTick);
                 return;
             }
             claimAhead(lastTick);
             if (response.writeQueueFull() || !writeNext()) {
                 return;
             }
+        }
+    }
+
+    /** Ending costs more than an event does, so it waits while other streams may need this tick's by its deadline. */
+    private void finishAfter(long lastTick) {
+        Schedule schedule = streams.schedule();
+        if (schedule.manual() || streams.liveness().nowMillis() > schedule.deadlineMillis(lastTick)) {
+            end(Ending.FINISHED);
+        } else if (!finishing) {
+            finishing = true;
+            context.owner().setTimer(FINISH_DELAY_MILLIS, _ -> end(Ending.FINISHED));
         }
     }
 

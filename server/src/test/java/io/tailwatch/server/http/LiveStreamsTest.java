@@ -102,6 +102,20 @@ class LiveStreamsTest {
     }
 
     @Test
+    void aStreamEndsAfterItsLastTickWhetherLiveOrResumed() throws IOException {
+        cluster.book.addNow(List.of(new Query(8, 5, 1, Query.DEFAULT_FEED, List.of(), 1002, 1002)));
+        EventStream live = api.stream("/v1/queries/8/results?from=1002");
+        cluster.publish(1002);
+        assertThat(live.nextSummary()).isEqualTo("1002 [EXACT]");
+        assertThat(live.next()).isNull();
+
+        cluster.publish(1005);
+        EventStream resumed = api.stream("/v1/queries/8/results?from=1002");
+        assertThat(resumed.nextSummary()).isEqualTo("1002 [LATE]");
+        assertThat(resumed.next()).isNull();
+    }
+
+    @Test
     void lastEventIdWinsOverFrom() throws IOException {
         assertThat(api.stream("/v1/queries/7/results?from=950", "Last-Event-ID", "997")
                         .next()
