@@ -42,6 +42,7 @@ were started from another session, and the kernel seems to have shared the cores
 In two runs the last tick, and only it, was late for over a third of its results, by up to 1.5 s. Each client reconnected to learn
 that its stream had ended, and each request for an ended query wrote a Raft entry to be sure of it. Such reads now share
 entries, and a client that knows its last tick does not reconnect. The next run had no late result. It was close, at 918 ms.
+The rest of that delay is in [streams.md](streams.md#ten-thousand-streams-in-one-client).
 
 ## What was not a problem
 
@@ -67,7 +68,7 @@ not have fitted a Raft entry of 4 MiB. The name's limit is now in bytes, and the
 | Ten times the thresholds of the optimising compiler | 14.9 s | 12.9 s |
 | No huge pages | 14.5 s | 15.6 s |
 
-What came of this is in [starts.md](starts.md).
+What came of this is in [starts.md](starts.md). Large replays are in [replay.md](replay.md).
 
 ## A whole fleet that jumps
 

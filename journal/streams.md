@@ -40,6 +40,41 @@ and every resumed result was real. Killing a second server ended all the streams
 cluster was stale at first: for at least 8 ticks in one, and in 3 of the first 5 in the other, where a server used up to 11
 CPU-seconds on a tick.
 
+## Ten thousand streams in one client
+
+`bench --streams 10000 --churn 1000 --batch 65536` had a p99 of 664 ms, and we suspected the gateway. Its `tailwatch_delivery` histogram
+cleared it: with three servers on 6 cores and `bench` on 4 others, 99.8% of events were written within 150 ms of the close, and the p99 at
+the client was 643 ms. All runs here have 500,000 vehicles and 50,000 queries, on a busy host.
+
+The Java client had two faults. The JDK's `HttpClient` passes each event through one selector thread and a pool before the stream's own thread
+gets it. And the p99 was really the last tick's, in which 10,000 connections were closed between the events of the others.
+
+| Slowest event, ms, in one run each | Of the median tick | Of the last tick |
+| --- | --- | --- |
+| `HttpClient` | 249 | 1,098 |
+| An `HttpURLConnection` read by each stream's virtual thread | 123 | 350 |
+| Also, the server ends a live stream 250 ms after its last event, and the client waits for what comes next | 141 | 143 |
+
+Old and new in turn, with everything on 10 cores, over 20 ticks after 20 of warm-up. Four samples of each run were right.
+
+| Seeds 611, 612, 613 | Old | New |
+| --- | --- | --- |
+| p50, ms | 239, 228, 256 | 86, 88, 89 |
+| p99, ms | 1,024, 1,036, 1,614 | 231, 169, 162 |
+| On time | 98.7%, 99.0%, 96.4% | All |
+| Acknowledgement p99, ms | 196, 164, 186 | 54, 34, 58 |
+
+What remains is the servers': a socket write for each stream, which is the largest part of the event loops' time. With the streams alone p50 and
+p99 were 90 and 145 ms; with the churn and large batches alone, 52 and 92 ms; with neither, 34 and 48 ms. A feed's event waits for its encoding and
+then queues behind its event loop's single streams. Writing feeds first should lower the median of a mixed load, and was not tried.
+
+## JSON feeds
+
+Their p99 of 222 ms on five machines with TLS did not recur on one without: it was 70 to 129 ms in four runs, the same for both clients
+(70 ms old and 78 ms new, in turn). In the run with 86 ms, the servers wrote 95% of events within 50 ms. A tick is 23 MB, which takes 33 ms of CPU to
+write and 68 ms to parse, and one client that parses all 50 feeds reads the last of them late. Expecting the fields' order and avoiding `BigDecimal`
+cut the parse to 59 ms, too little to keep. A client that follows a whole city should use the binary form.
+
 ## Encoding
 
 | 50,000 results of 10 matches, warm | CPU ms |
