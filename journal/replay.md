@@ -1,6 +1,6 @@
 # Large replays
 
-Forty ticks of a million vehicles took up to a minute on 4 cores, and the first tick was nearly half of that. We expected to find stages
+Eighty ticks of the city took 58 s on 8 cores in 0.1.0. Forty ticks of a million vehicles took up to a minute on 4 cores, and the first tick was nearly half of that. We expected to find stages
 waiting for each other. They already overlapped: all cores were busy from start to end, so only less work could help.
 
 The host was shared, and the same run varied by half within minutes. Options were therefore run in pairs, at the same moment on two sets
@@ -62,7 +62,8 @@ change was timed alone.
 | 150 ticks of 20,000 vehicles | 9.6, 8.2 | 7.6, 9.5 |
 | 150 ticks of 3,000 vehicles | 6.2, 5.7 | 6.4, 6.0 |
 
-The old code once took 32.7 s for the first row, when the host was quiet.
+The old code once took 32.7 s for the first row, when the host was quiet. Three more runs of the new code on the second row took 35, 40 and
+45 s, at a load average of about 100.
 
 ## What is left
 

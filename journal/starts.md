@@ -25,7 +25,8 @@ and the engine. The jobs are those of `docs/interfaces.md`, and old and new repl
 
 The large replay and the city's starts gained little or nothing. A third of the large replay's CPU is the optimising compiler, and its
 first tick is half of its time. A city's server matches made-up traffic for up to 5 s before it joins, and now also touches its heap
-first, both for the sake of its first deadlines.
+first, both for the sake of its first deadlines. [replay.md](replay.md) takes up the large replay. Later starts of `cluster` on the city took
+17.0, 12.2 and 11.6 s beside a build, and then 13.8, 10.2 and 9.6 s with a newer log.
 
 ## Loading classes
 

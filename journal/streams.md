@@ -64,6 +64,9 @@ Old and new in turn, with everything on 10 cores, over 20 ticks after 20 of warm
 | On time | 98.7%, 99.0%, 96.4% | All |
 | Acknowledgement p99, ms | 196, 164, 186 | 54, 34, 58 |
 
+With 2,000 streams and a patience of 1 s, one of three servers was paused for 4 s and later another killed. No tick was skipped or repeated, and
+no query had more than one late result. That is one trial.
+
 What remains is the servers': a socket write for each stream, which is the largest part of the event loops' time. With the streams alone p50 and
 p99 were 90 and 145 ms; with the churn and large batches alone, 52 and 92 ms; with neither, 34 and 48 ms. A feed's event waits for its encoding and
 then queues behind its event loop's single streams. Writing feeds first should lower the median of a mixed load, and was not tried.
