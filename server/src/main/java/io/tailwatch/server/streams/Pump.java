@@ -63,10 +63,16 @@ final class Pump {
 
     /** Asks for a subject's event. A caller that stops waiting for it must {@link #release} it. */
     synchronized Claim claim(long tick, Subject subject, Effort effort) {
-        Claim claim = unanswered.computeIfAbsent(new Key(tick, subject, effort), this::join);
+        Claim claim = unanswered.compute(
+                new Key(tick, subject, effort), (key, known) -> known != null && canShare(known) ? known : join(key));
         claim.holders++;
         claim.round.effort = claim.round.effort.max(effort);
         return claim;
+    }
+
+    /** A resuming stream is promised the whole wait for its tick, of which a round under way has used some. */
+    private boolean canShare(Claim claim) {
+        return claim.effort != Effort.RECOMPUTE || claim.round.equals(unstarted.get(claim.round.tick));
     }
 
     private Claim join(Key key) {
@@ -83,9 +89,10 @@ final class Pump {
     void release(Claim claim) {
         Round round = claim.round;
         synchronized (this) {
-            if (--claim.holders > 0 || !unanswered.remove(new Key(round.tick, claim.subject, claim.effort), claim)) {
+            if (--claim.holders > 0 || claim.publication.isDone()) {
                 return;
             }
+            unanswered.remove(new Key(round.tick, claim.subject, claim.effort), claim);
             round.claims.remove(claim);
             if (!round.claims.isEmpty()) {
                 return;

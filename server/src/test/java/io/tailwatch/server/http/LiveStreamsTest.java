@@ -92,6 +92,22 @@ class LiveStreamsTest {
     }
 
     @Test
+    void aReconnectGetsTheWholeWaitThoughAnotherStreamHasLongWaitedForItsTick() throws IOException {
+        cluster.book.fix(1050);
+        cluster.now = WALL.closeMillis(1005);
+        EventStream first = api.stream("/v1/queries/7/results?from=1001");
+        await("the first has asked", () -> cluster.collectsOf(1001).size() == 1);
+        cluster.now = WALL.closeMillis(1049);
+        EventStream second = api.stream("/v1/queries/7/results?from=1001");
+        await("the second has asked", () -> cluster.collectsOf(1001).size() == 2);
+        assertThat(cluster.collectsOf(1001).getLast().giveUpMillis()).isEqualTo(cluster.now + 45_000);
+
+        cluster.compute(1001);
+        assertThat(first.nextSummary()).isEqualTo("1001 [LATE]");
+        assertThat(second.nextSummary()).isEqualTo("1001 [LATE]");
+    }
+
+    @Test
     void aStreamThatFellBehindDoesNotWaitForItsTicksToBeComputedAgain() throws IOException {
         EventStream stream = api.stream("/v1/queries/7/results");
         cluster.publish(1010);
