@@ -176,14 +176,13 @@ final class VectorDistances implements Distances {
             LongVector span = LongVector.fromArray(LONGS, spans, 0, runOfPair, i);
             LongVector otherSpan = LongVector.fromArray(LONGS, otherSpans, 0, runOfPair, i);
             LongVector four = LongVector.fromArray(LONGS, corners, 0, runOfPair, i);
-            LongVector x = LongVector.fromArray(LONGS, points, i)
-                    .and(LOW_INT)
-                    .add(span.lanewise(ASHR, 32))
-                    .abs();
-            LongVector y = LongVector.fromArray(LONGS, others, i)
-                    .and(LOW_INT)
-                    .add(otherSpan.lanewise(ASHR, 32))
-                    .abs();
+            LongVector signedX =
+                    LongVector.fromArray(LONGS, points, i).and(LOW_INT).add(span.lanewise(ASHR, 32));
+            LongVector signedY =
+                    LongVector.fromArray(LONGS, others, i).and(LOW_INT).add(otherSpan.lanewise(ASHR, 32));
+            // Not abs(): only AVX-512 has it for longs, and elsewhere the compiler boxes these vectors.
+            LongVector x = signedX.max(signedX.neg());
+            LongVector y = signedY.max(signedY.neg());
             LongVector restX = span.and(Integer.MAX_VALUE).sub(x);
             LongVector restY = otherSpan.and(LOW_INT).sub(y);
             LongVector fromFirst = four.and(0xFFFF)
@@ -193,7 +192,7 @@ final class VectorDistances implements Distances {
                     .and(0xFFFF)
                     .add(y)
                     .min(four.lanewise(LSHR, 48).add(restY));
-            LongVector direct = x.sub(y).abs().or(span.and(APART).lanewise(LSHL, 16));
+            LongVector direct = x.sub(y).max(y.sub(x)).or(span.and(APART).lanewise(LSHL, 16));
             LongVector answer =
                     direct.min(fromFirst.add(x)).min(fromLast.add(restX)).blend(-1, four.eq(-1));
             answer.intoArray(answers, i);
