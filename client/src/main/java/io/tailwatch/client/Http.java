@@ -14,22 +14,29 @@ import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /** Single attempts at a named server, with the cluster's CA and the caller's token. */
 final class Http implements AutoCloseable {
+    static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+
     private final HttpClient client;
     private final @Nullable String token;
+
+    /** One for all streams, so that they can resume each other's TLS sessions. */
+    private final SSLSocketFactory streamSockets;
 
     Http(ClientOptions options) {
         client = newClient(options);
         token = options.token();
+        streamSockets = client.sslContext().getSocketFactory();
     }
 
     static HttpClient newClient(ClientOptions options) {
         HttpClient.Builder builder =
-                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(Duration.ofSeconds(5));
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT);
         Path caCert = options.caCert();
         if (caCert != null) {
             builder.sslContext(trusting(caCert));
@@ -67,9 +74,8 @@ final class Http implements AutoCloseable {
         }
     }
 
-    HttpResponse<InputStream> open(URI server, String path, String accept) throws IOException, InterruptedException {
-        return client.send(
-                request(server, path).header("Accept", accept).build(), HttpResponse.BodyHandlers.ofInputStream());
+    StreamConnection open(URI target, String accept) throws IOException {
+        return new StreamConnection(target, accept, token, streamSockets);
     }
 
     private HttpRequest.Builder request(URI server, String path) {

@@ -5,38 +5,30 @@ import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.http.HttpClient;
-import java.util.Collections;
-import java.util.Map;
-import java.util.WeakHashMap;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A result stream's own socket, which its virtual thread reads directly. {@link HttpClient} would pass every event through
  * one selector thread and a pool, and a tick's thousands of events all come at once. An interrupt closes the socket.
  */
 final class StreamConnection implements AutoCloseable {
-    private static final int CONNECT_TIMEOUT_MILLIS = 5000;
-
-    /** One for each client, so that its streams can resume each other's TLS sessions. */
-    private static final Map<Router, SSLSocketFactory> TLS = Collections.synchronizedMap(new WeakHashMap<>());
-
     private final HttpURLConnection connection;
     private final int status;
 
     /** Sends the request, and waits for the reply's status. */
-    StreamConnection(Router router, URI target) throws IOException {
+    StreamConnection(URI target, String accept, @Nullable String token, SSLSocketFactory tls) throws IOException {
         connection = (HttpURLConnection) target.toURL().openConnection();
         if (connection instanceof HttpsURLConnection secure) {
-            secure.setSSLSocketFactory(TLS.computeIfAbsent(router, StreamConnection::tlsOf));
+            secure.setSSLSocketFactory(tls);
         }
-        connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
+        connection.setConnectTimeout((int) Http.CONNECT_TIMEOUT.toMillis());
         connection.setInstanceFollowRedirects(false);
         connection.setUseCaches(false);
-        connection.setRequestProperty("Accept", EventReader.mediaType(router.options.json()));
+        connection.setRequestProperty("Accept", accept);
         // Otherwise the socket would outlive the client, in a cache that the whole process shares.
         connection.setRequestProperty("Connection", "close");
-        String token = router.options.token();
         if (token != null) {
             connection.setRequestProperty("Authorization", "Bearer " + token);
         }
@@ -45,12 +37,6 @@ final class StreamConnection implements AutoCloseable {
         } catch (IOException e) {
             connection.disconnect();
             throw e;
-        }
-    }
-
-    private static SSLSocketFactory tlsOf(Router router) {
-        try (HttpClient trusting = router.options.newHttpClient()) {
-            return trusting.sslContext().getSocketFactory();
         }
     }
 

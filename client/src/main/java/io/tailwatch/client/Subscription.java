@@ -251,7 +251,7 @@ public final class Subscription implements AutoCloseable {
         private StreamConnection ask() throws IOException {
             try {
                 admitted(this);
-                return new StreamConnection(router, endpoint.url.resolve(target));
+                return router.http.open(endpoint.url.resolve(target), EventReader.mediaType(router.options.json()));
             } finally {
                 endpoint.openings.leave();
             }

@@ -17,7 +17,7 @@ import java.util.concurrent.Semaphore;
  * position does, so batches are as large as it takes.
  */
 final class TickSender {
-    private static final int SPARE_BATCHES_IN_FLIGHT = Integer.getInteger("x.fly", 2);
+    private static final int SPARE_BATCHES_IN_FLIGHT = 2;
 
     /** What a request counts for among those in flight, in positions, however few it holds. */
     private static final int LEAST_WEIGHT = PositionBatch.MAX_SIZE / 12;
