@@ -163,8 +163,8 @@ The client library had faults of its own, each found by a cold start:
 
 ## Still open
 
-- **A start at full load** leaves up to 50 ticks stale. Where it was looked at, the client was behind and the servers were not. At 15M to 28M
-  the ticks after it that start an epoch are also slow, probably because the gaps in the windows make keys and searches dearer. That is what fails those runs.
+- **A start at full load** left up to 50 ticks stale, which is what failed the runs of 15M to 28M. [Its causes](cold-start.md) were found
+  on one machine, and those runs have not been repeated.
 - **A server without enough heap** collects in circles, and stays stale for as long as the load lasts.
 - **Patience has a price.** A pause or a cut within 10 s of another loss is acted on 1.5 s later.
 

@@ -65,7 +65,7 @@ final class BenchCommand implements Callable<Integer> {
             names = "--batch",
             paramLabel = "N",
             defaultValue = "2000",
-            description = "Positions a request (default: ${DEFAULT-VALUE}).")
+            description = "Positions a batch (default: ${DEFAULT-VALUE}).")
     private int batch;
 
     @Option(
