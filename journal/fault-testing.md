@@ -107,3 +107,30 @@ binary feeds, used the manual clock, and opened data folders written by 0.1.0. I
 
 The check's limit for a manual close to catch up was changed from 60 s in all to 60 s without an event, after it fired on 0.1.0's slow but
 steady progress. A review found that looser for the new code too, and that it had hidden nothing: the longest round took 23 s.
+
+## A second outside check, on four cores
+
+Another checker, written from the contract and the manual alone, runs five servers and itself on four cores, with 6,000 vehicles and twelve
+faults back to back. It lost no position and saw no wrong answer. On a busy host, two of its first five runs broke two promises.
+
+- **A reconnect got `incomplete` after 4 s.** It had joined the claim of an older stream for the same tick, and with it a wait that was
+  nearly over. A resuming stream now joins only a round that has not started.
+- **Recovery from killing all servers took 61 s, with 60 allowed.** For 30 s the live run never caught up, so no backfill was ordered. It
+  kept searching ticks that were already late, which made the next ones late ([cold-start.md](cold-start.md)). The backfill now starts 11 to 24 s after
+  the restart, where it took 42 to 47.
+
+With both changes the two seeds passed, but recovery still took 36 to 58 s. Compilers take 1.4 to 1.9 of the four cores for that whole time, and
+a backfill makes two or three ticks a second. Seconds to recover, two runs each, beside the defaults:
+
+| Flags | Seconds | Defaults |
+| --- | --- | --- |
+| Compilers at nice 10, or 6 | 47, 61; 51, 52 | 38, 41 |
+| Matching at nice 0 | 37, 26 | 40, 35 |
+| Ten times the optimising compiler's thresholds | 34, 29 | 40, 35 |
+| `CICompilerCount=2`, which these servers have anyway | 39, 32 | 40, 35 |
+
+None was kept. The last row shows the noise, matching's low priority is what keeps [an overloaded server](scaling.md#overload-fed-itself) from being evicted,
+and higher thresholds would slow a real cluster's start.
+
+Two thirds of each backfill is for one subscriber that went 58 ticks back, and all live streams wait behind it. Computing the outage's ticks first
+would halve their wait. It is not built: the older ticks would then reach the end of the log before their turn, and they are promised too.
