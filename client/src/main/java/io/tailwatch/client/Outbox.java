@@ -99,7 +99,9 @@ final class Outbox {
                 room.release(delivery.unsettled());
             }
             bundle.complete(delivery.receipt());
-        } catch (RuntimeException | InterruptedException e) {
+        } catch (InterruptedException stopped) {
+            bundle.fail(Router.closed());
+        } catch (RuntimeException e) {
             bundle.fail(e);
         }
     }

@@ -56,8 +56,12 @@ final class Router implements AutoCloseable {
                 return null;
             });
         } catch (RejectedExecutionException e) {
-            throw new ClientException(ClientException.NO_REPLY, "the client is closed");
+            throw closed();
         }
+    }
+
+    static ClientException closed() {
+        return new ClientException(ClientException.NO_REPLY, "the client is closed");
     }
 
     /** The next server in turn that is neither suspect nor among these. */

@@ -47,6 +47,22 @@ class SendingTest {
     }
 
     @Test
+    void aBatchThatIsUnsettledAtTheCloseFailsWithTheClientsOwnException() throws IOException, InterruptedException {
+        CountDownLatch asked = new CountDownLatch(1);
+        try (FakeServer server = new FakeServer((_, _) -> {
+            asked.countDown();
+            Thread.sleep(Long.MAX_VALUE);
+        })) {
+            CompletableFuture<Receipt> receipt;
+            try (TailwatchClient client = new TailwatchClient(options(server))) {
+                receipt = client.send(FOUR);
+                asked.await();
+            }
+            assertThatThrownBy(receipt::join).cause().isInstanceOf(ClientException.class);
+        }
+    }
+
+    @Test
     void repeatsOnlyThePositionsInDoubt() throws IOException {
         List<long[]> seen = new CopyOnWriteArrayList<>();
         String[] replies = {
