@@ -132,5 +132,10 @@ a backfill makes two or three ticks a second. Seconds to recover, two runs each,
 None was kept. The last row shows the noise, matching's low priority is what keeps [an overloaded server](scaling.md#overload-fed-itself) from being evicted,
 and higher thresholds would slow a real cluster's start.
 
-Two thirds of each backfill is for one subscriber that went 58 ticks back, and all live streams wait behind it. Computing the outage's ticks first
-would halve their wait. It is not built: the older ticks would then reach the end of the log before their turn, and they are promised too.
+Two thirds of each backfill were for one subscriber that went 58 ticks back, and all live streams waited behind it. We first left that alone, as
+the older ticks are promised too. The next run took 61.2 s, and showed something worse. A request for an older tick *restarted* the backfill, there
+25 s into it and for four more ticks, so a subscriber that kept going back could have held up all the others for ever.
+
+The control leader now counts requests. It starts with the ticks that most streams wait for, gives the older ones the next turn, and replaces a
+backfill only in its first 2 s or when nobody waits for it. Making requests carry a count of streams would be more exact, but their number
+already follows it closely enough. The price is that the subscriber who went far back now waits longest.

@@ -67,6 +67,20 @@ position accepted, every result on time and in order, and its samples right.
 By the medians, process CPU fell 18%, which brings it under the target of 4, and p99 fell to a third. Each side ran its own `bench`, and the new one
 pauses less, which accounts for some of the gain in p99. Matching fell only 10% here, against over 25% on separate machines.
 
+## Without AVX-512
+
+`74ce9c8` and `c1585cc` in turn, 60 ticks of rush hour after 60, with fresh seeds. No sample was wrong.
+
+| | Old | New |
+| --- | --- | --- |
+| Matching, ms a tick | 946, 895, 902 | 706, 750, 751 |
+| All CPU, ms a tick | 4,038, 3,541, 3,657 | 3,044, 3,739, 3,402 |
+| p99, ms | 42, 20,578, 31 | 39, 49, 46 |
+| Exact and on time | 100%, 96.7%, 100% | 100% |
+
+In the second old run the sender itself stalled for 13 s at the end, for a reason that we did not find. We had put all of this machine's dear matching down to a shared cache.
+About a fifth of it was probably [boxed vectors](distant-riders.md#a-find-on-the-way): in the engine's benchmark it allocated as a processor without AVX-512 does.
+
 ## Collectors and shards
 
 G1's young pauses can land inside a tick, so another collector or a fixed heap seemed likely to cut p99. Each option
