@@ -16,8 +16,11 @@ final class MissingTicks {
     /** Both ends included. */
     record Span(long from, long to) {}
 
-    /** Each waiting collect repeats its request more often than this, so the requests kept are a rough count of them. */
-    static final long REQUEST_NANOS = Duration.ofMillis(400).toNanos();
+    /** Each waiting collect repeats its request within this time, so a choice made sooner would overlook some. */
+    static final long ROLL_CALL_NANOS = Duration.ofMillis(400).toNanos();
+
+    /** A request is kept through a roll call and a little longer. Those kept are a rough count of the collects. */
+    static final long REQUEST_NANOS = Duration.ofMillis(600).toNanos();
 
     /** Until then a backfill has done little, and the streams of one outage are still coming back. */
     static final long SETTLING_NANOS = Duration.ofSeconds(2).toNanos();
@@ -31,6 +34,7 @@ final class MissingTicks {
 
     private final boolean hasDeadlines;
     private final ArrayDeque<Request> requests = new ArrayDeque<>();
+    private long askedSinceNanos;
     private long chosenNanos;
 
     /** The last choice's first tick, if it passed over older ones. Those have the next turn. */
@@ -43,6 +47,9 @@ final class MissingTicks {
 
     synchronized void request(long tick, long nowNanos) {
         forgetOld(nowNanos);
+        if (requests.isEmpty()) {
+            askedSinceNanos = nowNanos;
+        }
         requests.add(new Request(tick, nowNanos));
     }
 
@@ -55,7 +62,7 @@ final class MissingTicks {
         forgetOld(nowNanos);
         NavigableMap<Long, Integer> waiting = new TreeMap<>();
         requests.forEach(request -> waiting.merge(request.tick, 1, Integer::sum));
-        if (waiting.isEmpty()) {
+        if (waiting.isEmpty() || (hasDeadlines && nowNanos - askedSinceNanos < ROLL_CALL_NANOS)) {
             return Optional.empty();
         }
         long oldest = waiting.firstKey();

@@ -21,6 +21,7 @@ class MissingTicksTest {
     }
 
     private Optional<Span> choose(@Nullable Span running) {
+        now += MissingTicks.ROLL_CALL_NANOS;
         return missing.choose(running, LAST, now);
     }
 
@@ -36,6 +37,21 @@ class MissingTicksTest {
         streamsWaitFor(1, 950, 994);
         streamsWaitFor(10, 1021, 1023);
         assertThat(choose(outage)).contains(new Span(950, outage.from() - 1));
+    }
+
+    @Test
+    void whoeverAsksFirstDoesNotTakeAnothersTurn() {
+        streamsWaitFor(1, 950, 1010);
+        assertThat(missing.choose(null, LAST, now)).isEmpty();
+        streamsWaitFor(10, 1000, 1015);
+        Span outage = choose(null).orElseThrow();
+        assertThat(outage.from()).isEqualTo(1000 - MissingTicks.SPREAD_TICKS);
+
+        missing.clear();
+        streamsWaitFor(10, 1021, 1023);
+        assertThat(missing.choose(null, LAST, now)).isEmpty();
+        streamsWaitFor(1, 950, 994);
+        assertThat(choose(null)).contains(new Span(950, outage.from() - 1));
     }
 
     @Test
