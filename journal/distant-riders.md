@@ -59,6 +59,8 @@ Not built:
 
 Teleports look worse, but their cost follows the seed. On one seed, side by side with half the city, the worst 20 ticks took 2,894 and 2,594.
 
+On five server processes the scenario cost 1.85 times the steady matching. Probes to other regions probably account for the rise from the engine's 1.5.
+
 Six rules of the frontier and the boxes were broken on purpose. The tests caught five. They miss keeping a frontier whose collection ran
 out of budget, which matters only if the guard fell in that same collection.
 

@@ -139,3 +139,9 @@ the older ticks are promised too. The next run took 61.2 s, and showed something
 The control leader now counts requests. It starts with the ticks that most streams wait for, gives the older ones the next turn, and replaces a
 backfill only in its first 2 s or when nobody waits for it. Making requests carry a count of streams would be more exact, but their number
 already follows it closely enough. The price is that the subscriber who went far back now waits longest.
+
+Both seeds then passed, in 36 to 50 s, but 7 and 54 resumed events were `incomplete` after over 40 s. A review found that the choice was made from whichever requests
+had come first, so the older ticks could lose their turn. The leader now listens for 400 ms before it chooses. The two seeds then recovered in 30 to 42 s, and
+none of 5,302 resumed events was incomplete. That host was less busy, which may account for some of it.
+
+Left as they are: a new control leader forgets whose turn it is, and while a server of the map is down, orders are made and withdrawn many times a second.
