@@ -7,7 +7,8 @@ Prediction is only worth its code if it beats what a user could assemble from a 
 A weak rival proves nothing, so we profiled each and kept whatever made it cheaper. docs/baselines.md has the final runs.
 
 **The goal is narrowly missed.** The first engine was 6.6 to 7.6 times cheaper on the city. [Searching together](searching-together.md)
-and a quieter machine brought that to between 8.5 and 10: the first engine gave 8.4 in one span of ten ticks on that machine.
+and a quieter machine brought that to between 8.5 and 10: the first engine gave 8.4 in one span of ten ticks on that machine. Seeds 61 to 63 gave
+8.5, 9.6 and 10.0, with our tick at 350, 339 and 249 ms. A later day gave 8.3, 9.1 and 8.7 with no change to the steady path: the ratio follows how slow the host's memory is.
 
 All figures are thread CPU on a 32-core AMD EPYC virtual machine whose load average was 40 to 120. The engines alternate
 within each tick, so the ratios are steadier than the times. "Town" is 20,000 intersections, 80,000 vehicles and 2,000
