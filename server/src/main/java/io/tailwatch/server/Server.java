@@ -20,6 +20,9 @@ import io.tailwatch.paths.Window;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.roads.distance.RoadIndexes;
+import io.tailwatch.runtime.Platform;
+import io.tailwatch.runtime.Priority;
+import io.tailwatch.runtime.ThreadPlatform;
 import io.tailwatch.server.http.Admin;
 import io.tailwatch.server.http.Gateway;
 import io.tailwatch.server.results.ResultCollector;
@@ -34,8 +37,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -83,6 +85,7 @@ public final class Server implements AutoCloseable {
         if (!config.schedule().manual()) {
             WarmUp.run(roads, new Window(config.window()), threads);
         }
+        Platform platform = own(new ThreadPlatform(threads));
         Vertx vertx = Network.newVertx();
         onClose(() -> vertx.close().await());
         Network network = own(Network.start(vertx, config, self, data, graph, identity.keys()));
@@ -104,9 +107,7 @@ public final class Server implements AutoCloseable {
         Steering steering = own(
                 new Steering(config.schedule(), roads, new Window(config.window()), peers, liveness, groups, control));
 
-        ExecutorService resultThreads = Executors.newFixedThreadPool(
-                threads, Thread.ofPlatform().name("results-", 0).daemon().factory());
-        onClose(resultThreads::shutdownNow);
+        Executor resultThreads = platform.workers(Priority.SAVING);
         ResultStore store = new ResultStore(peers, resultThreads);
         Runs runs = own(
                 new Runs(new RunParts(config, roads, peers, liveness, log, view, store), threads, steering::report));

@@ -1,0 +1,32 @@
+package io.tailwatch.runtime;
+
+import java.time.InstantSource;
+import java.util.concurrent.Executor;
+import java.util.function.IntConsumer;
+
+/** All that coordination code may know of time and threads, so that a whole cluster can run from one seed. */
+public interface Platform extends AutoCloseable {
+    /** A new thread of control, for one state machine or for several that share their state. */
+    Loop newLoop(String name);
+
+    /** Workers that only compute. They never wait, and hand what they find back to a loop. */
+    Executor workers(Priority priority);
+
+    /** How many tasks of that priority can run at once. */
+    int width(Priority priority);
+
+    /** Runs tasks 0 to {@code count - 1} and returns when all have ended. For workers, never for a loop. */
+    void forEach(Priority priority, int count, IntConsumer task);
+
+    /** CPU nanoseconds that the workers of that priority have used. */
+    long cpuNanos(Priority priority);
+
+    /** Monotonic time. */
+    long nanos();
+
+    /** This machine's own clock, which may be wrong. */
+    InstantSource wall();
+
+    @Override
+    void close();
+}

@@ -1,0 +1,71 @@
+package io.tailwatch.runtime;
+
+import java.time.InstantSource;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.function.IntConsumer;
+
+/** Real threads and clocks. Each priority has its own pool, and the kernel makes the lower ones yield. */
+public final class ThreadPlatform implements Platform {
+    private final Map<Priority, ThreadPool> pools = new EnumMap<>(Priority.class);
+    private final List<ThreadLoop> loops = new CopyOnWriteArrayList<>();
+
+    public ThreadPlatform(int cores) {
+        int half = Math.max(1, cores / 2);
+        pools.put(Priority.SAVING, new ThreadPool("saving", cores, Thread.NORM_PRIORITY));
+        pools.put(Priority.LIVE, new ThreadPool("live", cores, Thread.MIN_PRIORITY + 1));
+        pools.put(Priority.CATCHING_UP, new ThreadPool("catching-up", half, Thread.MIN_PRIORITY));
+        pools.put(Priority.PLANNING, new ThreadPool("planning", cores, Thread.MIN_PRIORITY));
+    }
+
+    @Override
+    public Loop newLoop(String name) {
+        ThreadLoop loop = new ThreadLoop(name);
+        loops.add(loop);
+        return loop;
+    }
+
+    @Override
+    public Executor workers(Priority priority) {
+        return pool(priority);
+    }
+
+    @Override
+    public int width(Priority priority) {
+        return pool(priority).size();
+    }
+
+    @Override
+    public void forEach(Priority priority, int count, IntConsumer task) {
+        pool(priority).forEach(count, task);
+    }
+
+    @Override
+    public long cpuNanos(Priority priority) {
+        return pool(priority).cpuNanos();
+    }
+
+    @Override
+    public long nanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public InstantSource wall() {
+        return InstantSource.system();
+    }
+
+    @Override
+    public void close() {
+        loops.forEach(ThreadLoop::close);
+        pools.values().forEach(ThreadPool::close);
+    }
+
+    private ThreadPool pool(Priority priority) {
+        return Objects.requireNonNull(pools.get(priority));
+    }
+}

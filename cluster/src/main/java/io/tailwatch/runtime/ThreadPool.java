@@ -1,0 +1,102 @@
+package io.tailwatch.runtime;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The workers of one priority, and the CPU time they have used. */
+final class ThreadPool implements Executor {
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+    private final int size;
+    private final int threadPriority;
+    private final String name;
+    private final List<Thread> threads = new CopyOnWriteArrayList<>();
+    private final ExecutorService pool;
+
+    ThreadPool(String name, int size, int threadPriority) {
+        this.threadPriority = threadPriority;
+        this.name = name;
+        this.size = size;
+        pool = new ThreadPoolExecutor(
+                size,
+                size,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                this::newThread,
+                new ThreadPoolExecutor.DiscardPolicy());
+    }
+
+    @SuppressWarnings("ThreadPriorityCheck")
+    private Thread newThread(Runnable work) {
+        Thread thread = Thread.ofPlatform()
+                .name(name + "-" + threads.size())
+                .daemon()
+                .priority(threadPriority)
+                .unstarted(work);
+        threads.add(thread);
+        return thread;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        pool.execute(task);
+    }
+
+    /** The caller takes tasks too, so this ends even when it is called from the pool and the pool is busy. */
+    void forEach(int count, IntConsumer task) {
+        AtomicInteger next = new AtomicInteger();
+        AtomicInteger unfinished = new AtomicInteger(count);
+        AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+        CompletableFuture<Void> finished = new CompletableFuture<>();
+        Runnable drain = () -> {
+            for (int index = next.getAndIncrement(); index < count; index = next.getAndIncrement()) {
+                try {
+                    task.accept(index);
+                } catch (RuntimeException | Error thrown) {
+                    failure.compareAndSet(null, thrown);
+                }
+                if (unfinished.decrementAndGet() == 0) {
+                    finished.complete(null);
+                }
+            }
+        };
+        for (int helper = 1; helper < Math.min(count, size); helper++) {
+            pool.execute(drain);
+        }
+        drain.run();
+        if (count > 0) {
+            finished.join();
+        }
+        if (failure.get() != null) {
+            throw new CompletionException(failure.get());
+        }
+    }
+
+    int size() {
+        return size;
+    }
+
+    long cpuNanos() {
+        return threads.stream()
+                .mapToLong(thread -> Math.max(0, THREADS.getThreadCpuTime(thread.threadId())))
+                .sum();
+    }
+
+    void close() {
+        pool.shutdown();
+    }
+}
