@@ -88,6 +88,7 @@ paths:
           description: Each event's id is its tick. The schema is that of its data.
           content:
             text/event-stream: {schema: {$ref: '#/components/schemas/QueryEvent'}}
+            application/vnd.tailwatch.feed.v2: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed: {schema: {$ref: '#/components/schemas/Frames'}}
         '204': {description: The query has no tick left to send.}
         default: {$ref: '#/components/responses/Error'}
@@ -106,6 +107,7 @@ paths:
           description: Each event's id is its tick. The schema is that of its data.
           content:
             text/event-stream: {schema: {$ref: '#/components/schemas/FeedEvent'}}
+            application/vnd.tailwatch.feed.v2: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed: {schema: {$ref: '#/components/schemas/Frames'}}
         default: {$ref: '#/components/responses/Error'}
   /v1/feeds/{feed}/queries:
@@ -366,9 +368,12 @@ components:
           maxItems: 100
           items:
             type: object
-            required: [vehicle, score_m]
+            required: [vehicle, score_m, silent_ticks]
             additionalProperties: false
-            properties: {vehicle: {$ref: '#/components/schemas/Whole'}, score_m: {type: number, minimum: 0}}
+            properties:
+              vehicle: {$ref: '#/components/schemas/Whole'}
+              score_m: {type: number, minimum: 0}
+              silent_ticks: {type: integer, minimum: 0, description: Ticks since this vehicle's latest position.}
     Deadline: {type: [integer, 'null'], format: int64, description: Unix milliseconds. Null on the manual clock.}
     QueryEvent:
       allOf: [$ref: '#/components/schemas/Result']

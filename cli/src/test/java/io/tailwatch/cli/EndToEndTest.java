@@ -77,7 +77,7 @@ class EndToEndTest {
                 .contains("Accepted 5 positions; refused: 1 invalid, 1 conflict");
 
         assertThat(Files.readAllLines(folder.resolve("gaps.jsonl")).get(5))
-                .contains("\"tick\":5", "{\"vehicle\":2,\"score_m\":4.0}");
+                .contains("\"tick\":5", "{\"vehicle\":2,\"score_m\":4.0,\"silent_ticks\":0}");
         assertThat(Run.succeeding(folder, "check" + recording + " --results @/gaps.jsonl"))
                 .contains("24 results", "no fault");
     }

@@ -38,7 +38,9 @@ class SubscriptionTest {
 
     private static byte[] event(long tick, long deadlineMillis, boolean json) {
         FeedEvent event = new FeedEvent(
-                tick, deadlineMillis, List.of(new Result(1, tick, Status.EXACT, 0, new long[] {5}, new long[] {12})));
+                tick,
+                deadlineMillis,
+                List.of(new Result(1, tick, Status.EXACT, 0, new long[] {5}, new long[] {12}, new int[1])));
         return json
                 ? (":\n\nid: " + tick + "\ndata: "
                                 + new String(ResultJson.writeFeedEvent(event), StandardCharsets.UTF_8) + "\n\n")

@@ -1,6 +1,5 @@
 package io.tailwatch.region;
 
-import io.tailwatch.matching.Matches;
 import io.tailwatch.matching.Watch;
 
 /** A query that waits for other regions or, if it is costly, for its own, and the best matches so far. */
@@ -10,10 +9,10 @@ final class Inquiry {
     final byte[] probe;
     final long limitDm;
     private final int k;
-    private Matches best;
+    private Ranked best;
     private int awaited;
 
-    Inquiry(int index, Probe probe, int[] servers, Matches local) {
+    Inquiry(int index, Probe probe, int[] servers, Ranked local) {
         this.index = index;
         this.servers = servers;
         this.probe = probe.encode();
@@ -23,29 +22,10 @@ final class Inquiry {
         awaited = servers.length;
     }
 
-    /** Takes one region's reply, and says whether it was the last. Regions own disjoint paths, so none repeats. */
-    boolean merge(Matches reply) {
-        if (reply.size() > 0) {
-            int size = Math.min(k, best.size() + reply.size());
-            long[] vehicles = new long[size];
-            long[] scores = new long[size];
-            int mine = 0;
-            int theirs = 0;
-            for (int i = 0; i < size; i++) {
-                boolean keep = theirs == reply.size() || (mine < best.size() && precedes(best, mine, reply, theirs));
-                Matches source = keep ? best : reply;
-                int at = keep ? mine++ : theirs++;
-                vehicles[i] = source.vehicles()[at];
-                scores[i] = source.scoresDm()[at];
-            }
-            best = new Matches(vehicles, scores);
-        }
+    /** Takes one region's reply, and says whether it was the last. */
+    boolean merge(Ranked reply) {
+        best = best.merge(reply, k);
         return --awaited == 0;
-    }
-
-    private static boolean precedes(Matches a, int i, Matches b, int j) {
-        int order = Long.compare(a.scoresDm()[i], b.scoresDm()[j]);
-        return order < 0 || (order == 0 && a.vehicles()[i] < b.vehicles()[j]);
     }
 
     /**
@@ -57,7 +37,7 @@ final class Inquiry {
         return best.size() == k || limitDm == Watch.NO_LIMIT;
     }
 
-    Matches best() {
+    Ranked best() {
         return best;
     }
 }

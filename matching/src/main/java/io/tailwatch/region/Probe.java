@@ -1,6 +1,5 @@
 package io.tailwatch.region;
 
-import io.tailwatch.matching.Matches;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.WindowCodec;
@@ -31,15 +30,6 @@ record Probe(long query, int k, long[] leftOut, long limitDm, long[] riderPoints
         long[] riderPoints = new long[in.unsignedInt()];
         WindowCodec.read(in, riderPoints);
         return new Probe(query, k, leftOut, limitDm, riderPoints);
-    }
-
-    static void writeMatches(Matches matches, ByteWriter out) {
-        writeSteps(matches.vehicles(), out);
-        writeSteps(matches.scoresDm(), out);
-    }
-
-    static Matches readMatches(ByteReader in) {
-        return new Matches(readSteps(in), readSteps(in));
     }
 
     private static void writeSteps(long[] values, ByteWriter out) {

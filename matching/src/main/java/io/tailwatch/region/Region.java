@@ -165,7 +165,9 @@ public final class Region {
                     ? entry.at(tick).search(probe.riderPoints(), probe.limitDm(), budget)
                     : entry.at(tick).search(slot, probe.limitDm(), budget);
         }
-        return new Reply(found, found == null ? Tiers.after(tier) : tiers.needed(budget, probe.k()));
+        return found == null
+                ? new Reply(null, Tiers.after(tier))
+                : new Reply(Ranked.of(found, engine), tiers.needed(budget, probe.k()));
     }
 
     /** Plans the next tick, and starts the queries that will be new here, so that neither happens after it closes. */

@@ -127,7 +127,7 @@ public final class TickSearch {
         List<Inquiry> answered = new ArrayList<>();
         for (Inquiry inquiry : batch.inquiries) {
             Reply reply = Reply.read(in);
-            Matches matches = reply.matches();
+            Ranked matches = reply.matches();
             neededTiers[inquiry.index] = Math.max(neededTiers[inquiry.index], reply.tier());
             if (matches == null) {
                 Home home = homes.get(inquiry.index);
@@ -192,7 +192,7 @@ public final class TickSearch {
     private boolean keep(int index) {
         Result onDraft = local[index];
         Home home = homes.get(index);
-        if (onDraft != null && home.stands() && onDraft.riderSilentTicks() == engine.silentTicks(home.slot)) {
+        if (onDraft != null && home.stands() && silencesStand(onDraft, home)) {
             results.setRelease(index, onDraft);
             return true;
         }
@@ -200,28 +200,38 @@ public final class TickSearch {
         return false;
     }
 
+    /** A straggler that has not moved changes no score, but ends its vehicle's silence. None starts one. */
+    private boolean silencesStand(Result onDraft, Home home) {
+        for (int i = 0; i < onDraft.vehicles().length; i++) {
+            if (onDraft.silentTicks()[i] > 0 && engine.silentTicks(engine.slotOf(onDraft.vehicles()[i])) == 0) {
+                return false;
+            }
+        }
+        return onDraft.riderSilentTicks() == engine.silentTicks(home.slot);
+    }
+
     private void search(int index, long guessDm, Queue<Inquiry> inquiries) {
         Home home = homes.get(index);
         if (home.tier == Tiers.CHEAP) {
             Matches here = home.search(watches, tick, guessDm, tiers.budget(Tiers.CHEAP, home.query.k(), () -> false));
             if (here != null) {
-                askOthers(index, guessDm, here, inquiries);
+                askOthers(index, guessDm, Ranked.of(here, engine), inquiries);
                 return;
             }
             home.tier = Tiers.after(Tiers.CHEAP);
             neededTiers[index] = home.tier;
         }
-        inquiries.add(inquiry(index, guessDm, new int[] {server}, Matches.NONE));
+        inquiries.add(inquiry(index, guessDm, new int[] {server}, Ranked.NONE));
     }
 
-    private Inquiry inquiry(int index, long limitDm, int[] servers, Matches here) {
+    private Inquiry inquiry(int index, long limitDm, int[] servers, Ranked here) {
         Home home = homes.get(index);
         long[] points = engine.path(home.slot).points();
         return new Inquiry(
                 index, new Probe(home.query.id(), home.query.k(), home.leftOut, limitDm, points), servers, here);
     }
 
-    private void askOthers(int index, long guessDm, Matches here, Queue<Inquiry> inquiries) {
+    private void askOthers(int index, long guessDm, Ranked here, Queue<Inquiry> inquiries) {
         Home home = homes.get(index);
         int k = home.query.k();
         long limitDm = here.size() == k ? here.scoresDm()[k - 1] : guessDm;
@@ -237,13 +247,14 @@ public final class TickSearch {
         }
     }
 
-    private void finish(int index, Matches best, boolean shared) {
+    private void finish(int index, Ranked best, boolean shared) {
         Home home = homes.get(index);
         int k = home.query.k();
         home.sharedKthDm = shared && best.size() == k ? best.scoresDm()[k - 1] : Watch.NO_LIMIT;
         home.tier = neededTiers[index];
         int silentTicks = engine.silentTicks(home.slot);
-        Result result = new Result(home.query.id(), tick, Status.EXACT, silentTicks, best.vehicles(), best.scoresDm());
+        Result result = new Result(
+                home.query.id(), tick, Status.EXACT, silentTicks, best.vehicles(), best.scoresDm(), best.silentTicks());
         local[index] = shared ? null : result;
         results.setRelease(index, result);
     }

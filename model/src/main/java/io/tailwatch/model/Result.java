@@ -7,36 +7,54 @@ import java.util.Arrays;
  *
  * @param riderSilentTicks ticks since the rider's latest position, or {@link #NOT_LIVE} if there is none in the
  *     window or that is unknown
+ * @param silentTicks for each match, the ticks since its latest position; {@link #NOT_LIVE} if read from a file that
+ *     does not say
  */
-public record Result(long query, long tick, Status status, int riderSilentTicks, long[] vehicles, long[] scoresDm) {
+public record Result(
+        long query,
+        long tick,
+        Status status,
+        int riderSilentTicks,
+        long[] vehicles,
+        long[] scoresDm,
+        int[] silentTicks) {
     public static final int NOT_LIVE = -1;
     private static final long[] NONE = {};
+    private static final int[] NO_SILENCES = {};
 
     public static Result noPath(long query, long tick) {
-        return new Result(query, tick, Status.NO_PATH, NOT_LIVE, NONE, NONE);
+        return new Result(query, tick, Status.NO_PATH, NOT_LIVE, NONE, NONE, NO_SILENCES);
     }
 
     public static Result incomplete(long query, long tick) {
-        return new Result(query, tick, Status.INCOMPLETE, NOT_LIVE, NONE, NONE);
+        return new Result(query, tick, Status.INCOMPLETE, NOT_LIVE, NONE, NONE, NO_SILENCES);
     }
 
     /** This result as it reads after its deadline. */
     public Result late() {
         return status == Status.INCOMPLETE
                 ? this
-                : new Result(query, tick, Status.LATE, riderSilentTicks, vehicles, scoresDm);
+                : new Result(query, tick, Status.LATE, riderSilentTicks, vehicles, scoresDm, silentTicks);
     }
 
     /** Whether both say the same of the rider and the matches, whatever their status. */
     public boolean sameAnswer(Result other) {
         return riderSilentTicks == other.riderSilentTicks
                 && Arrays.equals(vehicles, other.vehicles)
-                && Arrays.equals(scoresDm, other.scoresDm);
+                && Arrays.equals(scoresDm, other.scoresDm)
+                && Arrays.equals(silentTicks, other.silentTicks);
     }
 
     @Override
     public String toString() {
-        return "query %d tick %d %s silent %d vehicles %s scores %s"
-                .formatted(query, tick, status, riderSilentTicks, Arrays.toString(vehicles), Arrays.toString(scoresDm));
+        return "query %d tick %d %s silent %d vehicles %s scores %s silent %s"
+                .formatted(
+                        query,
+                        tick,
+                        status,
+                        riderSilentTicks,
+                        Arrays.toString(vehicles),
+                        Arrays.toString(scoresDm),
+                        Arrays.toString(silentTicks));
     }
 }

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 
 /** Keeps a seeded sample of a run's results, and afterwards compares them with the oracle. */
 final class SampleCheck {
-    private record Match(long scoreDm, long vehicle) {}
+    private record Match(long scoreDm, long vehicle, int silentTicks) {}
 
     /** Samples share ticks so that the oracle can answer them in parallel. */
     private static final int MIN_SAMPLES_PER_TICK = 8;
@@ -115,11 +115,12 @@ final class SampleCheck {
                 own.status(),
                 own.riderSilentTicks(),
                 best.stream().mapToLong(Match::vehicle).toArray(),
-                best.stream().mapToLong(Match::scoreDm).toArray());
+                best.stream().mapToLong(Match::scoreDm).toArray(),
+                best.stream().mapToInt(Match::silentTicks).toArray());
     }
 
     private static Stream<Match> matches(Result result) {
         return IntStream.range(0, result.vehicles().length)
-                .mapToObj(i -> new Match(result.scoresDm()[i], result.vehicles()[i]));
+                .mapToObj(i -> new Match(result.scoresDm()[i], result.vehicles()[i], result.silentTicks()[i]));
     }
 }

@@ -54,8 +54,8 @@ class BenchChecksTest {
     @Test
     void aTieInTheWrongOrderIsAFault() {
         Faults faults = new Faults();
-        Result result =
-                new Result(query.id(), FIRST, Status.EXACT, 0, new long[] {1L << 41, 1L << 40}, new long[] {5, 5});
+        Result result = new Result(
+                query.id(), FIRST, Status.EXACT, 0, new long[] {1L << 41, 1L << 40}, new long[] {5, 5}, new int[2]);
         new ResultLedger(plan, faults).received(new FeedEvent(FIRST, 0, List.of(result)));
         assertThat(faults.count()).isEqualTo(1);
     }

@@ -111,6 +111,8 @@ class RecordingTest {
         String second = line(1, 10);
         assertThat(faultsIn(first + second)).isEmpty();
         assertThat(faultsIn(first + line(1, 11))).singleElement().asString().contains("but the oracle has");
+        assertThat(faultsIn(first + second.replace("}]", ",\"silent_ticks\":9}]")))
+                .hasSize(1);
         assertThat(faultsIn(first)).singleElement().asString().contains("missing");
         assertThat(faultsIn(first + second + second)).singleElement().asString().contains("tick 1 after tick 1");
         assertThat(faultsIn(first + second + line(2, 10)))

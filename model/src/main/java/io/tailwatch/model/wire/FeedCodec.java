@@ -13,15 +13,27 @@ import java.util.List;
  * of length zero is a keep-alive.
  */
 public final class FeedCodec {
-    public static final String MEDIA_TYPE = "application/vnd.tailwatch.feed";
+    public static final String MEDIA_TYPE = "application/vnd.tailwatch.feed.v2";
+
+    /** The same without each match's silent ticks. */
+    public static final String MEDIA_TYPE_V1 = "application/vnd.tailwatch.feed";
+
     public static final int LENGTH_BYTES = 4;
 
-    private static final int USUAL_RESULT_BYTES = 72;
+    private static final int USUAL_RESULT_BYTES = 128;
 
     private FeedCodec() {}
 
     /** A whole frame, its length included. */
     public static byte[] frame(FeedEvent event) {
+        return frame(event, true);
+    }
+
+    public static byte[] frameV1(FeedEvent event) {
+        return frame(event, false);
+    }
+
+    private static byte[] frame(FeedEvent event, boolean withSilences) {
         List<Result> results = event.results();
         ByteWriter out = new ByteWriter(USUAL_RESULT_BYTES * (results.size() + 1))
                 .raw(keepAlive(), 0, LENGTH_BYTES)
@@ -29,7 +41,7 @@ public final class FeedCodec {
                 .unsigned(event.deadlineMillis())
                 .unsigned(results.size());
         for (Result result : results) {
-            ResultCodec.write(result, out);
+            ResultCodec.write(result, withSilences, out);
         }
         byte[] frame = out.toArray();
         ByteBuffer.wrap(frame).order(ByteOrder.LITTLE_ENDIAN).putInt(frame.length - LENGTH_BYTES);

@@ -5,15 +5,20 @@ import io.tailwatch.model.Status;
 
 /**
  * A result without its tick, in {@link ByteWriter} integers: query, status (0 exact, 1 no path, 2 late, 3
- * incomplete), silent ticks + 1, match count, then for each match its vehicle and its score minus the one before.
+ * incomplete), silent ticks + 1, match count, then for each match its vehicle, its score minus the one before, and its
+ * silent ticks.
  */
 public final class ResultCodec {
     private static final Status[] STATUSES = Status.values();
 
     private ResultCodec() {}
 
-    @SuppressWarnings("EnumOrdinal")
     public static void write(Result result, ByteWriter out) {
+        write(result, true, out);
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    static void write(Result result, boolean withSilences, ByteWriter out) {
         long[] vehicles = result.vehicles();
         long[] scores = result.scoresDm();
         out.unsigned(result.query())
@@ -23,6 +28,9 @@ public final class ResultCodec {
         long previous = 0;
         for (int i = 0; i < vehicles.length; i++) {
             out.unsigned(vehicles[i]).unsigned(scores[i] - previous);
+            if (withSilences) {
+                out.unsigned(result.silentTicks()[i]);
+            }
             previous = scores[i];
         }
     }
@@ -30,15 +38,17 @@ public final class ResultCodec {
     public static Result read(long tick, ByteReader in) {
         long query = in.unsigned();
         Status status = STATUSES[in.unsignedInt()];
-        int silentTicks = in.unsignedInt() - 1;
+        int riderSilentTicks = in.unsignedInt() - 1;
         long[] vehicles = new long[in.unsignedInt()];
         long[] scores = new long[vehicles.length];
+        int[] silentTicks = new int[vehicles.length];
         long score = 0;
         for (int i = 0; i < vehicles.length; i++) {
             vehicles[i] = in.unsigned();
             score += in.unsigned();
             scores[i] = score;
+            silentTicks[i] = in.unsignedInt();
         }
-        return new Result(query, tick, status, silentTicks, vehicles, scores);
+        return new Result(query, tick, status, riderSilentTicks, vehicles, scores, silentTicks);
     }
 }

@@ -25,10 +25,11 @@ import org.jspecify.annotations.Nullable;
 public final class ResultJson {
     private static final SerializedString QUERY = new SerializedString("query");
     private static final SerializedString TICK = new SerializedString("tick");
-    private static final SerializedString SILENT_TICKS = new SerializedString("rider_silent_ticks");
+    private static final SerializedString RIDER_SILENT_TICKS = new SerializedString("rider_silent_ticks");
     private static final SerializedString MATCHES = new SerializedString("matches");
     private static final SerializedString VEHICLE = new SerializedString("vehicle");
     private static final SerializedString SCORE = new SerializedString("score_m");
+    private static final SerializedString SILENT_TICKS = new SerializedString("silent_ticks");
     private static final int MAX_SCORE_CHARS = 24;
 
     private interface Content {
@@ -108,7 +109,7 @@ public final class ResultJson {
         if (status.isStale()) {
             out.writeStringField("reason", status.label());
         }
-        out.writeFieldName(SILENT_TICKS);
+        out.writeFieldName(RIDER_SILENT_TICKS);
         if (result.riderSilentTicks() == Result.NOT_LIVE) {
             out.writeNull();
         } else {
@@ -126,6 +127,8 @@ public final class ResultJson {
             scratch[point] = '.';
             scratch[point + 1] = (char) ('0' + scoreDm % 10);
             out.writeNumber(scratch, 0, point + 2);
+            out.writeFieldName(SILENT_TICKS);
+            out.writeNumber(result.silentTicks()[i]);
             out.writeEndObject();
         }
         out.writeEndArray();
@@ -137,11 +140,12 @@ public final class ResultJson {
         private long query;
         private long tick;
         private long deadlineMillis = FeedEvent.NO_DEADLINE;
-        private int silentTicks = Result.NOT_LIVE;
+        private int riderSilentTicks = Result.NOT_LIVE;
         private String status = "";
         private String reason = "";
         private long[] vehicles = new long[Query.DEFAULT_K];
         private long[] scoresDm = new long[Query.DEFAULT_K];
+        private int[] silentTicks = new int[Query.DEFAULT_K];
         private int matches;
         private @Nullable List<Result> results;
 
@@ -153,7 +157,7 @@ public final class ResultJson {
                     case "query" -> query = in.getLongValue();
                     case "tick" -> tick = in.getLongValue();
                     case "deadline_ms" -> deadlineMillis = isNull() ? FeedEvent.NO_DEADLINE : in.getLongValue();
-                    case "rider_silent_ticks" -> silentTicks = isNull() ? Result.NOT_LIVE : in.getIntValue();
+                    case "rider_silent_ticks" -> riderSilentTicks = isNull() ? Result.NOT_LIVE : in.getIntValue();
                     case "status" -> status = in.getText();
                     case "reason" -> reason = in.getText();
                     case "matches" -> readMatches();
@@ -180,11 +184,14 @@ public final class ResultJson {
                 if (matches == vehicles.length) {
                     vehicles = Arrays.copyOf(vehicles, 2 * matches);
                     scoresDm = Arrays.copyOf(scoresDm, 2 * matches);
+                    silentTicks = Arrays.copyOf(silentTicks, 2 * matches);
                 }
+                silentTicks[matches] = Result.NOT_LIVE;
                 for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
                     in.nextToken();
                     switch (name) {
                         case "vehicle" -> vehicles[matches] = in.getLongValue();
+                        case "silent_ticks" -> silentTicks[matches] = in.getIntValue();
                         case "score_m" ->
                             scoresDm[matches] =
                                     in.getDecimalValue().movePointRight(1).longValueExact();
@@ -209,9 +216,10 @@ public final class ResultJson {
                     query,
                     tick,
                     parsed,
-                    silentTicks,
+                    riderSilentTicks,
                     Arrays.copyOf(vehicles, matches),
-                    Arrays.copyOf(scoresDm, matches));
+                    Arrays.copyOf(scoresDm, matches),
+                    Arrays.copyOf(silentTicks, matches));
         }
     }
 }

@@ -14,19 +14,27 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ResultFormatsTest {
-    private static final Result EXACT = new Result(7, 12, Status.EXACT, 0, new long[] {5}, new long[] {1234});
+    private static final Result EXACT =
+            new Result(7, 12, Status.EXACT, 0, new long[] {5}, new long[] {1234}, new int[] {3});
 
     @Test
     void writesTheDocumentedJson() {
         assertThat(new String(ResultJson.writeResult(EXACT), UTF_8))
                 .isEqualTo("{\"query\":7,\"tick\":12,\"status\":\"exact\",\"rider_silent_ticks\":0,"
-                        + "\"matches\":[{\"vehicle\":5,\"score_m\":123.4}]}");
+                        + "\"matches\":[{\"vehicle\":5,\"score_m\":123.4,\"silent_ticks\":3}]}");
         FeedEvent event = new FeedEvent(12, FeedEvent.NO_DEADLINE, List.of(Result.incomplete(7, 12)));
         assertThat(new String(ResultJson.writeQueryEvent(event), UTF_8))
                 .isEqualTo("{\"query\":7,\"tick\":12,\"status\":\"stale\",\"reason\":\"incomplete\","
                         + "\"rider_silent_ticks\":null,\"matches\":[],\"deadline_ms\":null}");
         assertThat(new String(ResultJson.writeFeedEvent(new FeedEvent(12, 14_500, List.of())), UTF_8))
                 .isEqualTo("{\"tick\":12,\"deadline_ms\":14500,\"results\":[]}");
+    }
+
+    @Test
+    void theFirstBinaryFormKeepsItsBytesAndTheSecondAddsEachMatchsSilence() {
+        FeedEvent event = new FeedEvent(12, 0, List.of(EXACT));
+        assertThat(FeedCodec.frameV1(event)).containsExactly(10, 0, 0, 0, 12, 0, 1, 7, 0, 1, 1, 5, 0xd2, 9);
+        assertThat(FeedCodec.frame(event)).containsExactly(11, 0, 0, 0, 12, 0, 1, 7, 0, 1, 1, 5, 0xd2, 9, 3);
     }
 
     @Test
@@ -62,6 +70,7 @@ class ResultFormatsTest {
                 random.longs(k, 0, Long.MAX_VALUE)
                         .map(v -> v >> random.nextInt(64))
                         .sorted()
-                        .toArray());
+                        .toArray(),
+                random.ints(k, 0, 600).toArray());
     }
 }

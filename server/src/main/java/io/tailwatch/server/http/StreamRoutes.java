@@ -48,8 +48,10 @@ final class StreamRoutes {
 
     private void open(RoutingContext context, Format textFormat, boolean mustSync, Supplier<Subject> subject) {
         HttpServerRequest request = context.request();
-        boolean binary = request.headers().getAll("Accept").stream().anyMatch(a -> a.contains(FeedCodec.MEDIA_TYPE));
-        Format format = binary ? Format.BINARY : textFormat;
+        String accept = String.join(",", request.headers().getAll("Accept"));
+        Format format = accept.contains(FeedCodec.MEDIA_TYPE)
+                ? Format.BINARY
+                : accept.contains(FeedCodec.MEDIA_TYPE_V1) ? Format.BINARY_V1 : textFormat;
         OptionalLong fromTick = fromTick(request);
         String keepAlive = request.getParam("keepalive_ms", Long.toString(DEFAULT_KEEP_ALIVE_MILLIS));
         long keepAliveMillis = Numbers.whole("keepalive_ms", keepAlive, 1, MAX_KEEP_ALIVE_MILLIS);

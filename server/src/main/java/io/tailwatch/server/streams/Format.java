@@ -11,10 +11,15 @@ import io.vertx.core.buffer.Buffer;
 public enum Format {
     QUERY_EVENTS,
     FEED_EVENTS,
-    BINARY;
+    BINARY,
+    BINARY_V1;
 
     String mediaType() {
-        return this == BINARY ? FeedCodec.MEDIA_TYPE : "text/event-stream";
+        return switch (this) {
+            case QUERY_EVENTS, FEED_EVENTS -> "text/event-stream";
+            case BINARY -> FeedCodec.MEDIA_TYPE;
+            case BINARY_V1 -> FeedCodec.MEDIA_TYPE_V1;
+        };
     }
 
     Buffer encode(FeedEvent event) {
@@ -22,11 +27,14 @@ public enum Format {
             case QUERY_EVENTS -> serverSentEvent(event.tick(), ResultJson.writeQueryEvent(event));
             case FEED_EVENTS -> serverSentEvent(event.tick(), ResultJson.writeFeedEvent(event));
             case BINARY -> Buffer.buffer(FeedCodec.frame(event));
+            case BINARY_V1 -> Buffer.buffer(FeedCodec.frameV1(event));
         };
     }
 
     Buffer keepAlive() {
-        return this == BINARY ? Buffer.buffer(FeedCodec.keepAlive()) : Buffer.buffer(": keep-alive\n\n");
+        return this == BINARY || this == BINARY_V1
+                ? Buffer.buffer(FeedCodec.keepAlive())
+                : Buffer.buffer(": keep-alive\n\n");
     }
 
     private static Buffer serverSentEvent(long tick, byte[] data) {

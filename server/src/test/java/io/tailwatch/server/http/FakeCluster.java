@@ -61,7 +61,7 @@ public final class FakeCluster implements Liveness, PositionLog, ResultSource, A
         long[] ranks = LongStream.rangeClosed(1, query.k()).toArray();
         long[] scores =
                 LongStream.of(ranks).map(rank -> 1000 * rank + tick % 1000).toArray();
-        return new Result(query.id(), tick, Status.EXACT, 0, ranks, scores);
+        return new Result(query.id(), tick, Status.EXACT, 0, ranks, scores, new int[ranks.length]);
     }
 
     /** Moves the wall clock to just after this tick's close, with its results computed. */

@@ -162,7 +162,8 @@ class MapBrowserTest {
         long[] scores = LongStream.rangeClosed(1, vehicles.length)
                 .map(rank -> rank * 6000)
                 .toArray();
-        api.cluster.answers = (query, at) -> new Result(query.id(), at, status, silentTicks, vehicles, scores);
+        api.cluster.answers = (query, at) ->
+                new Result(query.id(), at, status, silentTicks, vehicles, scores, new int[vehicles.length]);
         api.cluster.publish(++tick);
     }
 

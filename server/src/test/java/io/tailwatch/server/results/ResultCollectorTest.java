@@ -29,7 +29,8 @@ import org.junit.jupiter.api.Timeout;
 class ResultCollectorTest {
     private static final long TICK = 1000;
     private static final RegionMap MAP = RegionMap.even(1, new int[] {0, 1});
-    private static final Result FOUND = new Result(7, TICK, Status.EXACT, 0, new long[] {5}, new long[] {120});
+    private static final Result FOUND =
+            new Result(7, TICK, Status.EXACT, 0, new long[] {5}, new long[] {120}, new int[] {3});
 
     private final Map<Integer, Peers.Handler> handlers = new HashMap<>();
     private final List<ResultStore> stores =

@@ -21,7 +21,7 @@ public final class Oracle {
     /** Bounds the memory of remembered searches, each of which has one distance a node. */
     private static final int REMEMBERED_DISTANCES = 8_000_000;
 
-    private record Match(long scoreDm, long vehicle) {}
+    private record Match(long scoreDm, long vehicle, int column) {}
 
     private static final Comparator<Match> BEST_FIRST =
             Comparator.comparingLong(Match::scoreDm).thenComparingLong(Match::vehicle);
@@ -71,18 +71,25 @@ public final class Oracle {
             for (int slot = 0; slot < window; slot++) {
                 score += origins[slot].distanceTo(path[slot]);
             }
-            best.add(new Match(score, vehicle));
+            best.add(new Match(score, vehicle, column));
             if (best.size() > query.k()) {
                 best.removeLast();
             }
         }
-        int silentTicks = 0;
-        while (past.point(tick - silentTicks, rider) == Point.NONE) {
-            silentTicks++;
-        }
         long[] vehicles = best.stream().mapToLong(Match::vehicle).toArray();
         long[] scores = best.stream().mapToLong(Match::scoreDm).toArray();
-        return new Result(query.id(), tick, Status.EXACT, silentTicks, vehicles, scores);
+        int[] silences = best.stream()
+                .mapToInt(match -> silentTicks(past, match.column()))
+                .toArray();
+        return new Result(query.id(), tick, Status.EXACT, silentTicks(past, rider), vehicles, scores, silences);
+    }
+
+    private static int silentTicks(Recording.Excerpt past, int liveColumn) {
+        int ticks = 0;
+        while (past.point(past.lastTick() - ticks, liveColumn) == Point.NONE) {
+            ticks++;
+        }
+        return ticks;
     }
 
     /** Writes a vehicle's path at the excerpt's last tick, or returns false if it is not live then. */

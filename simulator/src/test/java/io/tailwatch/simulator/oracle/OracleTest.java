@@ -94,6 +94,15 @@ class OracleTest {
         }
     }
 
+    @Test
+    void eachMatchSaysHowLongItHasBeenSilent() {
+        int edge = STREET;
+        put(0, 50, edge, 0);
+        put(1, 51, edge, 1);
+        put(2, RIDER, edge, 0);
+        assertThat(oracle.answer(Query.of(0, RIDER, 2), 2).silentTicks()).containsExactly(2, 1);
+    }
+
     private void put(long tick, long vehicle, int edgeId, int offsetDm) {
         oracle.add(new PositionBatch(tick, new long[] {vehicle}, new int[] {edgeId}, new int[] {offsetDm}));
     }

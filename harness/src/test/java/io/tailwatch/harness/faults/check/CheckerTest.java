@@ -75,7 +75,8 @@ class CheckerTest {
     }
 
     private static Result answer(long tick, long... vehicles) {
-        return new Result(QUERY.id(), tick, Status.EXACT, 0, vehicles, new long[] {100 * WINDOW, 100 * WINDOW});
+        return new Result(
+                QUERY.id(), tick, Status.EXACT, 0, vehicles, new long[] {100 * WINDOW, 100 * WINDOW}, new int[2]);
     }
 
     private static Event.Received received(long stream, long atMs, Result result) {
