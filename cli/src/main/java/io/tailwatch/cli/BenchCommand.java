@@ -9,6 +9,7 @@ import io.tailwatch.harness.Progress;
 import io.tailwatch.harness.Stint;
 import io.tailwatch.harness.bench.Bench;
 import io.tailwatch.harness.bench.BenchReport;
+import io.tailwatch.harness.bench.Delays;
 import io.tailwatch.harness.bench.Part;
 import io.tailwatch.harness.bench.PartTraffic;
 import io.tailwatch.harness.bench.Workload;
@@ -89,6 +90,11 @@ final class BenchCommand implements Callable<Integer> {
             paramLabel = "SHARE",
             description = "Hold this share of the batches, such as 0.01, until just before their tick closes.")
     private double stragglers;
+
+    @Option(
+            names = "--mobile-delay",
+            description = "Delay each batch as a mobile network would: 200 ms at the median, 1 s at p99.")
+    private boolean mobileDelay;
 
     @Option(names = "--json", description = "Send positions and receive results as JSON instead of binary.")
     private boolean json;
@@ -192,7 +198,7 @@ final class BenchCommand implements Callable<Integer> {
                 feedSize,
                 streams,
                 churn,
-                stragglers,
+                new Delays(stragglers, mobileDelay),
                 Objects.requireNonNullElse(samples, affordable),
                 Part.parse(part, start));
     }

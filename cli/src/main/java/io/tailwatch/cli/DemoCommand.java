@@ -6,6 +6,7 @@ import io.tailwatch.harness.ClusterSettings;
 import io.tailwatch.harness.LocalCluster;
 import io.tailwatch.harness.Ports;
 import io.tailwatch.harness.Progress;
+import io.tailwatch.harness.bench.Delays;
 import io.tailwatch.harness.bench.PositionLoad;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
@@ -82,7 +83,7 @@ final class DemoCommand implements Callable<Integer> {
         String map = client.servers().getFirst() + "/?query=" + shown.query().id();
         DemoView view = new DemoView(shown.query(), traffic.followerOf(followed), map);
         try (Subscription results = client.subscribeToFeed(Query.DEFAULT_FEED, firstTick, lastTick, view)) {
-            new PositionLoad(client, Schedule.WALL, BATCH_SIZE, 0, new PositionLoad.Observer() {})
+            new PositionLoad(client, Schedule.WALL, BATCH_SIZE, Delays.NONE, new PositionLoad.Observer() {})
                     .run(traffic::next, firstTick, lastTick);
             results.done().join();
         }

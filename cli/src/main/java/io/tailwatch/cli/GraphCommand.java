@@ -38,13 +38,19 @@ final class GraphCommand {
                             names = "--country-roads",
                             paramLabel = "N",
                             defaultValue = "0",
-                            description = "Roads that lead 20 to 40 km out of the city, for the countryside scenario.")
+                            description = "Roads that lead out of the city, for scenarios with lonely riders.")
                     int countryRoads,
+            @Option(
+                            names = "--country-km",
+                            paramLabel = "KM",
+                            defaultValue = "40",
+                            description = "They lead from 20 km to this far away (default: ${DEFAULT-VALUE}).")
+                    int countryKm,
             @Option(names = "--out", paramLabel = "DIR", required = true, description = "The folder to write.")
                     Path out)
             throws IOException {
         Progress.note("Generating the city...");
-        write(CountryRoads.around(CityGenerator.generate(intersections, seed), countryRoads, seed), out);
+        write(CountryRoads.around(CityGenerator.generate(intersections, seed), countryRoads, countryKm, seed), out);
     }
 
     @Command(

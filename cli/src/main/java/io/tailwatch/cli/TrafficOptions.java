@@ -33,7 +33,8 @@ final class TrafficOptions {
             paramLabel = "NAME",
             defaultValue = "steady",
             description =
-                    "steady (default), rush-hour, event-crowd, parked-ties, dirty, sparse-reports, countryside or teleports.")
+                    "steady (default), rush-hour, event-crowd, parked-ties, dirty, sparse-reports, countryside, teleports,"
+                            + " stale-fixes, wild-points, lonely, query-churn, fleet-churn, mass-jump, moving-hot-spot or everyday.")
     private String scenario;
 
     @Option(

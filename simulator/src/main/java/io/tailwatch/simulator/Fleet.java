@@ -231,7 +231,7 @@ final class Fleet {
         return graph.arcEdge(random.nextInt(graph.firstArc(node), graph.firstArc(node + 1)));
     }
 
-    private int nodeAhead(int vehicle) {
+    int nodeAhead(int vehicle) {
         return forward[vehicle] ? graph.to(edge[vehicle]) : graph.from(edge[vehicle]);
     }
 

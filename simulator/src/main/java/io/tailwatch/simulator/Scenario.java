@@ -1,6 +1,6 @@
 package io.tailwatch.simulator;
 
-/** Kinds of traffic. Each is the steady city plus one feature. Ticks count from the first one generated. */
+/** Kinds of traffic. Each is the steady city plus one feature, or several. Ticks count from the first one generated. */
 public enum Scenario {
     /** Vehicles spread like the streets, and riders ever denser towards downtown. */
     STEADY,
@@ -17,5 +17,30 @@ public enum Scenario {
     /** One rider in 50 is outside the traffic: far out on the graph's country roads, or else in its emptied outskirts. */
     COUNTRYSIDE,
     /** In tick 90 one rider in 250 moves to anywhere in the city, and drives on from there. */
-    TELEPORTS
+    TELEPORTS,
+    /** Rides last minutes. 40% of them, and all other trips, start at a cached place anywhere in the city. */
+    STALE_FIXES,
+    /** One device in 19 sends 1% of its points anywhere; as many miss the street, lose reports, or report slowly. */
+    WILD_POINTS,
+    /** As {@link #COUNTRYSIDE}, for one rider in 25. */
+    LONELY,
+    /** Each tick, one more query starts for every 50 riders. It has any k, and lasts from 1 to 20 ticks. */
+    QUERY_CHURN,
+    /** Ids rotate, some cars carry two devices, and districts fall silent and return at once. */
+    FLEET_CHURN,
+    /** As {@link #TELEPORTS}, for one rider in 10. */
+    MASS_JUMP,
+    /** Rides last two minutes, and 40% start in one district, which changes in tick 90 and every 150 after. */
+    MOVING_HOT_SPOT,
+    /** Stale fixes, wild points, lonely riders and both kinds of churn, all the time. */
+    EVERYDAY;
+
+    boolean has(Scenario feature) {
+        return this == feature
+                || (this == EVERYDAY
+                        && switch (feature) {
+                            case STALE_FIXES, WILD_POINTS, LONELY, QUERY_CHURN, FLEET_CHURN -> true;
+                            default -> false;
+                        });
+    }
 }

@@ -2,8 +2,12 @@ package io.tailwatch.simulator;
 
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.Query;
 import io.tailwatch.roads.RoadGraph;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
@@ -14,15 +18,16 @@ import org.jspecify.annotations.Nullable;
  * A city's traffic, tick by tick, in its steady state from the first. The same arguments give the same positions.
  * Only {@link #next} needs to be kept to one thread.
  *
- * <p>Vehicles have places in this order: riders, followers, parked vehicles, everyone else. Only the last group's
- * trips end, each as another vehicle's starts at the same spot.
+ * <p>Vehicles have places in this order: riders, followers, parked vehicles, everyone else. The last group's trips
+ * end, each as another vehicle's starts at the same spot, and in some scenarios so do the riders'.
  */
 public final class Traffic {
     public static final long NO_FOLLOWER = -1;
 
     private static final int MEAN_TRIP_TICKS = 1200;
+    private static final int MEAN_ROTATION_TICKS = 2400;
     /** The vehicles that take turns in one place, so that those who ended a trip come back later. */
-    private static final int TURNS = 4;
+    private static final int TURNS = 15;
 
     private static final int FEATURE_TICK = 90;
     private static final int FEATURE_SPREAD_TICKS = 10;
@@ -30,6 +35,9 @@ public final class Traffic {
     private static final int VENUE_NODES = 30;
     private static final int RARE = 50;
     private static final int RIDERS_PER_TELEPORT = 250;
+    private static final int FEATURE_PERIOD_TICKS = 150;
+    private static final int DEVICES_PER_TWIN = 47;
+    private static final int SPLIT_TICKS = 59;
 
     private final Scenario scenario;
     private final Followers followers;
@@ -38,18 +46,23 @@ public final class Traffic {
     private final @Nullable Countryside countryside;
     private final Fleet fleet;
     private final Telemetry telemetry;
+    private final RoadGraph graph;
+    private final Timetable timetable;
+    private final IntPredicate inhabited;
     private final int queries;
     private final int riderCount;
     private final int followerCount;
     private final int firstOrdinary;
     private final long[] ids;
-    private final byte[] turns;
+    private final int[] turns;
+    private final int[] nextRideTick;
     private final boolean[] startsDowntown;
     /** Where the followed riders were, by [step modulo the longest lag + 1][follower]. */
     private final long[][] trails;
 
     private final long[] positions;
     private final long parkingSpot;
+    private int[] hotSpot = {};
     private int shiftTree;
     private long step;
 
@@ -74,6 +87,7 @@ public final class Traffic {
         if (vehicles < 1 || queries < 0) {
             throw new BadInputException("traffic cannot have %d vehicles and %d queries".formatted(vehicles, queries));
         }
+        this.graph = graph;
         this.scenario = scenario;
         this.followers = followers;
         this.queries = queries;
@@ -86,8 +100,11 @@ public final class Traffic {
         firstOrdinary =
                 Math.min(vehicles, riderCount + followerCount + (scenario == Scenario.PARKED_TIES ? parked : 0));
         ids = new long[vehicles];
-        turns = new byte[vehicles];
-        Arrays.setAll(ids, this::idOf);
+        turns = new int[vehicles];
+        Arrays.setAll(ids, place -> idOf(place, 0));
+        timetable = new Timetable(scenario, new SplittableRandom(seed + variant).nextLong());
+        nextRideTick = new int[riderCount];
+        Arrays.setAll(nextRideTick, rider -> timetable.ticks(rider, 0));
         startsDowntown = new boolean[riderCount];
         trails = new long[followers.maxLagTicks() + 1][followerCount];
         positions = new long[vehicles];
@@ -96,13 +113,13 @@ public final class Traffic {
         places = new Geography(graph);
         int parkedEdge = graph.arcEdge(graph.firstArc(places.nodeAt(0.05)));
         parkingSpot = Telemetry.position(graph.edgeId(parkedEdge), graph.lengthDm(parkedEdge) / 2);
-        countryside = scenario == Scenario.COUNTRYSIDE ? Countryside.of(graph, places) : null;
-        IntPredicate inhabited = countryside == null ? _ -> true : countryside::inhabited;
+        countryside = hasLonelyRiders() ? Countryside.of(graph, places) : null;
+        inhabited = countryside == null ? _ -> true : countryside::inhabited;
         SplittableRandom routes = city.split();
         fleet = new Fleet(graph, vehicles, inhabited, routes, variant == 0 ? routes : random.split());
         fleet.spreadOverCity(firstOrdinary);
-        settleRiders(inhabited);
-        addFeature(graph);
+        settleRiders();
+        addFeature();
         // Followers need a trail to be on at the first tick.
         for (step = -followers.maxLagTicks(); step < 0; step++) {
             for (int rider = 0; rider < riderCount; rider++) {
@@ -112,7 +129,15 @@ public final class Traffic {
         }
     }
 
-    private void settleRiders(IntPredicate inhabited) {
+    private boolean hasLonelyRiders() {
+        return scenario == Scenario.COUNTRYSIDE || scenario.has(Scenario.LONELY);
+    }
+
+    private boolean hasJumps() {
+        return scenario == Scenario.TELEPORTS || scenario == Scenario.MASS_JUMP;
+    }
+
+    private void settleRiders() {
         boolean rush = scenario == Scenario.RUSH_HOUR;
         for (int rider = 0; rider < riderCount; rider++) {
             double share;
@@ -135,15 +160,20 @@ public final class Traffic {
         return draw * draw * draw * (isFeatured(rider) ? Geography.DOWNTOWN_SHARE : 1);
     }
 
-    private void addFeature(RoadGraph graph) {
+    private void addFeature() {
         int[] featured = IntStream.range(0, riderCount).filter(this::isFeatured).toArray();
         switch (scenario) {
             case RUSH_HOUR ->
                 shiftTree = fleet.addTree(RouteTree.around(graph, places.waysTo(0.5), 1 + graph.nodeCount() / 50));
             case EVENT_CROWD ->
                 fleet.spread(featured, fleet.addTree(RouteTree.around(graph, places.waysTo(0.2), VENUE_NODES)));
-            case COUNTRYSIDE -> Objects.requireNonNull(countryside).scatter(fleet, featured, random);
-            case STEADY, PARKED_TIES, DIRTY, SPARSE_REPORTS, TELEPORTS -> {}
+            case COUNTRYSIDE, LONELY, EVERYDAY ->
+                Objects.requireNonNull(countryside).scatter(fleet, featured, random);
+            case MOVING_HOT_SPOT -> {
+                hotSpot = anyDistrict();
+                Arrays.stream(featured).forEach(this::moveToHotSpot);
+            }
+            default -> {}
         }
     }
 
@@ -151,12 +181,16 @@ public final class Traffic {
     public PositionBatch next(long tick) {
         if (scenario == Scenario.RUSH_HOUR) {
             shiftCrowd();
-        } else if (scenario == Scenario.TELEPORTS && step == FEATURE_TICK) {
+        } else if (hasJumps() && step == FEATURE_TICK) {
             IntStream.range(0, riderCount)
                     .filter(this::isFeatured)
                     .forEach(rider -> fleet.settle(rider, places.nodeAt(random.nextDouble())));
         }
+        if (step % FEATURE_PERIOD_TICKS == FEATURE_TICK) {
+            changeDistrict();
+        }
         turnOverTrips();
+        turnOverRides();
         for (int place = 0; place < ids.length; place++) {
             if (place < riderCount || place >= firstOrdinary) {
                 fleet.drive(place);
@@ -167,6 +201,13 @@ public final class Traffic {
         for (int follower = 0; follower < followerCount; follower++) {
             int then = Math.floorMod(step - followers.lagTicks(follower), trails.length);
             positions[riderCount + follower] = trails[then][follower];
+        }
+        for (int twin = firstOrdinary;
+                scenario.has(Scenario.FLEET_CHURN) && twin < ids.length;
+                twin += DEVICES_PER_TWIN) {
+            // Every eighth second device is in a rider's car.
+            int number = (twin - firstOrdinary) / DEVICES_PER_TWIN;
+            positions[twin] = positions[number % 8 == 0 && number < riderCount ? number : Math.max(0, twin - 1)];
         }
         step++;
         return telemetry.report(tick, ids, positions);
@@ -199,28 +240,89 @@ public final class Traffic {
 
     private void turnOverTrips() {
         int ordinary = ids.length - firstOrdinary;
-        for (int ended = (ordinary + random.nextInt(MEAN_TRIP_TICKS)) / MEAN_TRIP_TICKS; ended > 0; ended--) {
-            int place = firstOrdinary + random.nextInt(ordinary);
-            turns[place] = (byte) ((turns[place] + 1) % TURNS);
-            ids[place] = idOf(place);
+        for (int ended = dueEvery(MEAN_TRIP_TICKS, ordinary); ended > 0; ended--) {
+            boolean stale = scenario.has(Scenario.STALE_FIXES);
+            startTrip(
+                    firstOrdinary + random.nextInt(ordinary),
+                    stale ? random.nextInt(1, Timetable.MOST_STALE_REPORTS + 1) : 0);
+        }
+        // One device in 20 takes a new id every two minutes.
+        for (int left = scenario.has(Scenario.FLEET_CHURN) ? dueEvery(MEAN_ROTATION_TICKS, ordinary) : 0;
+                left > 0;
+                left--) {
+            startTrip(firstOrdinary + random.nextInt(ordinary) / 20 * 20, 0);
         }
     }
 
+    private int dueEvery(int meanTicks, int among) {
+        return (among + random.nextInt(meanTicks)) / meanTicks;
+    }
+
+    private void turnOverRides() {
+        for (int rider = 0; rider < riderCount; rider++) {
+            if (step == nextRideTick[rider]) {
+                startTrip(rider, timetable.staleReports(rider, turns[rider] + 1));
+                nextRideTick[rider] += timetable.ticks(rider, turns[rider]);
+                if (scenario == Scenario.MOVING_HOT_SPOT && isFeatured(rider)) {
+                    moveToHotSpot(rider);
+                }
+            }
+        }
+    }
+
+    private void startTrip(int place, int staleReports) {
+        ids[place] = idOf(place, ++turns[place]);
+        if (staleReports > 0) {
+            int node;
+            do {
+                node = random.nextInt(graph.nodeCount());
+            } while (!inhabited.test(node));
+            telemetry.startFromCache(place, node, staleReports);
+        }
+    }
+
+    private void moveToHotSpot(int rider) {
+        fleet.settle(rider, hotSpot[random.nextInt(hotSpot.length)]);
+    }
+
+    private void changeDistrict() {
+        if (scenario == Scenario.MOVING_HOT_SPOT) {
+            hotSpot = anyDistrict();
+        } else if (scenario.has(Scenario.FLEET_CHURN)) {
+            BitSet district = new BitSet();
+            Arrays.stream(anyDistrict()).forEach(district::set);
+            // By turns too short and long enough to end a trip under the default window.
+            int ticks = step / FEATURE_PERIOD_TICKS % 2 == 0 ? 20 : 70;
+            IntStream.range(0, ids.length)
+                    .filter(place -> district.get(fleet.nodeAhead(place)))
+                    .forEach(place -> telemetry.silence(place, ticks));
+        }
+    }
+
+    /** As many nodes as downtown has, round one in the inner half of the city. */
+    private int[] anyDistrict() {
+        return Arrays.copyOf(
+                places.waysTo(random.nextDouble(0.5)).nearestFirst(),
+                1 + (int) (Geography.DOWNTOWN_SHARE * graph.nodeCount()));
+    }
+
     /** Scatters ids over a range 16 to 32 times the fleet. Both steps are one-to-one, so no two ids are equal. */
-    private long idOf(int place) {
+    private long idOf(int place, int turn) {
         int bits = Long.SIZE - Long.numberOfLeadingZeros(16L * ids.length);
-        long scattered = ((1L + place + (long) turns[place] * ids.length) * 0x9E3779B97F4A7C15L) & ((1L << bits) - 1);
+        long scattered = ((1L + place + (long) (turn % TURNS) * ids.length) * 0x9E3779B97F4A7C15L) & ((1L << bits) - 1);
         return scattered ^ (scattered >>> (bits / 2));
     }
 
     /** Whether the rider in this place takes part in the scenario's feature. They are spread over the queries. */
     private boolean isFeatured(int rider) {
         return switch (scenario) {
-            case RUSH_HOUR -> rider % 5 < 2;
+            case RUSH_HOUR, MOVING_HOT_SPOT -> rider % 5 < 2;
             case EVENT_CROWD -> rider % 5 == 1;
             case PARKED_TIES, COUNTRYSIDE -> rider % RARE == 1;
             case TELEPORTS -> rider % RIDERS_PER_TELEPORT == 1;
-            case STEADY, DIRTY, SPARSE_REPORTS -> false;
+            case LONELY, EVERYDAY -> rider % 25 == 1;
+            case MASS_JUMP -> rider % 10 == 1;
+            default -> false;
         };
     }
 
@@ -232,7 +334,57 @@ public final class Traffic {
         return Objects.checkIndex(riderIndex, queries) % riderCount;
     }
 
-    /** The rider of each query. */
+    /** A vehicle's id spread over all 63 bits, as real fleets' are. Each step is one-to-one. */
+    public static long sparse(long id) {
+        long mixed = (id * 0x9E3779B97F4A7C15L) & Long.MAX_VALUE;
+        mixed = ((mixed ^ (mixed >>> 31)) * 0xBF58476D1CE4E5B9L) & Long.MAX_VALUE;
+        return mixed ^ (mixed >>> 29);
+    }
+
+    /** The queries of the first so many ticks: each seat's first ride in order of seat, then all the others. */
+    public List<Ride> rides(int ticks) {
+        List<Ride> first = new ArrayList<>();
+        List<Ride> later = new ArrayList<>();
+        Ride[] current = new Ride[queries];
+        int[] numbers = new int[queries];
+        Arrays.setAll(current, seat -> ride(seat, 0, 0, ticks));
+        Arrays.stream(current).filter(ride -> ride.from() < ticks).forEach(first::add);
+        SplittableRandom draws = new SplittableRandom(timetable.seed());
+        for (int tick = 0; tick < ticks; tick++) {
+            for (int seat = 0; seat < queries; seat++) {
+                if (current[seat].until() < tick) {
+                    current[seat] = ride(seat, ++numbers[seat], tick, ticks);
+                    later.add(current[seat]);
+                }
+            }
+            for (int i = scenario.has(Scenario.QUERY_CHURN) ? Math.ceilDiv(queries, 50) : 0; i > 0; i--) {
+                Ride on = current[draws.nextInt(queries)];
+                int k = (int) StrictMath.pow(Query.MAX_K + 1, draws.nextDouble());
+                int until = Math.min(ticks - 1, draws.nextInt(4) == 0 ? tick : tick + draws.nextInt(1, 20));
+                later.add(new Ride(on.seat(), on.rider(), k, tick, until, on.costlyFrom(), on.costlyUntil()));
+            }
+        }
+        first.addAll(later);
+        return first;
+    }
+
+    private Ride ride(int seat, int number, int start, int ticks) {
+        int place = placeOf(seat);
+        int until = Math.min(ticks, start + timetable.ticks(place, number)) - 1;
+        int stale = timetable.staleReports(place, number);
+        boolean lonely = hasLonelyRiders() && isFeatured(place);
+        int jump = stale > 0 ? start + stale : hasJumps() && isFeatured(place) ? FEATURE_TICK : Timetable.NEVER;
+        return new Ride(
+                seat,
+                idOf(place, number),
+                Ride.USUAL_K,
+                start + queryStart(seat),
+                until,
+                lonely ? 0 : jump,
+                lonely ? Timetable.NEVER : jump + SPLIT_TICKS - 1);
+    }
+
+    /** The rider in each seat, as of the last tick generated. */
     public long[] riders() {
         return IntStream.range(0, queries).mapToLong(i -> ids[placeOf(i)]).toArray();
     }

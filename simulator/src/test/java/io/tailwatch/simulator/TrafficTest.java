@@ -181,6 +181,52 @@ class TrafficTest {
                 .containsOnly(2, 3, 4, 5);
     }
 
+    @Test
+    void everyTickComesInANewOrder() {
+        Traffic traffic = traffic(Scenario.STEADY);
+        long[] first = traffic.next(0).vehicles();
+        long[] second = traffic.next(1).vehicles();
+        assertThat(IntStream.range(0, VEHICLES)
+                        .filter(i -> first[i] == second[i])
+                        .count())
+                .isLessThan(10);
+    }
+
+    @Test
+    void oneRiderInTwentyHasASplitWindowWhenTheTimetableSays() {
+        Traffic traffic = new Traffic(TOWN, Scenario.STALE_FIXES, VEHICLES, 4000, 1);
+        List<Ride> rides = traffic.rides(200);
+        List<Map<Long, Long>> ticks = record(traffic, 200);
+        List<Ride> last = rides.stream().filter(ride -> ride.until() == 199).toList();
+        assertThat(last.stream().mapToLong(Ride::rider))
+                .containsExactlyInAnyOrderElementsOf(
+                        Arrays.stream(traffic.riders()).boxed().toList());
+        double[] leaps = last.stream()
+                .filter(ride -> ride.isCostlyAt(199))
+                .mapToDouble(ride -> metres(
+                        pointOf(ticks.get(ride.costlyFrom() - 1), ride.rider()),
+                        pointOf(ticks.get(ride.costlyFrom()), ride.rider())))
+                .toArray();
+        assertThat(leaps.length).isBetween(160, 280);
+        assertThat(mean(leaps)).isGreaterThan(3000);
+    }
+
+    @Test
+    void briefQueriesHaveEveryKAndSomeLastOneTick() {
+        List<Ride> brief = traffic(Scenario.QUERY_CHURN).rides(300).stream()
+                .filter(Ride::isBrief)
+                .toList();
+        assertThat(brief).hasSize(300 * QUERIES / 50).anyMatch(ride -> ride.from() == ride.until());
+        assertThat(brief.stream().map(Ride::k)).contains(1, 100).allMatch(k -> k <= Query.MAX_K);
+    }
+
+    @Test
+    void aDistrictFallsSilentAndReturnsAtOnce() {
+        List<Map<Long, Long>> ticks = record(traffic(Scenario.FLEET_CHURN), 111);
+        assertThat(ticks.get(109).size()).isEqualTo(ticks.get(90).size()).isLessThan(VEHICLES * 99 / 100);
+        assertThat(ticks.get(110).size()).isEqualTo(VEHICLES);
+    }
+
     private static Traffic traffic(Scenario scenario) {
         return new Traffic(TOWN, scenario, VEHICLES, QUERIES, 1);
     }

@@ -95,7 +95,7 @@ public final class Bench {
         List<Subscription> subscriptions = new ArrayList<>();
         try {
             Future<?> load = threads.submit(() -> {
-                new PositionLoad(client, schedule, workload.batchSize(), workload.stragglers(), new PositionObserver())
+                new PositionLoad(client, schedule, workload.batchSize(), workload.delays(), new PositionObserver())
                         .run(traffic::next, plan.firstTick(), plan.lastTick());
                 return null;
             });
@@ -212,14 +212,16 @@ public final class Bench {
         }
 
         @Override
-        public void sent(PositionBatch batch, long lagMicros) {
-            tally(batch.tick()).sent(batch.size(), lagMicros);
+        public void sent(PositionBatch batch, long lagMicros, boolean inTime) {
+            tally(batch.tick()).sent(inTime ? batch.size() : 0, inTime ? 0 : batch.size(), lagMicros);
         }
 
         @Override
-        public void settled(int from, Receipt receipt, long micros) {
+        public void settled(int from, Receipt receipt, long micros, boolean inTime) {
             sent.settled(from, receipt);
-            tally(receipt.tick()).acknowledged(receipt, micros);
+            if (inTime) {
+                tally(receipt.tick()).acknowledged(receipt, micros);
+            }
         }
     }
 }

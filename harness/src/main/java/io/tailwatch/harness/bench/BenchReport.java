@@ -93,11 +93,20 @@ public final class BenchReport {
                 total.incomplete,
                 mostStaleTicks));
         lines.add(line(
+                "Stale ticks",
+                "%d, and %d in the warm-up",
+                staleTicks(tallies.subList(workload.warmup(), tallies.size())),
+                staleTicks(tallies.subList(0, workload.warmup()))));
+        lines.add(line(
                 "Close to receipt",
                 "p50 %.0f ms, p99 %.0f ms, max %.0f ms",
                 Tally.millis(total.latency, 50),
                 Tally.millis(total.latency, 99),
                 Tally.millis(total.latency, 100)));
+    }
+
+    private static long staleTicks(List<Tally> ticks) {
+        return ticks.stream().filter(tick -> tick.onTime() < tick.due).count();
     }
 
     private void addPositions(List<String> lines) {
@@ -107,11 +116,18 @@ public final class BenchReport {
                 : "";
         lines.add(line(
                 "Accepted",
-                "%s of %,d; refused: %s%s",
+                "%s of %,d sent in time; refused: %s%s%s",
                 percent(accepted, total.offered),
                 total.offered,
                 total.positions.refusals(),
+                total.delayed == 0
+                        ? ""
+                        : "; " + percent(total.delayed, total.delayed + total.offered) + " were sent too late",
                 verdict));
+        lines.add(line(
+                "Refused in warm-up",
+                "%s",
+                Tally.sum(tallies.subList(0, workload.warmup())).positions.refusals()));
         lines.add(line(
                 "Acknowledgement",
                 "p50 %.1f ms, p99 %.1f ms, max %.0f ms; the sender was at most %d ms behind",

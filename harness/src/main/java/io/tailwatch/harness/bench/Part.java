@@ -1,6 +1,7 @@
 package io.tailwatch.harness.bench;
 
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.simulator.Traffic;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -48,11 +49,17 @@ public record Part(int index, int count, long startSeconds) {
     }
 
     long ownVehicle(long id) {
-        return isWhole() ? id : id * (count + 1) + index;
+        return isWhole() ? Traffic.sparse(id) : withRemainder(id, index);
     }
 
     long sharedVehicle(long id) {
-        return id * (count + 1) + count;
+        return withRemainder(id, count);
+    }
+
+    /** Ids that differ only in the remainder become one. Among 20 million sparse ids the odds of that are 1 in 1,000. */
+    private long withRemainder(long id, int remainder) {
+        long sparse = Traffic.sparse(id);
+        return sparse - sparse % (count + 1) + remainder;
     }
 
     /** Whether this part knows the vehicle's positions. Every id, sent or not, belongs to some part. */

@@ -3,10 +3,11 @@ package io.tailwatch.harness.bench;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.simulator.Followers;
+import io.tailwatch.simulator.Ride;
 import io.tailwatch.simulator.Traffic;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The traffic that one {@link Part} sends: the riders that all parts share, then its own vehicles. */
@@ -29,24 +30,25 @@ public final class PartTraffic {
         return new Traffic(graph, workload.scenario(), vehicles, queries, workload.seed(), Followers.DEFAULT, variant);
     }
 
-    /** The rider of each query. */
-    long[] riders() {
-        return LongStream.concat(
-                        shared == null
-                                ? LongStream.empty()
-                                : Arrays.stream(shared.riders()).map(part::sharedVehicle),
-                        Arrays.stream(own.riders()).map(part::ownVehicle))
-                .toArray();
+    /** The rides that every part follows. */
+    List<Ride> sharedRides(int ticks) {
+        return shared == null
+                ? List.of()
+                : shared.rides(ticks).stream()
+                        .map(ride -> ride.withRider(part.sharedVehicle(ride.rider())))
+                        .toList();
     }
 
-    /** How many ticks after the first this query starts. The shared ones stand throughout. */
-    int queryStart(int index) {
-        return index < part.sharedRiders() ? 0 : own.queryStart(index - part.sharedRiders());
+    List<Ride> ownRides(int ticks) {
+        return own.rides(ticks).stream()
+                .map(ride -> ride.withRider(part.ownVehicle(ride.rider())))
+                .toList();
     }
 
     PositionBatch next(long tick) {
         PositionBatch mine = own.next(tick);
         if (shared == null) {
+            Arrays.setAll(mine.vehicles(), i -> part.ownVehicle(mine.vehicles()[i]));
             return mine;
         }
         PositionBatch common = shared.next(tick);

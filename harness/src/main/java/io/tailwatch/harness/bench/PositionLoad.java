@@ -19,7 +19,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Sends each tick's positions spread evenly over that tick, but for any stragglers. It never waits for the cluster. */
+/** Sends each tick's positions spread evenly over that tick, plus any delays. It never waits for the cluster. */
 public final class PositionLoad {
     /** Hears of every batch. Called from several threads. */
     public interface Observer {
@@ -27,27 +27,26 @@ public final class PositionLoad {
         default void generated(PositionBatch tick) {}
 
         /** A batch has left, this long after it was due to. */
-        default void sent(PositionBatch batch, long lagMicros) {}
+        default void sent(PositionBatch batch, long lagMicros, boolean inTime) {}
 
         /** The batch that began at this index of its tick has its outcomes, this long after it was due to leave. */
-        default void settled(int from, Receipt receipt, long micros) {}
+        default void settled(int from, Receipt receipt, long micros, boolean inTime) {}
     }
 
-    /** How much of the close delay is left when stragglers go: little, but enough for them to be saved. */
-    private static final double STRAGGLERS_LEAD = 0.3;
+    /** A batch that leaves later than this before its tick closes cannot be expected to be saved. */
+    private static final long TRANSIT_MILLIS = 25;
 
     private final TailwatchClient client;
     private final Schedule schedule;
     private final int batchSize;
-    private final double stragglers;
+    private final Delays delays;
     private final Observer observer;
     private final Semaphore settledBatches = new Semaphore(0);
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private int sentBatches;
 
-    public PositionLoad(
-            TailwatchClient client, Schedule schedule, int batchSize, double stragglers, Observer observer) {
-        this.stragglers = stragglers;
+    public PositionLoad(TailwatchClient client, Schedule schedule, int batchSize, Delays delays, Observer observer) {
+        this.delays = delays;
         this.client = client;
         this.schedule = schedule;
         this.batchSize = batchSize;
@@ -85,17 +84,16 @@ public final class PositionLoad {
         long tickMicros = schedule.tickMillis() * 1000;
         int batches = Math.ceilDiv(positions.size(), batchSize);
         SplittableRandom random = new SplittableRandom(positions.tick());
-        long lastCallMicros = 1000
-                * (schedule.closeMillis(positions.tick()) - (long) (STRAGGLERS_LEAD * schedule.closeDelayMillis()));
         for (int i = 0; i < batches; i++) {
             int from = i * batchSize;
             PositionBatch batch = positions.slice(from, Math.min(positions.size(), from + batchSize));
             long dueMicros = positions.tick() * tickMicros + tickMicros * i / batches;
             sleepUntil(dueMicros);
             sentBatches++;
-            if (random.nextDouble() < stragglers) {
-                CompletableFuture.delayedExecutor(lastCallMicros - nowMicros(), TimeUnit.MICROSECONDS)
-                        .execute(() -> send(batch, from, lastCallMicros));
+            long leaves = delays.leavesMicros(positions.tick(), dueMicros, schedule, random);
+            if (leaves > dueMicros) {
+                CompletableFuture.delayedExecutor(leaves - nowMicros(), TimeUnit.MICROSECONDS)
+                        .execute(() -> send(batch, from, leaves));
             } else {
                 send(batch, from, dueMicros);
             }
@@ -104,9 +102,10 @@ public final class PositionLoad {
     }
 
     private void send(PositionBatch batch, int from, long dueMicros) {
-        observer.sent(batch, nowMicros() - dueMicros);
+        boolean inTime = dueMicros <= 1000 * (schedule.closeMillis(batch.tick()) - TRANSIT_MILLIS);
+        observer.sent(batch, nowMicros() - dueMicros, inTime);
         var _ = client.send(batch)
-                .thenAccept(receipt -> observer.settled(from, receipt, nowMicros() - dueMicros))
+                .thenAccept(receipt -> observer.settled(from, receipt, nowMicros() - dueMicros, inTime))
                 .whenComplete((_, problem) -> {
                     failure.compareAndSet(null, problem);
                     settledBatches.release();

@@ -1,6 +1,7 @@
 package io.tailwatch.harness.bench;
 
 import io.tailwatch.model.Query;
+import io.tailwatch.simulator.Ride;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -16,6 +17,8 @@ final class QueryPlan {
     private static final long IDS_PER_TICK = 1L << 24;
 
     private final List<Query> queries = new ArrayList<>();
+    private final List<Ride> rides = new ArrayList<>();
+    private final int sharedCount;
     private final Workload workload;
     private final long firstTick;
     private final long lastTick;
@@ -24,42 +27,53 @@ final class QueryPlan {
         this.workload = workload;
         this.firstTick = firstTick;
         lastTick = firstTick + workload.allTicks() - 1;
-        long[] riders = traffic.riders();
-        for (int i = 0; i < riders.length; i++) {
-            // A stream can be opened only for a query that exists.
-            long from = i < workload.streams() ? firstTick : firstTick + traffic.queryStart(i);
-            if (from > lastTick) {
-                continue;
-            }
-            add(riders[i], feedOf(i), from, lastTick);
+        traffic.sharedRides(workload.allTicks()).forEach(ride -> add(ride, "shared", true));
+        sharedCount = queries.size();
+        List<Ride> own = traffic.ownRides(workload.allTicks());
+        for (Ride ride : own) {
+            add(ride, queries.size() < workload.streams() ? "streams" : feedOf(ride), false);
         }
         int churnFeeds = Math.ceilDiv(workload.churn() * CHURN_LIFE_TICKS, workload.feedSize());
-        for (long tick = firstTick; tick <= lastTick; tick++) {
+        for (int tick = 0; tick < workload.allTicks(); tick++) {
             for (int i = 0; i < workload.churn(); i++) {
-                long until = Math.min(lastTick, tick + CHURN_LIFE_TICKS - 1);
-                add(riders[queries.size() % riders.length], "churn-" + i % churnFeeds, tick, until);
+                Ride on = own.get(queries.size() % Math.min(own.size(), workload.queries()));
+                int until = Math.min(workload.allTicks(), tick + CHURN_LIFE_TICKS) - 1;
+                add(
+                        new Ride(on.seat(), on.rider(), workload.k(), tick, until, on.costlyFrom(), on.costlyUntil()),
+                        "churn-" + i % churnFeeds,
+                        false);
             }
         }
     }
 
-    private String feedOf(int index) {
-        int shared = workload.part().sharedRiders();
-        if (index < shared) {
-            return "shared";
-        }
-        return index < workload.streams()
-                ? "streams"
-                : "feed-" + workload.part().index() + "-" + (index - shared - workload.streams()) / workload.feedSize();
+    private String feedOf(Ride ride) {
+        return "feed-" + workload.part().index() + "-"
+                + Math.max(0, ride.seat() - workload.streams()) / workload.feedSize();
     }
 
-    private long idOf(long index) {
+    private long idOf(long index, boolean shared) {
         Part part = workload.part();
-        return firstTick * IDS_PER_TICK + index * part.count() + (index < part.sharedRiders() ? 0 : part.index());
+        return firstTick * IDS_PER_TICK + index * part.count() + (shared ? 0 : part.index());
     }
 
-    private void add(long rider, String feed, long from, long until) {
-        long id = idOf(queries.size());
-        queries.add(new Query(id, rider, workload.k(), "bench-" + firstTick + "-" + feed, List.of(), from, until));
+    private void add(Ride ride, String feed, boolean shared) {
+        // A stream can be opened only for a query that exists.
+        long from = queries.size() < workload.streams() ? firstTick : firstTick + ride.from();
+        int k = ride.isBrief() ? ride.k() : workload.k();
+        queries.add(new Query(
+                idOf(queries.size(), shared),
+                ride.rider(),
+                k,
+                "bench-" + firstTick + "-" + feed,
+                List.of(),
+                from,
+                firstTick + ride.until()));
+        rides.add(ride);
+    }
+
+    /** Whether the query's rider then has a split window, or is far from all others. */
+    boolean isCostly(Query query, long tick) {
+        return rides.get(indexOf(query.id())).isCostlyAt(tick - firstTick);
     }
 
     long firstTick() {
@@ -82,14 +96,12 @@ final class QueryPlan {
     int indexOf(long id) {
         long index =
                 Math.floorDiv(id - firstTick * IDS_PER_TICK, workload.part().count());
-        return index >= 0 && index < queries.size() && idOf(index) == id ? (int) index : -1;
+        return index >= 0 && index < queries.size() && idOf(index, index < sharedCount) == id ? (int) index : -1;
     }
 
     /** The queries whose results every part of the run can check. */
     List<Query> checkable() {
-        return workload.part().isWhole()
-                ? queries
-                : queries.subList(0, workload.part().sharedRiders());
+        return workload.part().isWhole() ? queries : queries.subList(0, sharedCount);
     }
 
     Part part() {

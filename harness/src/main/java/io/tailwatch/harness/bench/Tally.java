@@ -19,6 +19,9 @@ final class Tally {
     final Histogram latency = new Histogram(SIGNIFICANT_DIGITS);
 
     long offered;
+    /** Sent too late for their tick, and in no other figure. */
+    long delayed;
+
     long worstSendLag;
     long due;
     long exact;
@@ -26,8 +29,9 @@ final class Tally {
     long late;
     long incomplete;
 
-    synchronized void sent(int size, long lag) {
-        offered += size;
+    synchronized void sent(long inTime, long tooLate, long lag) {
+        offered += inTime;
+        delayed += tooLate;
         worstSendLag = Math.max(worstSendLag, lag);
     }
 
@@ -65,7 +69,7 @@ final class Tally {
                 sum.positions.add(tally.positions);
                 sum.acknowledgement.add(tally.acknowledgement);
                 sum.latency.add(tally.latency);
-                sum.sent(Math.toIntExact(tally.offered), tally.worstSendLag);
+                sum.sent(tally.offered, tally.delayed, tally.worstSendLag);
                 sum.due += tally.due;
                 sum.exact += tally.exact;
                 sum.noPath += tally.noPath;

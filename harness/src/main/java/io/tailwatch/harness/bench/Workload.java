@@ -12,9 +12,7 @@ import io.tailwatch.simulator.Scenario;
  *
  * @param ticks the measured ticks, which follow the warm-up
  * @param streams how many of the queries are followed on a stream of their own instead of in a feed
- *
  * @param churn further queries started each tick, each standing for ten
- * @param stragglers the share of batches that are held back until just before their tick closes
  * @param samples results to compare with the oracle
  * @param part the share of the vehicles and queries that this machine sends
  */
@@ -29,9 +27,8 @@ public record Workload(
         int batchSize,
         int feedSize,
         int streams,
-
         int churn,
-        double stragglers,
+        Delays delays,
         int samples,
         Part part) {
     public Workload {
@@ -43,9 +40,6 @@ public record Workload(
 
         ClusterSettings.requireRange("--churn", churn, 0, Query.MAX_PER_REQUEST);
         ClusterSettings.requireRange("--samples", samples, 0, 1_000_000);
-        if (!(stragglers >= 0 && stragglers <= 1)) {
-            throw new BadInputException("--stragglers must be from 0 to 1, not " + stragglers);
-        }
         if (part.count() > Math.min(vehicles, queries) || (!part.isWhole() && streams + churn > 0)) {
             throw new BadInputException(
                     "with --part, each part needs a vehicle and a query, and there is no --streams or --churn");

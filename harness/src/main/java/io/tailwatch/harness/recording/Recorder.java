@@ -6,6 +6,7 @@ import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.wire.PositionBatchCodec;
 import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.simulator.Ride;
 import io.tailwatch.simulator.Traffic;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -14,8 +15,8 @@ import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Writes simulated traffic as a recording. */
 public final class Recorder {
@@ -32,16 +33,21 @@ public final class Recorder {
 
     private Recorder() {}
 
-    /** Writes ticks 0 up to {@code ticks}, and a query for each rider that lasts to the end. */
+    /** Writes ticks 0 up to {@code ticks}, and a query for each ride. */
     public static void write(RoadGraph graph, Traffic traffic, int ticks, int k, Format format, Path folder)
             throws IOException {
         Files.createDirectories(folder);
-        long[] riders = traffic.riders();
-        List<Query> queries = IntStream.range(0, riders.length)
-                .filter(i -> traffic.queryStart(i) < ticks)
-                .mapToObj(i ->
-                        new Query(i, riders[i], k, Query.DEFAULT_FEED, List.of(), traffic.queryStart(i), ticks - 1L))
-                .toList();
+        List<Query> queries = new ArrayList<>();
+        for (Ride ride : traffic.rides(ticks)) {
+            queries.add(new Query(
+                    queries.size(),
+                    ride.rider(),
+                    ride.isBrief() ? ride.k() : k,
+                    Query.DEFAULT_FEED,
+                    List.of(),
+                    ride.from(),
+                    ride.until()));
+        }
         QueriesFile.write(queries, folder.resolve("queries.csv"));
         try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(folder.resolve(format.fileName())));
                 Progress progress = new Progress("Recording", ticks)) {

@@ -14,6 +14,7 @@ import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.simulator.OddGraphs;
 import io.tailwatch.simulator.Scenario;
 import io.tailwatch.simulator.oracle.Oracle;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -23,7 +24,7 @@ class BenchChecksTest {
     private static final long FIRST = 100;
     private static final RoadGraph GRAPH = OddGraphs.random(1, 40);
     private static final Workload WORKLOAD =
-            new Workload(Scenario.STEADY, 1, 20, 1, 19, 0, 4, 100, 10, 0, 0, 0, 32, Part.WHOLE);
+            new Workload(Scenario.STEADY, 1, 20, 1, 19, 0, 4, 100, 10, 0, 0, Delays.NONE, 32, Part.WHOLE);
 
     private final QueryPlan plan = new QueryPlan(WORKLOAD, WORKLOAD.newTraffic(GRAPH), FIRST);
     private final Query query = plan.queries().getFirst();
@@ -60,7 +61,7 @@ class BenchChecksTest {
         assertThat(faults.count()).isEqualTo(1);
     }
 
-    /** Plays a cluster that never stores each tick's last position, and tells the client so or does not. */
+    /** Plays a cluster that never stores half of each tick's positions, and tells the client so or does not. */
     private long sampleFaults(Outcome reported) {
         PartTraffic traffic = WORKLOAD.newTraffic(GRAPH);
         Oracle cluster = new Oracle(GRAPH, WINDOW);
@@ -68,9 +69,11 @@ class BenchChecksTest {
         SampleCheck samples = new SampleCheck(plan, FIRST, WORKLOAD.samples(), 1);
         for (long tick = FIRST; tick <= plan.lastTick(); tick++) {
             PositionBatch batch = traffic.next(tick);
-            int last = batch.size() - 1;
+            int last = batch.size() / 2;
+            byte[] codes = new byte[batch.size() - last];
+            Arrays.fill(codes, reported.code());
             sent.generated(batch);
-            sent.settled(last, new Receipt(tick, new byte[] {reported.code()}));
+            sent.settled(last, new Receipt(tick, codes));
             cluster.add(batch.slice(0, last));
             samples.received(new FeedEvent(tick, 0, List.of(cluster.answer(query, tick))));
         }

@@ -25,7 +25,8 @@ class SplitRunTest {
     private static final RoadGraph GRAPH = OddGraphs.random(1, 40);
 
     private static Workload workload(int index) {
-        return new Workload(Scenario.STEADY, 1, 400, 10, 10, 0, 4, 100, 10, 0, 0, 0, 64, new Part(index, PARTS, 1));
+        return new Workload(
+                Scenario.STEADY, 1, 400, 10, 10, 0, 4, 100, 10, 0, 0, Delays.NONE, 64, new Part(index, PARTS, 1));
     }
 
     /** The faults that one part finds in a cluster which does this to the last part's positions. */

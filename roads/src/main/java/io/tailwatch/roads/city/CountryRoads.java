@@ -14,8 +14,9 @@ public final class CountryRoads {
 
     private static final int NONE = -1;
     private static final double BEND_METRES = 250;
-    private static final int FEWEST_BENDS = 80;
-    private static final int MOST_BENDS = 160;
+    private static final int BENDS_PER_KM = 4;
+    private static final int SHORTEST_KM = 20;
+    private static final int LONGEST_KM = 1000;
     private static final double SWAY_METRES = 80;
 
     private final RoadGraph city;
@@ -38,17 +39,26 @@ public final class CountryRoads {
 
     /** The city with this many roads, evenly round it, that each lead 20 to 40 km away. */
     public static RoadGraph around(RoadGraph city, int count, long seed) {
+        return around(city, count, 2 * SHORTEST_KM, seed);
+    }
+
+    /** The same with roads that lead from 20 km to so far away. */
+    public static RoadGraph around(RoadGraph city, int count, int farthestKm, long seed) {
+        if (farthestKm < SHORTEST_KM || farthestKm > LONGEST_KM) {
+            throw new BadInputException(
+                    "country roads lead from %d to %d km away, not %d".formatted(SHORTEST_KM, LONGEST_KM, farthestKm));
+        }
         if (count < 0 || count > MAX_ROADS) {
             throw new BadInputException("a city has from 0 to %d country roads, not %d".formatted(MAX_ROADS, count));
         }
-        return count == 0 ? city : new CountryRoads(city, seed).add(count);
+        return count == 0 ? city : new CountryRoads(city, seed).add(count, farthestKm);
     }
 
-    private RoadGraph add(int count) {
+    private RoadGraph add(int count, int farthestKm) {
         int[] gates = outermost(2 * count);
         for (int road = 0; road < count; road++) {
             double bearing = 2 * Math.PI * road / count;
-            int bends = random.nextInt(FEWEST_BENDS, MOST_BENDS + 1);
+            int bends = random.nextInt(BENDS_PER_KM * SHORTEST_KM, BENDS_PER_KM * farthestKm + 1);
             int end = leadOut(gates[2 * road], bearing, bends);
             if (road % 2 == 1) {
                 join(end, leadOut(gates[2 * road + 1], bearing, bends));

@@ -1,0 +1,35 @@
+package io.tailwatch.simulator;
+
+import java.util.SplittableRandom;
+
+/** When each seat's rides end, and how they start. A pure function, so queries can be planned before any tick is driven. */
+record Timetable(Scenario scenario, long seed) {
+    static final int NEVER = Integer.MAX_VALUE / 2;
+    static final int MOST_STALE_REPORTS = 70;
+
+    private static final double STALE_SHARE = 0.4;
+
+    /** The length of the seat's nth ride. The first is under way when the traffic starts. */
+    int ticks(int seat, int ride) {
+        boolean stale = scenario.has(Scenario.STALE_FIXES);
+        if (!stale && scenario != Scenario.MOVING_HOT_SPOT) {
+            return NEVER;
+        }
+        SplittableRandom random = draw(seat, ride, 0);
+        // Eight minutes on average, so that 40% of 50,000 riders make 2,500 windows of a minute split.
+        int length = stale ? random.nextInt(120, 841) : random.nextInt(60, 181);
+        return ride == 0 ? 1 + random.nextInt(length) : length;
+    }
+
+    /** How many of the ride's first reports give a cached place. */
+    int staleReports(int seat, int ride) {
+        SplittableRandom random = draw(seat, ride, 1);
+        return ride > 0 && scenario.has(Scenario.STALE_FIXES) && random.nextDouble() < STALE_SHARE
+                ? random.nextInt(1, MOST_STALE_REPORTS + 1)
+                : 0;
+    }
+
+    private SplittableRandom draw(int seat, int ride, int subject) {
+        return new SplittableRandom(seed + ((long) seat << 24) + 2L * ride + subject);
+    }
+}
