@@ -3,7 +3,6 @@ package io.tailwatch.roads.distance;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
-import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -20,8 +19,8 @@ public final class RoadIndexes {
     }
 
     /**
-     * Maps a graph folder's image and index, building either first if it is missing, damaged or out of date. They are
-     * kept in the folder's {@code index} subfolder or, if that cannot be written, in the user's cache directory.
+     * Maps a graph folder's image and index, building either first if it is missing, damaged or out of date. Once
+     * this returns, nothing in the folder is read again.
      */
     public static RoadIndex open(Path graphFolder) {
         return open(graphFolder, GraphFolder.fingerprint(graphFolder));
@@ -49,19 +48,11 @@ public final class RoadIndexes {
     }
 
     private static RoadGraph openGraph(Path graphFolder, String fingerprint, Path userCache) {
-        try {
-            var cached = IndexCache.GRAPH.load(graphFolder, userCache, fingerprint, store -> {
-                MemorySegment image = read(graphFolder, fingerprint).image();
-                store.allocate(Section.GRAPH, image.byteSize()).copyFrom(image);
-            });
-            return new RoadGraph(Objects.requireNonNull(cached.get(Section.GRAPH)));
-        } catch (BadInputException e) {
-            // A read-only folder that has an index but no image must go on working.
-            if (e.getCause() instanceof IOException) {
-                return read(graphFolder, fingerprint);
-            }
-            throw e;
-        }
+        var cached = IndexCache.GRAPH.load(graphFolder, userCache, fingerprint, store -> {
+            MemorySegment image = read(graphFolder, fingerprint).image();
+            store.allocate(Section.GRAPH, image.byteSize()).copyFrom(image);
+        });
+        return new RoadGraph(Objects.requireNonNull(cached.get(Section.GRAPH)));
     }
 
     private static RoadGraph read(Path graphFolder, String fingerprint) {

@@ -1,9 +1,7 @@
 package io.tailwatch.roads.distance;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tailwatch.model.BadInputException;
 import io.tailwatch.roads.GraphFolder;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -11,14 +9,18 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IndexCacheTest {
     @TempDir
@@ -38,8 +40,12 @@ class IndexCacheTest {
         return RoadIndexes.open(folder, GraphFolder.fingerprint(folder), root.resolve("cache"));
     }
 
+    private Path mapped() {
+        return root.resolve("cache/tailwatch").resolve(GraphFolder.fingerprint(folder)).resolve(file.getFileName());
+    }
+
     private Object identity() throws IOException {
-        return Files.readAttributes(file, BasicFileAttributes.class).fileKey();
+        return Files.readAttributes(mapped(), BasicFileAttributes.class).fileKey();
     }
 
     @Test
@@ -59,6 +65,76 @@ class IndexCacheTest {
         DistancesTest.assertExact(old, 1);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void nothingDoneToTheGraphFolderReachesAnOpenIndex(boolean withCache) throws IOException {
+        Path other = root.resolve("other");
+        GraphFolder.write(TestGraphs.random(4, 1500), other);
+        RoadIndexes.open(other, GraphFolder.fingerprint(other), root.resolve("other-cache"));
+        if (!withCache) {
+            Files.createFile(root.resolve("cache"));
+        }
+        List<RoadIndex> running = List.of(open(), open());
+        MemorySegment parsed = GraphFolder.read(folder).image();
+
+        for (Path target : filesIn(folder)) {
+            Files.write(target, Files.readAllBytes(other.resolve(folder.relativize(target))));
+        }
+        assertIntact(running, parsed);
+        for (Path target : filesIn(folder)) {
+            Files.write(target, new byte[0]);
+        }
+        assertIntact(running, parsed);
+        for (Path target : filesIn(folder)) {
+            Files.delete(target);
+        }
+        assertIntact(running, parsed);
+    }
+
+    private static void assertIntact(List<RoadIndex> running, MemorySegment graph) {
+        for (RoadIndex index : running) {
+            assertThat(index.graph().image().isMapped()).isTrue();
+            assertThat(index.graph().image().mismatch(graph)).isEqualTo(-1);
+            DistancesTest.assertExact(index, 1);
+        }
+    }
+
+    private static List<Path> filesIn(Path top) throws IOException {
+        try (Stream<Path> all = Files.walk(top)) {
+            return all.filter(Files::isRegularFile).toList();
+        }
+    }
+
+    private void emptyTheCache() throws IOException {
+        for (Path cached : filesIn(root.resolve("cache"))) {
+            Files.delete(cached);
+        }
+    }
+
+    @Test
+    void anIndexThatCameWithTheGraphIsNotBuiltAgain() throws IOException {
+        open();
+        emptyTheCache();
+        var sections = IndexCache.INDEX.load(folder, root.resolve("cache"), GraphFolder.fingerprint(folder), _ -> {
+            throw new AssertionError("built again");
+        });
+        assertThat(sections).containsKey(Section.LABELS);
+    }
+
+    @Test
+    void theCacheDropsTheGraphsThatWereOpenedLongestAgo() throws IOException {
+        Path top = root.resolve("cache/tailwatch");
+        for (int age = 0; age < 4; age++) {
+            Path entry = Files.createDirectories(top.resolve(String.valueOf(age).repeat(32)));
+            Files.write(entry.resolve("roads-v1.bin"), new byte[100]);
+            Files.setLastModifiedTime(entry, FileTime.fromMillis(1_000_000 - 1000 * age));
+        }
+        Files.write(top.resolve("classes.jsa"), new byte[1000]);
+        IndexCache.trim(top.resolve("3".repeat(32)), 250);
+        assertThat(filesIn(top).stream().map(kept -> top.relativize(kept).toString().charAt(0)))
+                .containsExactlyInAnyOrder('0', '1', '3', 'c');
+    }
+
     @Test
     void aDamagedFileIsRebuiltByteForByte() throws IOException {
         open();
@@ -72,11 +148,14 @@ class IndexCacheTest {
             damaged.getLast()[at] ^= 1;
         }
         for (byte[] bytes : damaged) {
-            Files.delete(file);
-            Files.write(file, bytes);
+            for (Path copy : List.of(file, mapped())) {
+                Files.delete(copy);
+                Files.write(copy, bytes);
+            }
             Files.writeString(file.resolveSibling(file.getFileName() + ".part"), "left by a build that was killed");
             open();
             assertThat(Arrays.mismatch(Files.readAllBytes(file), sound)).isEqualTo(-1);
+            assertThat(Arrays.mismatch(Files.readAllBytes(mapped()), sound)).isEqualTo(-1);
         }
     }
 
@@ -84,7 +163,7 @@ class IndexCacheTest {
     void theCachedGraphEqualsTheFilesEvenAfterDamage() throws IOException {
         MemorySegment parsed = GraphFolder.read(folder).image();
         assertThat(open().graph().image().mismatch(parsed)).isEqualTo(-1);
-        Path image = file.resolveSibling("graph-v1.bin");
+        Path image = mapped().resolveSibling("graph-v1.bin");
         byte[] damaged = Files.readAllBytes(image);
         damaged[damaged.length / 2] ^= 1;
         Files.delete(image);
@@ -117,19 +196,14 @@ class IndexCacheTest {
     void theUsersCacheServesWhenTheFolderCannotHoldAnIndex() throws IOException {
         Files.createFile(folder.resolve("index"));
         DistancesTest.assertExact(open(), 1);
-        assertThat(root.resolve("cache/tailwatch")
-                        .resolve(GraphFolder.fingerprint(folder))
-                        .resolve(file.getFileName()))
-                .exists();
+        assertThat(mapped()).exists();
     }
 
     @Test
-    void havingNowhereToWriteNamesThePlace() throws IOException {
+    void theTemporaryFolderServesWhenNothingElseCanBeWritten() throws IOException {
         Files.createFile(folder.resolve("index"));
         Files.createFile(root.resolve("cache"));
-        assertThatThrownBy(this::open)
-                .isInstanceOf(BadInputException.class)
-                .hasMessageContaining(root.resolve("cache").toString());
+        DistancesTest.assertExact(open(), 1);
     }
 
     @Test
@@ -143,7 +217,8 @@ class IndexCacheTest {
                             "-cp",
                             System.getProperty("java.class.path"),
                             Opener.class.getName(),
-                            folder.toString())
+                            folder.toString(),
+                            root.resolve("cache").toString())
                     .redirectErrorStream(true)
                     .start());
         }
@@ -162,7 +237,7 @@ class IndexCacheTest {
         static void main(String[] args) {
             IntStream.range(0, 2)
                     .mapToObj(seed -> CompletableFuture.runAsync(
-                            () -> DistancesTest.assertExact(RoadIndexes.open(Path.of(args[0])), seed),
+                            () -> DistancesTest.assertExact(RoadIndexes.open(Path.of(args[0]), GraphFolder.fingerprint(Path.of(args[0])), Path.of(args[1])), seed),
                             Thread.ofPlatform()::start))
                     .toList()
                     .forEach(CompletableFuture::join);
