@@ -1,4 +1,5 @@
-# Prometheus alert rules for one cluster, scraped as job "tailwatch". Check with: promtool check rules alerts.yml
+# Prometheus alert rules for one cluster, scraped as job "tailwatch". alerts-test.yml tests them.
+# A rate needs two samples, so every range is 5m: enough for the default scrape interval of 1m with scrapes lost.
 groups:
   - name: tailwatch
     rules:
@@ -10,7 +11,10 @@ groups:
         labels: {severity: page}
         annotations: {summary: '{{ $value | humanizePercentage }} of results are stale'}
       - alert: TailwatchResultsStopped
-        expr: sum(tailwatch_streams) > 0 and sum(rate(tailwatch_results_total[1m])) == 0
+        # irate reads the last two samples alone, and the join leaves out the old samples of a server that has died.
+        expr: >
+          sum(tailwatch_streams) > 0
+          unless sum(irate(tailwatch_results_total[5m]) and on (instance) tailwatch_streams) > 0
         for: 1m
         labels: {severity: page}
         annotations: {summary: Streams are open but no results are being written}
@@ -22,7 +26,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: '{{ $value | humanizePercentage }} of positions are {{ $labels.outcome }}'}
       - alert: TailwatchRequestsRefused
-        expr: rate(tailwatch_refused_requests_total{status=~"429|5.."}[2m]) > 0.1
+        expr: rate(tailwatch_refused_requests_total{status=~"429|5.."}[5m]) > 0.1
         for: 2m
         labels: {severity: warning}
         annotations: {summary: '{{ $labels.instance }} is answering {{ $labels.status }}'}
@@ -41,6 +45,12 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: '{{ $labels.instance }} is down or cannot reach another server'}
+      - alert: TailwatchNoMajority
+        # Dead servers report nothing, so no other rule would page.
+        expr: avg(up{job="tailwatch"}) <= 0.5
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: Half or more of the servers do not answer}
       - alert: TailwatchShardLeaderless
         expr: max(tailwatch_shards_leaderless) > 0
         for: 30s

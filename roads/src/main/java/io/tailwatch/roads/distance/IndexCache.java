@@ -69,7 +69,12 @@ final class IndexCache {
                 }
             }
         } catch (IOException e) {
-            LOG.atLevel(level).log("Cannot keep the {} in {}, so this process maps its own copy: {}", title, shared, e.toString());
+            LOG.atLevel(level)
+                    .log(
+                            "Cannot keep the {} in {}, so this process maps its own copy: {}",
+                            title,
+                            shared,
+                            e.toString());
             return loadUnshared(spare, fingerprint, contents);
         }
     }
@@ -92,8 +97,8 @@ final class IndexCache {
         }
     }
 
-    private Map<Section, MemorySegment> readOrFill(Path folder, Path spare, String fingerprint, Consumer<Store> contents)
-            throws IOException {
+    private Map<Section, MemorySegment> readOrFill(
+            Path folder, Path spare, String fingerprint, Consumer<Store> contents) throws IOException {
         Path file = folder.resolve(name);
         var sections = IndexFile.read(file, fingerprint);
         if (sections.isPresent()) {
@@ -196,7 +201,8 @@ final class IndexCache {
     static void trim(Path opening, long maxBytes) {
         record Entry(File folder, long opened) {}
         List<Entry> others = children(opening.resolveSibling("").toFile()).stream()
-                .filter(folder -> folder.getName().matches("[0-9a-f]{32}") && !folder.toPath().equals(opening))
+                .filter(folder -> folder.getName().matches("[0-9a-f]{32}")
+                        && !folder.toPath().equals(opening))
                 .map(folder -> new Entry(folder, folder.lastModified()))
                 .sorted(Comparator.comparingLong(Entry::opened).reversed())
                 .toList();

@@ -41,7 +41,9 @@ class IndexCacheTest {
     }
 
     private Path mapped() {
-        return root.resolve("cache/tailwatch").resolve(GraphFolder.fingerprint(folder)).resolve(file.getFileName());
+        return root.resolve("cache/tailwatch")
+                .resolve(GraphFolder.fingerprint(folder))
+                .resolve(file.getFileName());
     }
 
     private Object identity() throws IOException {
@@ -131,7 +133,8 @@ class IndexCacheTest {
         }
         Files.write(top.resolve("classes.jsa"), new byte[1000]);
         IndexCache.trim(top.resolve("3".repeat(32)), 250);
-        assertThat(filesIn(top).stream().map(kept -> top.relativize(kept).toString().charAt(0)))
+        assertThat(filesIn(top).stream()
+                        .map(kept -> top.relativize(kept).toString().charAt(0)))
                 .containsExactlyInAnyOrder('0', '1', '3', 'c');
     }
 
@@ -237,7 +240,12 @@ class IndexCacheTest {
         static void main(String[] args) {
             IntStream.range(0, 2)
                     .mapToObj(seed -> CompletableFuture.runAsync(
-                            () -> DistancesTest.assertExact(RoadIndexes.open(Path.of(args[0]), GraphFolder.fingerprint(Path.of(args[0])), Path.of(args[1])), seed),
+                            () -> DistancesTest.assertExact(
+                                    RoadIndexes.open(
+                                            Path.of(args[0]),
+                                            GraphFolder.fingerprint(Path.of(args[0])),
+                                            Path.of(args[1])),
+                                    seed),
                             Thread.ofPlatform()::start))
                     .toList()
                     .forEach(CompletableFuture::join);

@@ -1,0 +1,160 @@
+# Each rule stays quiet for ten healthy minutes and then fires, at Prometheus's default intervals of one minute.
+# Run with: promtool test rules alerts-test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: results stop
+    interval: 1m
+    input_series:
+      - {series: 'tailwatch_streams{instance="a"}', values: 1x30}
+      - {series: 'tailwatch_results_total{instance="a", status="exact"}', values: 0+60x10 600x20}
+    alert_rule_test:
+      - {alertname: TailwatchResultsStopped, eval_time: 10m}
+      - alertname: TailwatchResultsStopped
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: 'Streams are open but no results are being written'}
+  - name: results stop as the server that wrote them dies
+    interval: 1m
+    input_series:
+      - {series: 'tailwatch_streams{instance="a"}', values: 1x10 stale}
+      - {series: 'tailwatch_results_total{instance="a", status="exact"}', values: 0+60x10 stale}
+      - {series: 'tailwatch_streams{instance="b"}', values: 0x10 1x20}
+    alert_rule_test:
+      - {alertname: TailwatchResultsStopped, eval_time: 10m}
+      - alertname: TailwatchResultsStopped
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: 'Streams are open but no results are being written'}
+  - name: results are stale
+    interval: 1m
+    input_series:
+      - {series: 'tailwatch_results_total{status="exact"}', values: 0+60x30}
+      - {series: 'tailwatch_results_total{status="late"}', values: 0x10 60+60x20}
+    alert_rule_test:
+      - {alertname: TailwatchResultsStale, eval_time: 10m}
+      - alertname: TailwatchResultsStale
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: '50% of results are stale'}
+  - name: positions are refused
+    interval: 1m
+    input_series:
+      - {series: 'tailwatch_positions_total{outcome="accepted"}', values: 0+60x30}
+      - {series: 'tailwatch_positions_total{outcome="late"}', values: 0x10 60+60x20}
+    alert_rule_test:
+      - {alertname: TailwatchPositionsRefused, eval_time: 10m}
+      - alertname: TailwatchPositionsRefused
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {severity: warning, outcome: late}
+            exp_annotations: {summary: '50% of positions are late'}
+  - name: requests are refused, and every third scrape fails
+    interval: 1m
+    input_series:
+      - {series: 'tailwatch_refused_requests_total{instance="a", status="429"}', values: 0x10 600 _ 1800 2400 _ 3600 4200}
+    alert_rule_test:
+      - {alertname: TailwatchRequestsRefused, eval_time: 10m}
+      - alertname: TailwatchRequestsRefused
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, status: "429"}
+            exp_annotations: {summary: 'a is answering 429'}
+  - name: delivery is slow
+    interval: 1m
+    input_series:
+      - {series: 'tailwatch_delivery_seconds_bucket{le="0.1"}', values: 0+60x10 600x30}
+      - {series: 'tailwatch_delivery_seconds_bucket{le="1"}', values: 0+60x40}
+      - {series: 'tailwatch_delivery_seconds_bucket{le="+Inf"}', values: 0+60x40}
+    alert_rule_test:
+      - {alertname: TailwatchDeliverySlow, eval_time: 10m}
+      - alertname: TailwatchDeliverySlow
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: 'Results use over half of the time to their deadline'}
+  - name: saving is slow
+    interval: 1m
+    input_series:
+      - {series: 'tailwatch_ack_seconds_bucket{le="0.1"}', values: 0+60x10 600x30}
+      - {series: 'tailwatch_ack_seconds_bucket{le="1"}', values: 0+60x40}
+      - {series: 'tailwatch_ack_seconds_bucket{le="+Inf"}', values: 0+60x40}
+    alert_rule_test:
+      - {alertname: TailwatchAcknowledgementSlow, eval_time: 10m}
+      - alertname: TailwatchAcknowledgementSlow
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: 'Saving positions is slow enough that they may miss their tick'}
+  - name: a server is down
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tailwatch", instance="a"}', values: 1x10 0x5}
+    alert_rule_test:
+      - {alertname: TailwatchServerDown, eval_time: 10m}
+      - alertname: TailwatchServerDown
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, job: tailwatch}
+            exp_annotations: {summary: 'a is down or cannot reach another server'}
+  - name: most servers are down
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tailwatch", instance="a"}', values: 1x20}
+      - {series: 'up{job="tailwatch", instance="b"}', values: 0x20}
+      - {series: 'up{job="tailwatch", instance="c"}', values: 1x10 0x10}
+    alert_rule_test:
+      - {alertname: TailwatchNoMajority, eval_time: 10m}
+      - alertname: TailwatchNoMajority
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: 'Half or more of the servers do not answer'}
+  - name: a shard has no leader
+    interval: 1m
+    input_series:
+      - {series: 'tailwatch_shards_leaderless', values: 0x10 2x5}
+    alert_rule_test:
+      - {alertname: TailwatchShardLeaderless, eval_time: 10m}
+      - alertname: TailwatchShardLeaderless
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: '2 shards cannot save positions'}
+  - name: replicas lag
+    interval: 1m
+    input_series:
+      - {series: 'tailwatch_shards_lagging', values: 0x10 2x15}
+    alert_rule_test:
+      - {alertname: TailwatchReplicasLagging, eval_time: 10m}
+      - alertname: TailwatchReplicasLagging
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: '2 shards have a replica that is missing or behind'}
+  - name: a server has a problem
+    interval: 1m
+    input_series:
+      - {series: 'tailwatch_problems{instance="a"}', values: 0x10 1x5}
+    alert_rule_test:
+      - {alertname: TailwatchNeedsAnOperator, eval_time: 10m}
+      - alertname: TailwatchNeedsAnOperator
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: {severity: page, instance: a}
+            exp_annotations: {summary: 'Read the problems in /v1/status of a'}
+  - name: one server does all the work
+    interval: 1m
+    input_series:
+      - {series: 'tailwatch_region_match_cpu_seconds{instance="a"}', values: 0.5x30}
+      - {series: 'tailwatch_region_match_cpu_seconds{instance="b"}', values: 0.5x10 0x20}
+    alert_rule_test:
+      - {alertname: TailwatchUnbalanced, eval_time: 10m}
+      - alertname: TailwatchUnbalanced
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: 'The busiest server does 2 times the mean matching work'}
