@@ -27,6 +27,9 @@ final class Coalescer<T> {
         /** The future completes when the lot has been answered. */
         CompletableFuture<?> send(List<T> lot);
 
+        /** Sending the lot has thrown, so whatever of it has no outcome must be given one. */
+        void fail(List<T> lot);
+
         /** Does whatever depends on time, and says in how many milliseconds to be called again. */
         long tend();
     }
@@ -116,13 +119,23 @@ final class Coalescer<T> {
                     long millis = work.tend();
                     tendAt = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(millis);
                 } else {
-                    var _ = work.send(lot).whenComplete((_, _) -> locked(this::answered));
+                    send(lot);
                 }
             } catch (InterruptedException _) {
                 return;
             } catch (RuntimeException e) {
                 LOG.error("Unexpected failure in {}", thread.getName(), e);
             }
+        }
+    }
+
+    private void send(List<T> lot) {
+        try {
+            var _ = work.send(lot).whenComplete((_, _) -> locked(this::answered));
+        } catch (RuntimeException e) {
+            locked(this::answered);
+            work.fail(lot);
+            throw e;
         }
     }
 

@@ -167,6 +167,12 @@ final class Forwarder implements Coalescer.Work<List<Parcel>> {
                 .toArray(CompletableFuture<?>[]::new));
     }
 
+    /** Only finding the leaders can throw, and by then nothing of the lot has gone. */
+    @Override
+    public void fail(List<List<Parcel>> lot) {
+        lot.forEach(parts -> parts.forEach(part -> settle(part, Verdict.NOT_PROPOSED)));
+    }
+
     @Override
     public long holdNanos(long sinceLastLotNanos) {
         return slots.nanosLeft();
@@ -192,7 +198,7 @@ final class Forwarder implements Coalescer.Work<List<Parcel>> {
             again.add(part);
         }
         if (!again.isEmpty()) {
-            var _ = send(List.of(again));
+            enqueue(again, true);
         }
         return TEND_MILLIS;
     }
@@ -207,26 +213,26 @@ final class Forwarder implements Coalescer.Work<List<Parcel>> {
     }
 
     private CompletableFuture<Void> fly(Flight flight, Topic topic) {
-        List<SaveRequest.Item> items = flight.parts.stream()
-                .map(part -> new SaveRequest.Item(part.shard(), part.batch()))
-                .toList();
-        byte[] request = new SaveRequest(closings.toldClosed(), items).write();
         flights.add(flight);
-        var _ = peers.callRepeatable(flight.server, topic, request, TIMEOUT, () -> flight.copied = true)
-                .whenComplete((reply, failure) -> {
-                    if (failure == null) {
-                        SaveRequest.Reply answer = SaveRequest.Reply.read(reply);
-                        if (answer.crowded()) {
-                            crowdedUntil = System.nanoTime() + CROWDED_NANOS;
-                        }
-                        land(flight, answer.verdicts()::get);
-                    } else {
-                        land(
-                                flight,
-                                _ -> Failures.cause(failure) instanceof NotSentException
-                                        ? Verdict.NOT_PROPOSED
-                                        : Verdict.HIDDEN);
+        var _ = CompletableFuture.completedFuture(flight.parts)
+                .thenCompose(parts -> {
+                    List<SaveRequest.Item> items = parts.stream()
+                            .map(part -> new SaveRequest.Item(part.shard(), part.batch()))
+                            .toList();
+                    byte[] request = new SaveRequest(closings.toldClosed(), items).write();
+                    return peers.callRepeatable(flight.server, topic, request, TIMEOUT, () -> flight.copied = true);
+                })
+                .thenAccept(reply -> {
+                    SaveRequest.Reply answer = SaveRequest.Reply.read(reply);
+                    if (answer.crowded()) {
+                        crowdedUntil = System.nanoTime() + CROWDED_NANOS;
                     }
+                    land(flight, answer.verdicts()::get);
+                })
+                .exceptionally(failure -> {
+                    boolean notSent = Failures.cause(failure) instanceof NotSentException;
+                    land(flight, _ -> notSent ? Verdict.NOT_PROPOSED : Verdict.HIDDEN);
+                    return null;
                 });
         return flight.landed;
     }

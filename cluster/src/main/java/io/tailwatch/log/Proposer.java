@@ -4,7 +4,6 @@ import io.tailwatch.consensus.Groups;
 import io.tailwatch.net.Deadlines;
 import io.tailwatch.net.Failures;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -151,6 +150,11 @@ final class Proposer implements Coalescer.Work<List<Proposer.Offer>> {
     }
 
     @Override
+    public void fail(List<List<Offer>> lot) {
+        lot.forEach(offers -> offers.forEach(offer -> offer.verdict.complete(Verdict.HIDDEN)));
+    }
+
+    @Override
     public long holdNanos(long sinceLastLotNanos) {
         if (closings.schedule().manual()) {
             return MANUAL_GATHER_NANOS;
@@ -225,18 +229,19 @@ final class Proposer implements Coalescer.Work<List<Proposer.Offer>> {
     }
 
     private CompletableFuture<?> propose(int shard, List<Offer> offers) {
-        return commit(shard, offers.stream().map(Offer::batch).toList()).whenComplete((reply, failure) -> {
-            List<Verdict> verdicts = failure == null
-                    ? Verdict.readAll(reply)
-                    : Collections.nCopies(
-                            offers.size(),
-                            Failures.cause(failure) instanceof Groups.NotProposedException
-                                    ? Verdict.NOT_PROPOSED
-                                    : Verdict.HIDDEN);
-            for (int i = 0; i < offers.size(); i++) {
-                offers.get(i).verdict.complete(verdicts.get(i));
-            }
-        });
+        return commit(shard, offers.stream().map(Offer::batch).toList())
+                .thenAccept(reply -> {
+                    List<Verdict> verdicts = Verdict.readAll(reply);
+                    for (int i = 0; i < offers.size(); i++) {
+                        offers.get(i).verdict.complete(verdicts.get(i));
+                    }
+                })
+                .exceptionally(failure -> {
+                    boolean notProposed = Failures.cause(failure) instanceof Groups.NotProposedException;
+                    offers.forEach(
+                            offer -> offer.verdict.complete(notProposed ? Verdict.NOT_PROPOSED : Verdict.HIDDEN));
+                    return null;
+                });
     }
 
     private CompletableFuture<byte[]> commit(int shard, List<PackedPositions> batches) {
