@@ -24,7 +24,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Keeps a seeded sample of a run's results, and afterwards compares them with the oracle. */
+/** Keeps a seeded sample of a run's results, up to half of it costly riders', and afterwards compares them with the oracle. */
 final class SampleCheck {
     private record Match(long scoreDm, long vehicle, int silentTicks) {}
 
@@ -48,8 +48,12 @@ final class SampleCheck {
                     .toList();
             int size = Math.min(standing.size(), Math.ceilDiv(samples, groups));
             Set<Long> ids = new HashSet<>();
+            List<Query> costly = standing.stream()
+                    .filter(query -> plan.isCostly(query, tick))
+                    .toList();
             while (ids.size() < size) {
-                ids.add(standing.get(random.nextInt(standing.size())).id());
+                List<Query> among = ids.size() < Math.min(costly.size(), size / 2) ? costly : standing;
+                ids.add(among.get(random.nextInt(among.size())).id());
             }
             wanted.put(tick, ids);
         }
