@@ -76,6 +76,11 @@ final class CheckedPositions {
         add(0, Point.NONE);
     }
 
+    void invalidate(int index, String detail) {
+        details.putIfAbsent(index, detail);
+        points.set(index, Point.NONE);
+    }
+
     void add(long vehicle, long point) {
         vehicles.add(vehicle);
         points.add(point);

@@ -8,7 +8,9 @@ import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.Snapper;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
+import java.util.List;
 
 /**
  * Reads the JSON body of {@code POST /v1/positions} in one pass. A fault in the envelope refuses the request; a fault
@@ -21,6 +23,8 @@ final class PositionsJson {
     private static final int USUAL_POSITION_BYTES = 48;
     private static final int MOST_HELD = 64;
 
+    private static final List<String> FIELDS = List.of("vehicle", "edge", "offset_m", "lat", "lon", "tick");
+
     private final JsonParser in;
     private final Snapper snapper;
     private final CheckedPositions positions;
@@ -28,6 +32,9 @@ final class PositionsJson {
     // Positions on edges that wait to be checked together.
     private final long[] held = new long[3 * MOST_HELD];
     private int heldCount;
+
+    /** The index and then the tick of each position that has its own. The batch's may come after them. */
+    private final LongArrayList ownTicks = new LongArrayList();
 
     // The position being read.
     private long vehicle;
@@ -75,7 +82,20 @@ final class PositionsJson {
         if (!listed) {
             throw new Refusal(400, "positions is missing");
         }
-        return new Body(Numbers.tick("tick", tick), flushed());
+        return bodyAt(Numbers.tick("tick", tick));
+    }
+
+    private Body bodyAt(long tick) {
+        CheckedPositions all = flushed();
+        for (int i = 0; i < ownTicks.size(); i += 2) {
+            long own = ownTicks.getLong(i + 1);
+            if (own != tick) {
+                all.invalidate(
+                        (int) ownTicks.getLong(i),
+                        "its own tick, " + own + ", differs from that of its batch, " + tick);
+            }
+        }
+        return new Body(tick, all);
     }
 
     private void list() throws IOException {
@@ -102,7 +122,14 @@ final class PositionsJson {
         lat = Double.NaN;
         lon = Double.NaN;
         String fault = null;
+        int given = 0;
         for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
+            int index = FIELDS.indexOf(name);
+            int bit = index < 0 ? 0 : 1 << index;
+            if ((given & bit) != 0) {
+                fault = name + " is given twice";
+            }
+            given |= bit;
             if (in.nextToken() != JsonToken.VALUE_NULL) {
                 try {
                     field(name);
@@ -156,6 +183,11 @@ final class PositionsJson {
                 case "offset_m" -> offsetDm = Metres.toDecimetres(decimal(name));
                 case "lat" -> lat = degrees(name, 90);
                 case "lon" -> lon = degrees(name, 180);
+                case "tick" -> {
+                    long own = id(name);
+                    ownTicks.add(positions.size() + heldCount);
+                    ownTicks.add(own);
+                }
                 default -> {}
             }
         } catch (NumberFormatException _) {

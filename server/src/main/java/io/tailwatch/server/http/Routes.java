@@ -41,6 +41,9 @@ final class Routes {
     Router router(Context eventLoop, int maxStreams) {
         StreamRoutes results = new StreamRoutes(parts, queries, streams, maxStreams, eventLoop);
         Router router = Router.router(eventLoop.owner());
+        if (parts.tokens() == null) {
+            router.route().handler(new LocalOnly(parts.self().host())::check);
+        }
         router.post("/v1/positions").handler(with(Right.POSITIONS, json(positions::post)));
         router.post("/v1/queries").handler(with(Right.QUERY, json(queries::post)));
         router.put("/v1/queries/:id").handler(with(Right.QUERY, json(queries::put)));

@@ -34,8 +34,6 @@ public final class ResultStore {
 
     private record Part(PackedResults results, ResultReply.@Nullable Coverage complete, long storedNanos) {}
 
-    private record Unfinished(long tick, Supplier<List<Result>> results) {}
-
     private record Waiter(ResultRequest request, CompletableFuture<Void> news) {}
 
     private final Executor executor;
@@ -46,7 +44,7 @@ public final class ResultStore {
 
     private long storedBytes;
     private long liveTick = Long.MIN_VALUE;
-    private @Nullable Unfinished unfinished;
+    private final TreeMap<Long, Supplier<List<Result>>> unfinished = new TreeMap<>();
 
     public ResultStore(Peers peers, Executor executor) {
         this.executor = executor;
@@ -58,7 +56,7 @@ public final class ResultStore {
 
     /** Lets gateways that cannot wait any longer have the results that are ready. */
     public synchronized void inProgress(long tick, Supplier<List<Result>> results) {
-        unfinished = new Unfinished(tick, results);
+        unfinished.put(tick, results);
     }
 
     /** Keeps a search's results; {@code complete} if every query whose rider the region owns is among them. */
@@ -73,9 +71,7 @@ public final class ResultStore {
                     List.of(part),
                     (old, added) -> Stream.concat(added.stream(), old.stream()).toList());
             storedBytes += part.results().bytes();
-            if (unfinished != null && unfinished.tick() == tick) {
-                unfinished = null;
-            }
+            unfinished.remove(tick);
         }
         wakeWaiters();
     }
@@ -97,6 +93,7 @@ public final class ResultStore {
     public void liveRunAt(long tick) {
         synchronized (this) {
             liveTick = tick;
+            unfinished.headMap(tick - Schedule.KEPT_TICKS).clear();
             while (!parts.isEmpty()
                     && parts.firstKey() < tick - Schedule.KEPT_TICKS
                     && !isYoung(parts.firstEntry().getValue().getFirst())) {
@@ -146,11 +143,11 @@ public final class ResultStore {
     private byte[] reply(ResultRequest request) {
         long tick = request.tick();
         List<Part> stored;
-        Unfinished running;
+        Supplier<List<Result>> running;
         ResultReply head;
         synchronized (this) {
             stored = parts.getOrDefault(tick, List.of());
-            running = unfinished;
+            running = unfinished.get(tick);
             head = new ResultReply(
                     revision(tick),
                     liveTick > tick,
@@ -163,8 +160,8 @@ public final class ResultStore {
         ByteWriter out = new ByteWriter(32 * request.queries().length);
         head.write(out);
         stored.forEach(part -> part.results().select(request.queries(), out));
-        if (running != null && running.tick() == tick) {
-            new PackedResults(running.results().get()).select(request.queries(), out);
+        if (running != null) {
+            new PackedResults(running.get()).select(request.queries(), out);
         }
         return out.toArray();
     }

@@ -96,7 +96,8 @@ class ManualStreamsTest {
         idle.getLast().setSoTimeout(30_000);
         idle.getLast()
                 .getOutputStream()
-                .write("GET /healthz HTTP/1.1\r\nHost: x\r\n\r\n".getBytes(java.nio.charset.StandardCharsets.UTF_8));
+                .write("GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n"
+                        .getBytes(java.nio.charset.StandardCharsets.UTF_8));
         assertThat(org.assertj.core.api.Assertions.catchThrowable(idle.getLast().getInputStream()::readAllBytes))
                 .as("closed or reset, not left open")
                 .matches(failure -> failure == null || failure instanceof java.net.SocketException);

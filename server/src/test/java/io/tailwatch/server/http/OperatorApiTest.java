@@ -76,6 +76,9 @@ class OperatorApiTest {
             for (Route route : new Routes(parts, bodies, streams, new LoadBoard(parts, streams))
                     .router(api.vertx.getOrCreateContext(), 1)
                     .getRoutes()) {
+                if (route.getPath() == null) {
+                    continue;
+                }
                 String path = route.getPath().replaceAll(":(\\w+)", "{$1}");
                 route.methods().forEach(method -> served.add(method.name().toLowerCase(Locale.ROOT) + " " + path));
             }

@@ -100,6 +100,10 @@ class PositionsApiTest {
         details.put("{'vehicle':5,'edge':17}", "needs edge and offset_m");
         details.put("{'vehicle':5,'lat':91,'lon':0}", "lat must be");
         details.put("{'vehicle':5,'lat':11,'lon':20}", "no road within 50 m");
+        details.put("{'vehicle':5,'edge':17,'offset_m':1,'tick':0}", "its own tick, 0, differs");
+        details.put("{'vehicle':5,'edge':17,'offset_m':1,'tick':'now'}", "tick must be");
+        details.put("{'vehicle':5,'edge':17,'offset_m':1,'vehicle':6}", "vehicle is given twice");
+        details.put("{'vehicle':5,'edge':17,'offset_m':1,'offset_m':null}", "offset_m is given twice");
         details.put("[5,17,1]", "must be a JSON object");
 
         JsonNode reply = post("{'tick':1,'positions':[" + String.join(",", details.keySet()) + "," + GOOD + "]}")
@@ -114,6 +118,15 @@ class PositionsApiTest {
             assertThat(rejection.get("reason").asText()).isEqualTo("invalid");
             assertThat(rejection.get("detail").asText()).contains(detail);
         }
+    }
+
+    @Test
+    void aPositionsOwnTickIsHeldToABatchsThatComesAfterIt() {
+        String at = "{'vehicle':%d,'edge':17,'offset_m':1,'tick':%d}";
+        post("{'positions':[" + at.formatted(5, 1) + "," + at.formatted(6, 2) + "],'tick':2}")
+                .assertJson("{'tick':2,'accepted':1,'rejected':[{'index':0,'reason':'invalid',"
+                        + "'detail':'its own tick, 1, differs from that of its batch, 2'}]}");
+        assertThat(api.cluster.saved).containsOnlyKeys(6L);
     }
 
     @ParameterizedTest
@@ -203,7 +216,7 @@ class PositionsApiTest {
         try (var socket = new java.net.Socket(
                 java.net.InetAddress.getLoopbackAddress(), api.parts.self().httpPort())) {
             socket.getOutputStream()
-                    .write("POST /v1/positions HTTP/1.1\r\nHost: x\r\nContent-Length: 99\r\n\r\n{"
+                    .write("POST /v1/positions HTTP/1.1\r\nHost: localhost\r\nContent-Length: 99\r\n\r\n{"
                             .getBytes(StandardCharsets.UTF_8));
             TestGateway.await("the body has begun", () -> api.gauge("tailwatch.request.bytes") > 0);
         }

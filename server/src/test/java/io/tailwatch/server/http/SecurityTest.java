@@ -11,7 +11,10 @@ import io.tailwatch.net.Keys;
 import io.tailwatch.net.Member;
 import io.vertx.core.net.PemTrustOptions;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.http.HttpClient;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -78,6 +81,55 @@ class SecurityTest {
                     TestGateway.parts(exposed, api.cluster, TestGateway.TWO_ROADS, keys, null))) {
                 assertThatThrownBy(() -> Gateway.start(api.vertx, parts)).hasMessageContaining("needs keys and tokens");
             }
+        }
+    }
+
+    @Test
+    void withoutTokensNoOtherSitesPageIsServed() {
+        try (TestGateway api = new TestGateway(Schedule.MANUAL)) {
+            String batch = "{'tick':1,'positions':[{'vehicle':5,'edge':17,'offset_m':1}]}";
+            for (String origin : List.of("https://elsewhere.example", "null", "http://127.0.0.1:1")) {
+                api.send("POST", "/v1/positions", batch, "Origin", origin).assertRefused(403, "another site");
+                api.send("POST", "/v1/queries", "[{'query':1,'rider':5}]", "Origin", origin)
+                        .assertRefused(403, "another site");
+            }
+            api.get("/v1/feeds/a/results", "Sec-Fetch-Site", "cross-site").assertRefused(403, "another site");
+            assertThat(api.cluster.saved).isEmpty();
+            assertThat(api.cluster.book.find(1)).isEmpty();
+
+            assertThat(api.send(
+                                    "POST",
+                                    "/v1/positions",
+                                    batch,
+                                    "Origin",
+                                    api.uri("").toString())
+                            .status())
+                    .isEqualTo(200);
+            assertThat(api.get("/healthz", "Sec-Fetch-Site", "cross-site", "Sec-Fetch-Mode", "navigate")
+                            .status())
+                    .as("a link")
+                    .isEqualTo(200);
+        }
+    }
+
+    @Test
+    void withoutTokensOnlyThisMachinesNamesAreServed() throws IOException {
+        try (TestGateway api = new TestGateway(Schedule.MANUAL)) {
+            for (String host : List.of("elsewhere.example", "127.0.0.1.example:80", "localhost.example")) {
+                assertThat(pathAskedOf(api, host)).startsWith("HTTP/1.1 403").contains("Host");
+            }
+            for (String host : List.of("localhost:9000", "LOCALHOST", "127.0.0.1:1", "[::1]:8080")) {
+                assertThat(pathAskedOf(api, host)).startsWith("HTTP/1.1 200");
+            }
+        }
+    }
+
+    private static String pathAskedOf(TestGateway api, String host) throws IOException {
+        try (Socket socket =
+                new Socket(InetAddress.getLoopbackAddress(), api.parts.self().httpPort())) {
+            String request = "GET /v1/vehicles/5/path HTTP/1.1\r\nConnection: close\r\nHost: " + host + "\r\n\r\n";
+            socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+            return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         }
     }
 

@@ -87,6 +87,19 @@ class ResultCollectorTest {
         assertThat(backfills).isEmpty();
     }
 
+    @Test
+    void aBackfillDoesNotHideWhatTheLiveRunHasReady() {
+        stores.get(0).inProgress(TICK, () -> List.of(FOUND));
+        stores.get(0).inProgress(TICK - 30, List::of);
+        List<StandingQuery> wanted = List.of(new StandingQuery(Query.of(7, 7, 1), 0, Query.FOREVER));
+        assertThat(collector
+                        .collect(TICK, wanted, 100)
+                        .orTimeout(5, java.util.concurrent.TimeUnit.SECONDS)
+                        .join())
+                .extracting(Result::status)
+                .containsExactly(Status.EXACT);
+    }
+
     private Peers peers(int self) {
         return new Peers() {
             @Override
