@@ -13,6 +13,7 @@ import io.tailwatch.harness.bench.Delays;
 import io.tailwatch.harness.bench.Part;
 import io.tailwatch.harness.bench.PartTraffic;
 import io.tailwatch.harness.bench.Workload;
+import io.tailwatch.harness.stress.PlainSender;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
@@ -96,6 +97,12 @@ final class BenchCommand implements Callable<Integer> {
             description = "Delay each batch as a mobile network would: 200 ms at the median, 1 s at p99.")
     private boolean mobileDelay;
 
+    @Option(
+            names = "--connections",
+            paramLabel = "N",
+            description = "Send positions without the client library: N requests at a time, one attempt each.")
+    private @Nullable Integer connections;
+
     @Option(names = "--json", description = "Send positions and receive results as JSON instead of binary.")
     private boolean json;
 
@@ -166,6 +173,7 @@ final class BenchCommand implements Callable<Integer> {
     private void validate() {
         traffic.validate();
         ClusterSettings.requireRange("--patience-ms", patienceMillis, 50, 60_000);
+        ClusterSettings.requireRange("--connections", connections, 1, 10_000);
         boolean describesOwnCluster = servers != null
                 || data != null
                 || matching.anyNamed()
@@ -210,9 +218,10 @@ final class BenchCommand implements Callable<Integer> {
         try (LocalCluster own = connect.namesACluster() ? null : startCluster(settings)) {
             ClientOptions options = own == null ? connect.clientOptions() : own.clientOptions();
             try (TailwatchClient client =
-                    new TailwatchClient(options.withJson(json).withPatience(patience()))) {
+                            new TailwatchClient(options.withJson(json).withPatience(patience()));
+                    PlainSender plain = connections == null ? null : new PlainSender(options, connections)) {
                 Bench bench = new Bench(client, graph, workload, generated, own != null);
-                bench.drive();
+                bench.drive(plain == null ? client::send : plain::send);
                 return bench;
             }
         }

@@ -17,7 +17,8 @@ import java.util.Set;
  */
 public final class ClassArchive {
     private static final String LIST_CLASSES = "-XX:DumpLoadedClassList=%p.loaded";
-    private static final String REPLAY = "replay --graph . --positions positions.csv --queries queries.csv --out results.jsonl --report report.json";
+    private static final String REPLAY =
+            "replay --graph . --positions positions.csv --queries queries.csv --out results.jsonl --report report.json";
 
     private final Path folder;
 
@@ -74,7 +75,8 @@ public final class ClassArchive {
         command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
         command.addAll(List.of("-cp", System.getProperty("java.class.path")));
         command.addAll(List.of(arguments.split(" ", -1)));
-        ProcessBuilder builder = new ProcessBuilder(command).directory(folder.toFile()).inheritIO();
+        ProcessBuilder builder =
+                new ProcessBuilder(command).directory(folder.toFile()).inheritIO();
         builder.environment().put("TAILWATCH_JAVA_OPTS", LIST_CLASSES);
         if (builder.start().waitFor() != 0) {
             throw new IOException("failed: java " + arguments);

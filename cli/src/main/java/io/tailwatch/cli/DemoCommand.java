@@ -83,7 +83,7 @@ final class DemoCommand implements Callable<Integer> {
         String map = client.servers().getFirst() + "/?query=" + shown.query().id();
         DemoView view = new DemoView(shown.query(), traffic.followerOf(followed), map);
         try (Subscription results = client.subscribeToFeed(Query.DEFAULT_FEED, firstTick, lastTick, view)) {
-            new PositionLoad(client, Schedule.WALL, BATCH_SIZE, Delays.NONE, new PositionLoad.Observer() {})
+            new PositionLoad(client::send, Schedule.WALL, BATCH_SIZE, Delays.NONE, new PositionLoad.Observer() {})
                     .run(traffic::next, firstTick, lastTick);
             results.done().join();
         }

@@ -88,14 +88,14 @@ public final class Bench {
         costs = new TickCosts(client);
     }
 
-    public void drive() throws InterruptedException {
+    public void drive(PositionLoad.Sender sender) throws InterruptedException {
         PartTraffic traffic = Objects.requireNonNull(unsentTraffic, "a run can be driven only once");
         unsentTraffic = null;
         ExecutorService threads = Executors.newCachedThreadPool();
         List<Subscription> subscriptions = new ArrayList<>();
         try {
             Future<?> load = threads.submit(() -> {
-                new PositionLoad(client, schedule, workload.batchSize(), workload.delays(), new PositionObserver())
+                new PositionLoad(sender, schedule, workload.batchSize(), workload.delays(), new PositionObserver())
                         .run(traffic::next, plan.firstTick(), plan.lastTick());
                 return null;
             });

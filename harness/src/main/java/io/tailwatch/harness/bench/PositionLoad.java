@@ -1,7 +1,6 @@
 package io.tailwatch.harness.bench;
 
 import io.tailwatch.client.Receipt;
-import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
 import java.time.Instant;
@@ -21,6 +20,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends each tick's positions spread evenly over that tick, plus any delays. It never waits for the cluster. */
 public final class PositionLoad {
+    public interface Sender {
+        CompletableFuture<Receipt> send(PositionBatch batch);
+    }
+
     /** Hears of every batch. Called from several threads. */
     public interface Observer {
         /** A whole tick, before any of it is sent. */
@@ -36,7 +39,7 @@ public final class PositionLoad {
     /** A batch that leaves later than this before its tick closes cannot be expected to be saved. */
     private static final long TRANSIT_MILLIS = 25;
 
-    private final TailwatchClient client;
+    private final Sender sender;
     private final Schedule schedule;
     private final int batchSize;
     private final Delays delays;
@@ -45,9 +48,9 @@ public final class PositionLoad {
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private int sentBatches;
 
-    public PositionLoad(TailwatchClient client, Schedule schedule, int batchSize, Delays delays, Observer observer) {
+    public PositionLoad(Sender sender, Schedule schedule, int batchSize, Delays delays, Observer observer) {
         this.delays = delays;
-        this.client = client;
+        this.sender = sender;
         this.schedule = schedule;
         this.batchSize = batchSize;
         this.observer = observer;
@@ -104,7 +107,7 @@ public final class PositionLoad {
     private void send(PositionBatch batch, int from, long dueMicros) {
         boolean inTime = dueMicros <= 1000 * (schedule.closeMillis(batch.tick()) - TRANSIT_MILLIS);
         observer.sent(batch, nowMicros() - dueMicros, inTime);
-        var _ = client.send(batch)
+        var _ = sender.send(batch)
                 .thenAccept(receipt -> observer.settled(from, receipt, nowMicros() - dueMicros, inTime))
                 .whenComplete((_, problem) -> {
                     failure.compareAndSet(null, problem);
