@@ -101,7 +101,7 @@ final class PathService {
                 Thread.ofPlatform()
                         .name("log-read-", 0)
                         .daemon()
-                        .priority(Thread.MIN_PRIORITY)
+                        .priority(Thread.NORM_PRIORITY - 1)
                         .factory());
     }
 

@@ -21,6 +21,9 @@ public interface Platform extends AutoCloseable {
     /** CPU nanoseconds that the workers of that priority have used. */
     long cpuNanos(Priority priority);
 
+    /** CPU nanoseconds that the calling thread has used. */
+    long threadCpuNanos();
+
     /** Monotonic time. */
     long nanos();
 

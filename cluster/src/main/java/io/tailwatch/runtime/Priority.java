@@ -4,10 +4,12 @@ package io.tailwatch.runtime;
 public enum Priority {
     /** Taking in positions and putting them on disk. */
     SAVING,
-    /** Results of the newest tick. */
+    /** Serving the newest tick's paths and delivering its results: short work that others wait for. */
     LIVE,
+    /** The live region's work. There may be more than the cores can do, so nothing else shares its threads. */
+    MATCHING,
     /** Results of earlier ticks, for streams that resume. */
     CATCHING_UP,
-    /** Work that only makes later work cheaper. */
+    /** Work that only makes later work cheaper. It may starve, so it must hold nothing that other work waits for. */
     PLANNING
 }

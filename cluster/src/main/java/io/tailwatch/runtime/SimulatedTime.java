@@ -65,6 +65,11 @@ public final class SimulatedTime implements Platform {
     }
 
     @Override
+    public long threadCpuNanos() {
+        return 0;
+    }
+
+    @Override
     public long nanos() {
         return nanos;
     }

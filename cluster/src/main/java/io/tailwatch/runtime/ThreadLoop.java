@@ -21,6 +21,7 @@ final class ThreadLoop implements Loop {
         thread = new ScheduledThreadPoolExecutor(
                 1, Thread.ofPlatform().name(name).daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
         thread.setRemoveOnCancelPolicy(true);
+        thread.prestartCoreThread();
     }
 
     @Override

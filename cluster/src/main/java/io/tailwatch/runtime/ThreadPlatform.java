@@ -1,5 +1,6 @@
 package io.tailwatch.runtime;
 
+import java.lang.management.ManagementFactory;
 import java.time.InstantSource;
 import java.util.EnumMap;
 import java.util.List;
@@ -9,7 +10,11 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
 
-/** Real threads and clocks. Each priority has its own pool, and the kernel makes the lower ones yield. */
+/**
+ * Real threads and clocks. Each priority has its own pool, and the kernel makes the lower ones yield: the server's JVM
+ * flags turn the thread priorities into nice levels. A thread inherits its starter's level and may not rise above it, so
+ * all are started at once, and this and its loops must be made on an ordinary thread.
+ */
 public final class ThreadPlatform implements Platform {
     private final Map<Priority, ThreadPool> pools = new EnumMap<>(Priority.class);
     private final List<ThreadLoop> loops = new CopyOnWriteArrayList<>();
@@ -17,9 +22,10 @@ public final class ThreadPlatform implements Platform {
     public ThreadPlatform(int cores) {
         int half = Math.max(1, cores / 2);
         pools.put(Priority.SAVING, new ThreadPool("saving", cores, Thread.NORM_PRIORITY));
-        pools.put(Priority.LIVE, new ThreadPool("live", cores, Thread.MIN_PRIORITY + 1));
-        pools.put(Priority.CATCHING_UP, new ThreadPool("catching-up", half, Thread.MIN_PRIORITY));
-        pools.put(Priority.PLANNING, new ThreadPool("planning", cores, Thread.MIN_PRIORITY));
+        pools.put(Priority.LIVE, new ThreadPool("live", cores, Thread.NORM_PRIORITY - 1));
+        pools.put(Priority.MATCHING, new ThreadPool("matching", cores, Thread.NORM_PRIORITY - 2));
+        pools.put(Priority.CATCHING_UP, new ThreadPool("catching-up", half, Thread.NORM_PRIORITY - 3));
+        pools.put(Priority.PLANNING, new ThreadPool("planning", half, Thread.MIN_PRIORITY));
     }
 
     @Override
@@ -47,6 +53,11 @@ public final class ThreadPlatform implements Platform {
     @Override
     public long cpuNanos(Priority priority) {
         return pool(priority).cpuNanos();
+    }
+
+    @Override
+    public long threadCpuNanos() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 
     @Override

@@ -7,7 +7,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -24,7 +23,7 @@ final class ThreadPool implements Executor {
     private final int threadPriority;
     private final String name;
     private final List<Thread> threads = new CopyOnWriteArrayList<>();
-    private final ExecutorService pool;
+    private final ThreadPoolExecutor pool;
 
     ThreadPool(String name, int size, int threadPriority) {
         this.threadPriority = threadPriority;
@@ -38,6 +37,7 @@ final class ThreadPool implements Executor {
                 new LinkedBlockingQueue<>(),
                 this::newThread,
                 new ThreadPoolExecutor.DiscardPolicy());
+        pool.prestartAllCoreThreads();
     }
 
     @SuppressWarnings("ThreadPriorityCheck")

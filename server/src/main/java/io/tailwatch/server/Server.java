@@ -27,11 +27,11 @@ import io.tailwatch.server.http.Admin;
 import io.tailwatch.server.http.Gateway;
 import io.tailwatch.server.results.ResultCollector;
 import io.tailwatch.server.results.ResultStore;
-import io.tailwatch.server.runs.RunParts;
-import io.tailwatch.server.runs.Runs;
-import io.tailwatch.server.runs.WarmUp;
 import io.tailwatch.server.steering.Growth;
 import io.tailwatch.server.steering.Steering;
+import io.tailwatch.server.tick.TickDriver;
+import io.tailwatch.server.tick.TickParts;
+import io.tailwatch.server.tick.WarmUp;
 import io.vertx.core.Vertx;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -51,6 +51,7 @@ public final class Server implements AutoCloseable {
     private final ArrayDeque<AutoCloseable> started = new ArrayDeque<>();
 
     private @Nullable Control controlGroup;
+    private @Nullable TickDriver driver;
 
     private Server() {}
 
@@ -82,10 +83,10 @@ public final class Server implements AutoCloseable {
         DataStamp.require(data, config, graph);
         int threads =
                 options.threads() > 0 ? options.threads() : Runtime.getRuntime().availableProcessors();
-        if (!config.schedule().manual()) {
-            WarmUp.run(roads, new Window(config.window()), threads);
-        }
         Platform platform = own(new ThreadPlatform(threads));
+        if (!config.schedule().manual()) {
+            WarmUp.run(roads, new Window(config.window()), platform);
+        }
         Vertx vertx = Network.newVertx();
         onClose(() -> vertx.close().await());
         Network network = own(Network.start(vertx, config, self, data, graph, identity.keys()));
@@ -109,12 +110,13 @@ public final class Server implements AutoCloseable {
 
         Executor resultThreads = platform.workers(Priority.SAVING);
         ResultStore store = new ResultStore(peers, resultThreads);
-        Runs runs = own(
-                new Runs(new RunParts(config, roads, peers, liveness, log, view, store), threads, steering::report));
+        TickDriver ticks = new TickDriver(
+                new TickParts(platform, config, roads, peers, liveness, log, view, store), steering::report);
+        driver = own(ticks);
 
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         Supplier<ServerStatus> status =
-                () -> ServerStatus.of(identity, liveness, groups, view.layout(), runs.recentTicks());
+                () -> ServerStatus.of(identity, liveness, groups, view.layout(), ticks.recentTicks());
         ServerGauges.register(registry, status);
         own(Gateway.start(
                 vertx,
@@ -141,13 +143,17 @@ public final class Server implements AutoCloseable {
         control.start();
         log.start();
         steering.start();
-        runs.start();
+        ticks.start();
         LOG.info("Server {} listens on {}", self.id(), identity.urlOf(self));
     }
 
     /** Lets a test order region maps of its own. */
     Control control() {
         return Objects.requireNonNull(controlGroup);
+    }
+
+    TickDriver ticks() {
+        return Objects.requireNonNull(driver);
     }
 
     /** A returning server has its log well before it has applied it, and answers positions slowly meanwhile. */

@@ -7,8 +7,7 @@ import io.tailwatch.control.MapPlan;
 import io.tailwatch.net.ClusterConfig;
 import io.tailwatch.net.Liveness;
 import io.tailwatch.paths.RegionMap;
-import io.tailwatch.server.runs.Runs;
-import io.tailwatch.server.runs.TickStats;
+import io.tailwatch.server.tick.TickStats;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,7 +70,7 @@ record ServerStatus(
                 layout.planFor(layout.fixedThrough()).map(MapPlan::map).orElse(null),
                 backfill == null ? null : new Recomputing(backfill.fromTick(), backfill.toTick()),
                 groups.problems(),
-                Runs.processCpuNanos() / 1_000_000,
+                TickStats.processCpuNanos() / 1_000_000,
                 residentBytes(),
                 ticks);
     }

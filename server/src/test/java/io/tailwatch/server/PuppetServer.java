@@ -1,19 +1,16 @@
 package io.tailwatch.server;
 
+import io.tailwatch.server.tick.Phase;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 
 /** A server process that also takes a test's orders, a line each, and answers each with {@code true} or {@code false}. */
 final class PuppetServer {
-    /** The method in which a region hands over and takes on paths. */
-    private static final String HANDOFF = "changeOwners";
-
     private static final long POLL_NANOS = 100_000;
 
     private PuppetServer() {}
@@ -37,21 +34,16 @@ final class PuppetServer {
             case "give" ->
                 ForcedMaps.give(server.control(), numbers[0], (int) numbers[1], (int) numbers[2])
                         .isPresent();
-            case "await-handoff" -> awaitHandoff(numbers[0], numbers[1]);
+            case "await-handoff" -> awaitHandoff(server, numbers[0], numbers[1]);
             default -> throw new IllegalArgumentException(words[0]);
         };
     }
 
     /** Returns as soon as this server is seen in a handoff between the two times. */
-    private static boolean awaitHandoff(long fromMillis, long untilMillis) throws InterruptedException {
-        List<Thread> matching = Thread.getAllStackTraces().keySet().stream()
-                .filter(thread -> thread.getName().startsWith("match-"))
-                .toList();
+    private static boolean awaitHandoff(Server server, long fromMillis, long untilMillis) throws InterruptedException {
         Thread.sleep(Math.max(0, fromMillis - System.currentTimeMillis()));
         while (System.currentTimeMillis() < untilMillis) {
-            if (matching.stream()
-                    .flatMap(thread -> Arrays.stream(thread.getStackTrace()))
-                    .anyMatch(frame -> frame.getMethodName().equals(HANDOFF))) {
+            if (server.ticks().livePhase() == Phase.HANDING_OVER) {
                 return true;
             }
             LockSupport.parkNanos(POLL_NANOS);

@@ -1,9 +1,8 @@
-package io.tailwatch.server.runs;
+package io.tailwatch.server.tick;
 
-import io.tailwatch.control.Waits;
+import io.tailwatch.runtime.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -17,17 +16,19 @@ final class ShardReads<T> {
         all = CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new));
     }
 
-    /** Ends when all have, in any way. Cancelling it leaves the reads running. */
-    CompletableFuture<?> ended() {
-        return all.copy();
+    void whenEnded(Loop loop, Runnable then) {
+        var _ = all.whenComplete((_, _) -> loop.execute(then));
     }
 
-    /** False if told to stop first. */
-    boolean await(BooleanSupplier stop) throws InterruptedException {
-        return Waits.until(ended(), stop);
+    boolean ended() {
+        return all.isDone();
     }
 
-    /** In the order asked. Throws if a read failed. */
+    boolean failed() {
+        return all.isCompletedExceptionally();
+    }
+
+    /** In the order asked, once they have ended. Throws if a read failed. */
     List<T> replies() {
         return reads.stream().map(CompletableFuture::join).toList();
     }

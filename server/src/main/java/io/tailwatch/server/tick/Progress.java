@@ -1,4 +1,4 @@
-package io.tailwatch.server.runs;
+package io.tailwatch.server.tick;
 
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
@@ -9,20 +9,25 @@ import java.util.Arrays;
 /**
  * How far a server's runs have got. It travels with heartbeats, so a new control leader knows it at once.
  *
+ * @param tick the tick that the live run is at, having finished or skipped all before it
+ * @param map the map that it is doing that tick under
  * @param endedBackfill the id of the last backfill that has ended here
  * @param rehearsedMap the map under which this server, about to join, has shown that it keeps up
  */
-public record Progress(long finishedThrough, long endedBackfill, long rehearsedMap) {
-    private static final String SUBJECT = "runs";
+public record Progress(long tick, long map, long endedBackfill, long rehearsedMap) {
+    public static final String SUBJECT = "tick";
 
-    void announce(Liveness liveness) {
-        liveness.announce(
-                SUBJECT,
-                new ByteWriter(16)
-                        .signed(finishedThrough)
-                        .unsigned(endedBackfill)
-                        .unsigned(rehearsedMap)
-                        .toArray());
+    public byte[] encode() {
+        return new ByteWriter(24)
+                .signed(tick)
+                .unsigned(map)
+                .unsigned(endedBackfill)
+                .unsigned(rehearsedMap)
+                .toArray();
+    }
+
+    public long finishedThrough() {
+        return tick - 1;
     }
 
     /** Whether some region of the map has yet to finish this tick. */
@@ -34,7 +39,7 @@ public record Progress(long finishedThrough, long endedBackfill, long rehearsedM
     public static Progress of(Liveness liveness, int server) {
         return liveness.announced(server, SUBJECT)
                 .map(ByteReader::new)
-                .map(in -> new Progress(in.signed(), in.unsigned(), in.unsigned()))
-                .orElse(new Progress(-1, 0, 0));
+                .map(in -> new Progress(in.signed(), in.unsigned(), in.unsigned(), in.unsigned()))
+                .orElse(new Progress(0, 0, 0, 0));
     }
 }

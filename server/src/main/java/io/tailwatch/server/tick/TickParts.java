@@ -1,4 +1,4 @@
-package io.tailwatch.server.runs;
+package io.tailwatch.server.tick;
 
 import io.tailwatch.control.ControlView;
 import io.tailwatch.log.PositionLog;
@@ -7,10 +7,12 @@ import io.tailwatch.net.Liveness;
 import io.tailwatch.net.Peers;
 import io.tailwatch.paths.Window;
 import io.tailwatch.roads.distance.RoadIndex;
+import io.tailwatch.runtime.Platform;
 import io.tailwatch.server.results.ResultStore;
 
-/** What a run needs from the rest of its server. */
-public record RunParts(
+/** What the tick driver needs from the rest of its server. */
+public record TickParts(
+        Platform platform,
         ClusterConfig config,
         RoadIndex roads,
         Peers peers,
@@ -20,5 +22,9 @@ public record RunParts(
         ResultStore results) {
     Window window() {
         return new Window(config.window());
+    }
+
+    Timing timing() {
+        return new Timing(config.schedule().tickMillis());
     }
 }

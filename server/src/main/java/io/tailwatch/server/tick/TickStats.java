@@ -1,4 +1,7 @@
-package io.tailwatch.server.runs;
+package io.tailwatch.server.tick;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 
 /**
  * What one tick cost this server, its follow-up planning included.
@@ -17,4 +20,11 @@ public record TickStats(
         double readCpuMs,
         double processCpuMs,
         long loadedMs,
-        long searchedMs) {}
+        long searchedMs) {
+    private static final OperatingSystemMXBean PROCESS =
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+
+    public static long processCpuNanos() {
+        return PROCESS.getProcessCpuTime();
+    }
+}

@@ -1,4 +1,4 @@
-package io.tailwatch.server.runs;
+package io.tailwatch.server.tick;
 
 import io.tailwatch.paths.PositionTable;
 import io.tailwatch.roads.Point;

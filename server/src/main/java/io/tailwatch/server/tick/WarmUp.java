@@ -1,4 +1,4 @@
-package io.tailwatch.server.runs;
+package io.tailwatch.server.tick;
 
 import io.tailwatch.model.Query;
 import io.tailwatch.paths.Holding;
@@ -13,6 +13,8 @@ import io.tailwatch.region.QuerySet;
 import io.tailwatch.region.Region;
 import io.tailwatch.region.TickSearch;
 import io.tailwatch.roads.distance.RoadIndex;
+import io.tailwatch.runtime.Platform;
+import io.tailwatch.runtime.Priority;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -63,21 +65,20 @@ public final class WarmUp {
     }
 
     /** Returns how many results it computed. */
-    public static long run(RoadIndex roads, Window window, int threads) {
+    public static long run(RoadIndex roads, Window window, Platform platform) {
         int vehicles = Math.min(MOST_VEHICLES, roads.graph().nodeCount() / NODES_PER_VEHICLE);
         if (vehicles < VEHICLES_PER_QUERY) {
             return 0;
         }
-        try (WorkerPool workers = new WorkerPool("warm-up", threads)) {
-            return new WarmUp(roads, window, vehicles, workers).play();
-        }
+        return new WarmUp(roads, window, vehicles, (count, task) -> platform.forEach(Priority.MATCHING, count, task))
+                .play(platform);
     }
 
-    private long play() {
-        long endNanos = System.nanoTime() + LONGEST.toNanos();
+    private long play(Platform platform) {
+        long endNanos = platform.nanos() + LONGEST.toNanos();
         long results = 0;
         RegionMap map = dividing(1, SERVERS);
-        for (long tick = 0; tick < window.size() + 2L * window.period() && System.nanoTime() - endNanos < 0; tick++) {
+        for (long tick = 0; tick < window.size() + 2L * window.period() && platform.nanos() - endNanos < 0; tick++) {
             traffic.report(tick, table);
             table.seal(tick);
             results += search(tick, map);
@@ -85,7 +86,6 @@ public final class WarmUp {
                 map = dividing(map.number() + 1, map.servers().length == SERVERS ? SERVERS - 1 : SERVERS);
                 results += search(tick, map);
             }
-            shard.prepare(0);
             load(new Holding(tick, window.epochOf(tick + 1), map));
             regions.forEach(region -> region.prepare(queries, workers, () -> false));
         }
