@@ -1,15 +1,20 @@
 package io.tailwatch.cli;
 
 import io.tailwatch.harness.Progress;
+import io.tailwatch.roads.GraphCheck;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.city.CityGenerator;
 import io.tailwatch.roads.city.CountryRoads;
 import io.tailwatch.roads.distance.RoadIndexes;
+import io.tailwatch.roads.osm.EdgeIds;
 import io.tailwatch.roads.osm.OsmImport;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -60,19 +65,41 @@ final class GraphCommand {
     void importMap(
             @Parameters(paramLabel = "FILE.osm.pbf", description = "The extract.") Path file,
             @Option(names = "--out", paramLabel = "DIR", required = true, description = "The folder to write.")
-                    Path out)
+                    Path out,
+            @Option(
+                            names = "--keep-ids-from",
+                            paramLabel = "DIR",
+                            description =
+                                    "An earlier import, whose edge ids are kept and never reused (default: the graph in --out).")
+                    @Nullable
+                    Path earlier)
             throws IOException {
         Progress.note("Reading " + file + "...");
         var imported = OsmImport.read(file);
-        write(imported.graph(), out);
+        EdgeIds ids = new EdgeIds(imported.graph(), earlier == null && GraphFolder.holdsGraph(out) ? out : earlier);
+        announce(ids.write(out), out);
         System.out.println(imported.leftOut());
+        System.out.println(ids.changes());
     }
 
     @Command(
             description =
                     "Builds a graph's distance index now, which a server would otherwise do when it first starts.",
             footer = "  tailwatch graph index city")
-    void index(@Parameters(paramLabel = "DIR", description = "The graph folder.") Path folder) throws IOException {
+    void index(
+            @Parameters(paramLabel = "DIR", description = "The graph folder.") Path folder,
+            @Option(
+                            names = "--accept",
+                            paramLabel = "CHECK",
+                            split = ",",
+                            description =
+                                    "Insists on a graph that a check refuses: lengths, mirrors or geometry. Noted in DIR/accept.txt.")
+                    @Nullable
+                    List<GraphCheck> accepted)
+            throws IOException {
+        for (GraphCheck check : Objects.requireNonNullElse(accepted, List.<GraphCheck>of())) {
+            check.waive(folder);
+        }
         System.out.printf(
                 Locale.ROOT,
                 "The index of %,d nodes is ready.%n",
@@ -81,6 +108,10 @@ final class GraphCommand {
 
     private static void write(RoadGraph graph, Path out) throws IOException {
         GraphFolder.write(graph, out);
+        announce(graph, out);
+    }
+
+    private static void announce(RoadGraph graph, Path out) {
         System.out.printf(
                 Locale.ROOT, "Wrote %,d nodes and %,d edges to %s.%n", graph.nodeCount(), graph.edgeCount(), out);
     }

@@ -58,6 +58,7 @@ public final class Main {
         CommandLine line = new CommandLine(new Main());
         commandsFor(args).forEach(line::addSubcommand);
         return line.setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
                 .setParameterExceptionHandler((problem, _) -> complain(problem))
                 .setExecutionExceptionHandler((failure, _, _) -> Failures.report(failure))
                 .execute(args);

@@ -5,6 +5,7 @@ import io.tailwatch.harness.ClusterSettings;
 import io.tailwatch.harness.LocalCluster;
 import io.tailwatch.harness.recording.Positions;
 import io.tailwatch.harness.recording.QueriesFile;
+import io.tailwatch.harness.recording.RecordingCheck;
 import io.tailwatch.harness.replay.Replay;
 import io.tailwatch.harness.replay.ReplaySize;
 import io.tailwatch.model.BadInputException;
@@ -19,9 +20,11 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -37,6 +40,10 @@ final class ReplayCommand implements Callable<Integer> {
     /** No deadline presses, and a busy server's silence should not make the client send everything twice. */
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
+    enum Waiver {
+        TICKS
+    }
+
     @Mixin
     private RecordingOptions recording;
 
@@ -49,6 +56,9 @@ final class ReplayCommand implements Callable<Integer> {
     @Option(names = "--servers", paramLabel = "N", description = "Server processes (default: 3).")
     private @Nullable Integer servers;
 
+    @Option(names = "--accept", paramLabel = "ticks", description = "Insists on ticks that look like milliseconds.")
+    private List<Waiver> accepted = new ArrayList<>();
+
     @Mixin
     private MatchingOptions matching;
 
@@ -60,9 +70,25 @@ final class ReplayCommand implements Callable<Integer> {
         ClusterSettings settings = matching.settings(servers, null, "manual", new TickOptions());
         List<Query> queries = QueriesFile.read(recording.queries);
         RoadGraph graph = RoadIndexes.openGraph(recording.graph);
+        try (Positions positions = Positions.open(recording.positions, graph)) {
+            var check = new RecordingCheck(
+                    positions,
+                    queries,
+                    graph,
+                    Objects.requireNonNullElse(settings.window(), ClusterSettings.DEFAULT_WINDOW));
+            if (!accepted.contains(Waiver.TICKS)) {
+                check.requireWholeTicks();
+            }
+            replay(settings, positions, queries);
+            check.requireLiveRider();
+        }
+        return 0;
+    }
+
+    private void replay(ClusterSettings settings, Positions positions, List<Query> queries)
+            throws IOException, InterruptedException {
         Replay.Summary summary;
-        try (Positions positions = Positions.open(recording.positions, graph);
-                OutputStream results = new BufferedOutputStream(create(out), 1 << 16);
+        try (OutputStream results = new BufferedOutputStream(create(out), 1 << 16);
                 OutputStream costs = report == null ? OutputStream.nullOutputStream() : create(report);
                 LocalCluster cluster = start(settings, ReplaySize.of(positions, queries, report != null));
                 TailwatchClient client =
@@ -79,10 +105,12 @@ final class ReplayCommand implements Callable<Integer> {
                 summary.positions().refusals(),
                 summary.results(),
                 out);
+        if (summary.positions().count(Outcome.INVALID) > 0) {
+            System.out.println("Invalid positions: " + positions.whyInvalid());
+        }
         if (summary.staleResults() > 0) {
             throw new IOException(summary.staleResults() + " of the results are incomplete");
         }
-        return 0;
     }
 
     private LocalCluster start(ClusterSettings settings, ReplaySize size) throws IOException, InterruptedException {

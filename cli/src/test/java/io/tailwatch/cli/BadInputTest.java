@@ -26,6 +26,10 @@ class BadInputTest {
         byte[] whole = Files.readAllBytes(folder.resolve("positions.bin"));
         Files.write(folder.resolve("cut.bin"), Arrays.copyOf(whole, whole.length - 5));
         Files.writeString(folder.resolve("bad.csv"), "tick,vehicle,edge,offset_m\n0,1,1,0\n0,two,1,0\n");
+        Files.writeString(folder.resolve("swapped.csv"), "tick,vehicle,lat,lon\n0,1,139.7,35.7\n");
+        Files.writeString(
+                folder.resolve("millis.csv"), "tick,vehicle,edge,offset_m\n1800000000250,1,1,0\n1800000001250,1,1,0\n");
+        Files.writeString(folder.resolve("stranger.csv"), "query,rider,k,from_tick,until_tick\n1,999999,3,0,1\n");
     }
 
     private static void assertRefused(String command, String cause) {
@@ -44,6 +48,8 @@ class BadInputTest {
             replay --graph @/g --positions @/bad.csv --queries @/queries.csv --out @/r | bad.csv, line 3: vehicle
             replay --graph @/none --positions @/cut.bin --queries @/queries.csv --out @/r | none
             replay --graph @/g --positions @/positions.bin --queries @/queries.csv --out @/queries.csv | overwritten
+            replay --graph @/g --positions @/swapped.csv --queries @/queries.csv --out @/r | may be swapped
+            replay --graph @/g --positions @/millis.csv --queries @/stranger.csv --out @/r | milliseconds
             cluster --graph @/g --data @/c --servers 0 | --servers is 0
             cluster --graph @/g --data @/c --clock sundial | wall or manual
             cluster --graph @/g --data @/made --window 30 | created with --window 20, not 30
@@ -57,6 +63,29 @@ class BadInputTest {
             """)
     void badInputIsOneClearLine(String command, String cause) {
         assertRefused(command, cause);
+    }
+
+    @Test
+    void aReplayWithNoLiveRiderWritesItsResultsAndFails() {
+        Run run = Run.of(
+                folder,
+                "replay --servers 1 --graph @/g --positions @/millis.csv --queries @/stranger.csv --out @/none.jsonl --accept ticks");
+        assertThat(run.err()).contains("no query's rider is ever live");
+        assertThat(run.exitCode()).isEqualTo(Main.BAD_INPUT);
+        assertThat(folder.resolve("none.jsonl")).content().contains("no_path").hasLineCount(2);
+    }
+
+    @Test
+    void insistingOnAGraphHoldsForItsOwnFolderAlone() throws IOException {
+        for (String name : new String[] {"km", "copy"}) {
+            Path graph = Files.createDirectory(folder.resolve(name));
+            Files.writeString(graph.resolve("nodes.csv"), "id,lat,lon\n1,10,10\n2,10.01,10\n");
+            Files.writeString(graph.resolve("edges.csv"), "id,from,to,length_m\n1,1,2,1.112\n");
+        }
+        assertRefused("graph index @/km", "looks like kilometres");
+        Run.succeeding(folder, "graph index @/km --accept lengths");
+        Run.succeeding(folder, "graph index @/km");
+        assertRefused("graph index @/copy", "looks like kilometres");
     }
 
     @Test

@@ -24,7 +24,7 @@ import java.util.List;
 /** A road graph on disk: a folder that holds {@code nodes.csv} and {@code edges.csv}. */
 public final class GraphFolder {
     private static final String NODES = "nodes.csv";
-    private static final String EDGES = "edges.csv";
+    static final String EDGES = "edges.csv";
 
     private GraphFolder() {}
 
@@ -38,7 +38,12 @@ public final class GraphFolder {
         }
         RoadGraph graph = builder.build();
         requireConnected(folder, graph);
+        GraphCheck.requireAll(folder, graph);
         return graph;
+    }
+
+    public static boolean holdsGraph(Path folder) {
+        return Files.exists(folder.resolve(EDGES));
     }
 
     private static void requireFiles(Path folder) {
@@ -59,7 +64,7 @@ public final class GraphFolder {
             int lon = table.column("lon");
             while (table.next()) {
                 long nodeId = table.integer(id, 0, Long.MAX_VALUE);
-                int node = builder.addNode(nodeId, table.decimal(lat, -90, 90), table.decimal(lon, -180, 180));
+                int node = builder.addNode(nodeId, table.latitude(lat), table.decimal(lon, -180, 180));
                 if (nodeById.put(nodeId, node) >= 0) {
                     throw table.error("node " + nodeId + " is listed twice");
                 }

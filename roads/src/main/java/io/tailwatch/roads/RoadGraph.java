@@ -167,6 +167,11 @@ public final class RoadGraph {
         return lengthsDm.get(edge);
     }
 
+    /** The great-circle distance between an edge's nodes. */
+    public double straightMetres(int edge) {
+        return Earth.metres(lat(from(edge)), lon(from(edge)), lat(to(edge)), lon(to(edge)));
+    }
+
     public int firstArc(int node) {
         return firstArc.get(node);
     }

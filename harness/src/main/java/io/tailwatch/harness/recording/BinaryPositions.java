@@ -16,7 +16,8 @@ import java.util.TreeMap;
 /** Reads {@code positions.bin}, holding one tick in memory at a time. */
 final class BinaryPositions implements Positions {
     private final TreeMap<Long, Integer> batchesByTick = new TreeMap<>();
-    private final InputStream stream;
+    private final Path file;
+    private InputStream stream;
     private long count;
 
     BinaryPositions(Path file) throws IOException {
@@ -26,7 +27,18 @@ final class BinaryPositions implements Positions {
         try (FileChannel channel = FileChannel.open(file)) {
             survey(file, channel);
         }
-        stream = new BufferedInputStream(Files.newInputStream(file), 1 << 16);
+        this.file = file;
+        stream = open(file);
+    }
+
+    private static InputStream open(Path file) throws IOException {
+        return new BufferedInputStream(Files.newInputStream(file), 1 << 16);
+    }
+
+    @Override
+    public void rewind() throws IOException {
+        stream.close();
+        stream = open(file);
     }
 
     /** Hops from header to header, so that a damaged file is refused before any server starts. */

@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 
 /** Reads {@code positions.csv}. Its rows may come in any order, so all are held in memory, 16 to 32 bytes each. */
@@ -24,6 +25,8 @@ final class CsvPositions implements Positions {
     private final Long2ObjectMap<PositionBatch.Builder> byTick = new Long2ObjectOpenHashMap<>();
     private final long[] ticks;
     private final long count;
+    private long offRoad;
+    private long swapped;
 
     CsvPositions(Path file, RoadGraph graph) {
         try (CsvTable table = CsvTable.open(file)) {
@@ -69,7 +72,7 @@ final class CsvPositions implements Positions {
             fixes.add(new Fix(
                     table.integer(tick, 0, MAX_TICK),
                     table.integer(vehicle, 0, Long.MAX_VALUE),
-                    table.decimal(lat, -90, 90),
+                    table.latitude(lat),
                     table.decimal(lon, -180, 180)));
             if (fixes.size() == ROWS_SNAPPED_TOGETHER) {
                 addSnapped(fixes, snapper, graph);
@@ -87,6 +90,8 @@ final class CsvPositions implements Positions {
             Fix fix = fixes.get(i);
             if (points[i] == Point.NONE) {
                 batchOf(fix.tick()).add(fix.vehicle(), NOWHERE, NOWHERE);
+                offRoad++;
+                swapped += snapper.snap(fix.lon(), fix.lat()) == Point.NONE ? 0 : 1;
             } else {
                 batchOf(fix.tick()).add(fix.vehicle(), graph.edgeId(Point.edge(points[i])), Point.offset(points[i]));
             }
@@ -105,8 +110,31 @@ final class CsvPositions implements Positions {
 
     @Override
     public PositionBatch read(long tick) {
-        return Objects.requireNonNullElseGet(byTick.remove(tick), () -> new PositionBatch.Builder(tick))
+        return Objects.requireNonNullElseGet(byTick.get(tick), () -> new PositionBatch.Builder(tick))
                 .build();
+    }
+
+    @Override
+    public void rewind() {}
+
+    @Override
+    public String whyInvalid() {
+        if (offRoad == 0) {
+            return Positions.super.whyInvalid();
+        }
+        String swap = swapped == 0
+                ? "."
+                : String.format(
+                        Locale.ROOT,
+                        "; %,d of them would be on one if lat and lon were swapped, here or in nodes.csv.",
+                        swapped);
+        return String.format(
+                Locale.ROOT,
+                "%,d of %,d rows are over %.0f m from every road%s",
+                offRoad,
+                count,
+                Snapper.REACH_METRES,
+                swap);
     }
 
     @Override

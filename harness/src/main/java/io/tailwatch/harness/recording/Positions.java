@@ -26,6 +26,14 @@ public interface Positions extends AutoCloseable {
     /** The positions of a tick, perhaps none. Ask for rising ticks, and skip none of {@link #ticks}. */
     PositionBatch read(long tick) throws IOException;
 
+    /** Lets {@link #read} start again from the first tick. */
+    void rewind() throws IOException;
+
+    /** A sentence on why positions of this file are on no road. */
+    default String whyInvalid() {
+        return "An edge id is unknown or an offset is off its edge: the recording may be for another graph, or in another unit.";
+    }
+
     @Override
     void close() throws IOException;
 }

@@ -183,7 +183,16 @@ public final class CsvTable implements AutoCloseable {
         } catch (NumberFormatException _) {
             // Reported below, like a value out of range.
         }
-        throw badField(column, "a number from " + min + " to " + max);
+        throw badField(column, Double.isInfinite(max) ? "a number" : "a number from " + min + " to " + max);
+    }
+
+    /** Degrees north. A value that only a longitude can have is named as a likely swap. */
+    public double latitude(int column) {
+        double degrees = decimal(column, Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
+        if (Math.abs(degrees) > 90) {
+            throw badField(column, "from -90 to 90" + (Math.abs(degrees) <= 180 ? "; lat and lon may be swapped" : ""));
+        }
+        return degrees;
     }
 
     /** Decimal metres as decimetres, rounded half up. The value may be negative. */

@@ -1,6 +1,7 @@
 package io.tailwatch.roads.distance;
 
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.roads.GraphCheck;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
 import java.lang.foreign.MemorySegment;
@@ -52,7 +53,10 @@ public final class RoadIndexes {
             MemorySegment image = read(graphFolder, fingerprint).image();
             store.allocate(Section.GRAPH, image.byteSize()).copyFrom(image);
         });
-        return new RoadGraph(Objects.requireNonNull(cached.get(Section.GRAPH)));
+        RoadGraph graph = new RoadGraph(Objects.requireNonNull(cached.get(Section.GRAPH)));
+        // The image may have been made for another folder, whose owner waived a check.
+        GraphCheck.requireAll(graphFolder, graph);
+        return graph;
     }
 
     private static RoadGraph read(Path graphFolder, String fingerprint) {

@@ -2,9 +2,10 @@ package io.tailwatch.roads.osm;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
-/** Decides from its tags whether a way is a road that cars may use. */
+/** Decides from its tags whether a way is a road that cars or taxis may use. */
 final class CarRoads {
     private static final Set<String> KINDS = Set.of(
             "motorway",
@@ -22,22 +23,40 @@ final class CarRoads {
             "living_street",
             "service",
             "road");
-    private static final List<String> ACCESS_KEYS_NARROWEST_FIRST =
-            List.of("motorcar", "motor_vehicle", "vehicle", "access");
+    /** These are closed unless a tag lets taxis in. */
+    private static final Set<String> KINDS_FOR_TAXIS = Set.of("busway", "pedestrian");
+
+    // Access keys, narrowest first.
+    private static final List<String> CAR_KEYS = List.of("motorcar", "motor_vehicle", "vehicle", "access");
+    private static final List<String> TAXI_KEYS = List.of("taxi", "psv");
+
     /** Private roads are not among these: residents and taxis drive there, and their positions need a road. */
     private static final Set<String> CLOSED = Set.of("no", "agricultural", "forestry", "emergency");
 
     private CarRoads() {}
 
     static boolean includes(Map<String, String> tags) {
-        if (!KINDS.contains(tags.getOrDefault("highway", "")) || "yes".equals(tags.get("area"))) {
-            return false;
-        }
-        for (String key : ACCESS_KEYS_NARROWEST_FIRST) {
+        String kind = tags.getOrDefault("highway", "");
+        boolean forTaxis = isOpen(tags, TAXI_KEYS).orElse(false);
+        boolean open = KINDS.contains(kind)
+                ? forTaxis || isOpen(tags, CAR_KEYS).orElse(true)
+                : forTaxis && KINDS_FOR_TAXIS.contains(kind);
+        return open && !"yes".equals(tags.get("area"));
+    }
+
+    /** What the narrowest key that the way has says. Open at some hours, or in one direction, is open. */
+    private static Optional<Boolean> isOpen(Map<String, String> tags, List<String> keys) {
+        for (String key : keys) {
+            for (String suffix : List.of(":conditional", ":forward", ":backward")) {
+                if (!CLOSED.contains(
+                        tags.getOrDefault(key + suffix, "no").split("@", 2)[0].strip())) {
+                    return Optional.of(true);
+                }
+            }
             if (tags.containsKey(key)) {
-                return !CLOSED.contains(tags.get(key));
+                return Optional.of(!CLOSED.contains(tags.get(key)));
             }
         }
-        return true;
+        return Optional.empty();
     }
 }

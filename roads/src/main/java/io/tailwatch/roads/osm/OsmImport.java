@@ -15,7 +15,8 @@ import java.util.Map;
 
 /**
  * The largest connected part of an extract's car roads, and what was left out. Nodes keep their OpenStreetMap ids,
- * and every bend is a node, so that the straight line between an edge's nodes follows the road.
+ * and every bend is a node, so that the straight line between an edge's nodes follows the road. {@link EdgeIds} gives
+ * the edges their lasting ids.
  *
  * @param otherWays paths, tracks, closed roads and other ways with a highway tag that cars do not use
  * @param cutSegments pieces of road with a node that the extract lacks
@@ -24,6 +25,9 @@ import java.util.Map;
 public record OsmImport(
         RoadGraph graph, int otherWays, int cutSegments, int islands, int islandNodes, int islandEdges) {
     private static final int MISSING = -1;
+
+    /** Editors cannot always put a node on longitude 180 itself. */
+    private static final double SEAM_METRES = 1;
 
     public static OsmImport read(Path file) {
         // Ways come after nodes, so two passes let all the nodes that are not on roads go by unkept.
@@ -48,6 +52,7 @@ public record OsmImport(
         if (builder.edgeCount() == 0) {
             throw new BadInputException(file + ": it holds no roads that are open to cars");
         }
+        nodes.joinAcrossAntimeridian();
         RoadGraph all = builder.build();
         Components parts = new Components(all);
         RoadGraph kept = GraphBuilder.subgraph(all, parts::inLargest);
@@ -90,6 +95,7 @@ public record OsmImport(
         /** For each node on a road, its number in the builder, or {@link #MISSING}. */
         final Long2IntOpenHashMap added = new Long2IntOpenHashMap();
 
+        private final List<Integer> onAntimeridian = new ArrayList<>();
         private final Path file;
         private final GraphBuilder builder;
 
@@ -110,7 +116,23 @@ public record OsmImport(
             if (Math.abs(lat) > 90 || Math.abs(lon) > 180) {
                 throw new BadInputException(file + ": node " + id + " is off the globe, at " + lat + ", " + lon);
             }
-            added.put(id, builder.addNode(id, Earth.roundDegrees(lat), Earth.roundDegrees(lon)));
+            int node = builder.addNode(id, Earth.roundDegrees(lat), Earth.roundDegrees(lon));
+            added.put(id, node);
+            if (Math.abs(lon) > 180 - SEAM_METRES / Earth.METRES_PER_DEGREE) {
+                onAntimeridian.add(node);
+            }
+        }
+
+        /** OpenStreetMap cuts a road at longitude 180, and gives each side a node of its own. */
+        void joinAcrossAntimeridian() {
+            for (int node : onAntimeridian) {
+                for (int other : onAntimeridian) {
+                    double metres = builder.straightMetres(node, other);
+                    if (node < other && metres <= 2 * SEAM_METRES) {
+                        builder.addEdge(builder.edgeCount(), node, other, (int) Math.round(10 * metres));
+                    }
+                }
+            }
         }
     }
 }

@@ -19,7 +19,7 @@ import java.util.Set;
 
 /** One pass over an OpenStreetMap PBF file. */
 final class PbfFile extends BinaryParser {
-    private static final Set<String> KNOWN_FEATURES = Set.of("OsmSchema-V0.6", "DenseNodes");
+    private static final Set<String> KNOWN_FEATURES = Set.of("OsmSchema-V0.6", "DenseNodes", "LocationsOnWays");
 
     interface Visitor {
         default void node(long id, double lat, double lon) {}
@@ -116,6 +116,20 @@ final class PbfFile extends BinaryParser {
                 nodeIds[i] = id;
             }
             visitor.way(tags, nodeIds);
+            parseLocations(way, nodeIds);
+        }
+    }
+
+    /** A file with locations on ways leaves out the nodes that have no tags. An unknown location is off the globe. */
+    private void parseLocations(Osmformat.Way way, long[] nodeIds) {
+        long lat = 0;
+        long lon = 0;
+        for (int i = 0; i < way.getLatCount(); i++) {
+            lat += way.getLat(i);
+            lon += way.getLon(i);
+            if (Math.abs(parseLat(lat)) <= 90) {
+                visitor.node(nodeIds[i], parseLat(lat), parseLon(lon));
+            }
         }
     }
 

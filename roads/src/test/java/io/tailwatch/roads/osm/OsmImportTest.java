@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OsmImportTest {
     private final Path file;
@@ -50,6 +52,63 @@ class OsmImportTest {
                 .containsExactlyInAnyOrder(1112, 1112, 1112, 5560);
         assertThat(result).isEqualTo(new OsmImport(graph, 3, 1, 1, 2, 1));
         assertThat(result.leftOut()).contains("3 ways that cars do not use");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "highway=tertiary motor_vehicle=no taxi=yes, true",
+        "highway=service access=no psv=designated, true",
+        "highway=pedestrian taxi=yes, true",
+        "highway=busway psv=yes, true",
+        "highway=residential access=no taxi:conditional=yes@(22:00-06:00), true",
+        "highway=residential motor_vehicle:forward=yes motor_vehicle=no, true",
+        "highway=residential taxi=no, true",
+        "highway=service access=no psv=yes taxi=no, false",
+        "highway=service access=no bus=yes, false",
+        "highway=service access=no motorcar:conditional=no@wet, false",
+        "highway=busway, false"
+    })
+    void keepsStreetsThatTaxisMayUse(String tags, boolean kept) throws IOException {
+        way("highway=residential", 1, 2);
+        way(tags, 2, 3);
+        save("DenseNodes");
+        assertThat(OsmImport.read(file).graph().edgeCount()).isEqualTo(kept ? 2 : 1);
+    }
+
+    @Test
+    void readsLocationsOnWays() throws IOException {
+        way("highway=residential", 1, 20, 21, 22);
+        locate(43.001, 7, 43.001, 7.001, 43.002, 7.001, 214.7483647, 214.7483647);
+        save("DenseNodes");
+        OsmImport result = OsmImport.read(file);
+        assertThat(IntStream.range(0, 2).map(result.graph()::lengthDm)).containsExactlyInAnyOrder(813, 1112);
+        assertThat(result.cutSegments()).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"180, -180", "179.9999999, -179.9999999"})
+    void joinsARoadThatIsCutAtTheAntimeridian(double west, double east) throws IOException {
+        way("highway=primary", 20, 21);
+        locate(66, 179.99, 66, west);
+        way("highway=primary", 22, 23, 24);
+        locate(66, east, 66, -179.99, 66.001, east);
+        save("DenseNodes");
+        RoadGraph graph = OsmImport.read(file).graph();
+        assertThat(graph.nodeCount()).isEqualTo(5);
+        assertThat(IntStream.range(0, graph.edgeCount()).map(graph::lengthDm))
+                .containsExactlyInAnyOrder(4523, 0, 4523, 4657);
+    }
+
+    /** Puts latitudes and longitudes, in turn, on the last way. */
+    private void locate(double... degrees) {
+        Osmformat.Way.Builder way = ways.getWays(ways.getWaysCount() - 1).toBuilder();
+        long[] units = Arrays.stream(degrees)
+                .mapToLong(value -> Math.round(value * 1e7))
+                .toArray();
+        for (int i = 0; i < units.length; i += 2) {
+            way.addLat(units[i] - (i == 0 ? 0 : units[i - 2])).addLon(units[i + 1] - (i == 0 ? 0 : units[i - 1]));
+        }
+        ways.setWays(ways.getWaysCount() - 1, way);
     }
 
     @Test

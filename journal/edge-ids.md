@@ -1,0 +1,31 @@
+# Edge ids that outlast an extract
+
+## The problem
+
+An import numbered its edges from 0 in map order. Removing one way from Baltimore changed 32% of the ids. Every old id was still some edge's, so
+a sender with the old graph was not refused: 20% of first places changed, all marked exact. The manual warned of it, which helped nobody.
+
+## Options
+
+| Option | Why not, or not alone |
+| --- | --- |
+| Senders state the graph's fingerprint | Certain, but only if required, which breaks every sender and the binary format. Every sender must also switch at the same moment. |
+| OpenStreetMap's way id and the segment's place in it | Does not fit 31 bits, and splitting or reversing a way changes it though the road is the same. |
+| Carry ids over from the earlier graph and count on from the highest | Certain, but only for those who pass the earlier graph. Importing into a new folder is the natural thing to do, and would stay wrong. |
+| A hash of the two end nodes | Needs no history, but 31 bits collide: a million edges have about 250 colliding pairs. |
+| **The hash, and the earlier graph where there is one** | Chosen |
+
+Only the last was built; the figures here are arithmetic.
+
+## Details that matter
+
+- **A contested id goes to neither road.** With "first wins, second tries again", demolishing the winner hands its id to the loser, and building a
+  rival can take an id from a road. When both try again, the id becomes unknown instead, which senders see.
+- **What is left without history** is a road demolished and another built, between two extracts, with one hash. For 10,000 of each that is one id
+  in 20 such updates, and it matters only if a sender still reports on the demolished road. `issued-ids.csv` removes even that. The earlier graph
+  alone would not: it has forgotten the ids that it retired itself.
+- **Ids start at 2^27**, so the counted ids of earlier imports are all refused, rather than nearly all.
+- **Offsets count from the lower node id**, as mappers reverse ways. A kept edge keeps its old direction instead.
+- **Two ways over the same two nodes are one edge.** They were two, of which snapping only ever chose one.
+
+A mapper who adds a bend replaces one edge by two, and the old id is refused. We do not try to map it to the pieces.

@@ -1,0 +1,172 @@
+package io.tailwatch.roads;
+
+import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.csv.CsvTable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Signs that a well-formed graph does not mean what it says. Each refuses the graph unless the folder's
+ * {@code accept.txt} names it. That file is no part of the fingerprint, so insisting never locks a cluster out of its data.
+ */
+public enum GraphCheck {
+    LENGTHS,
+    MIRRORS,
+    GEOMETRY;
+
+    private static final String ACCEPTED = "accept.txt";
+    private static final int SAMPLE_EDGES = 4096;
+
+    /** A position this far from its road's straight line may be nearer to another road. */
+    private static final double MAX_BEND_METRES = 10;
+
+    public String word() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    /** Records that the folder's graph is meant as it stands. */
+    public void waive(Path folder) throws IOException {
+        Files.writeString(
+                folder.resolve(ACCEPTED), "\n" + word() + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    }
+
+    /** The graph must be the folder's. On an ordinary one this reads a sample of edges and one line of the file. */
+    public static void requireAll(Path folder, RoadGraph graph) {
+        List<String> waived = waived(folder.resolve(ACCEPTED));
+        Path edges = folder.resolve(GraphFolder.EDGES);
+        for (GraphCheck check : values()) {
+            Optional<String> cause = waived.contains(check.word()) ? Optional.empty() : check.failure(edges, graph);
+            if (cause.isPresent()) {
+                throw new BadInputException("%s: %s. To use the graph as it is: tailwatch graph index %s --accept %s"
+                        .formatted(edges, cause.get(), folder, check.word()));
+            }
+        }
+    }
+
+    private static List<String> waived(Path file) {
+        try {
+            return Files.exists(file) ? List.of(Files.readString(file).split("\\s+")) : List.of();
+        } catch (IOException e) {
+            throw new BadInputException(file + ": cannot be read: " + e, e);
+        }
+    }
+
+    private Optional<String> failure(Path edges, RoadGraph graph) {
+        try (CsvTable table = CsvTable.open(edges)) {
+            return switch (this) {
+                case LENGTHS -> otherUnit(table, graph);
+                case MIRRORS -> mirroredRows(table, graph);
+                case GEOMETRY -> ignoredBends(table, graph);
+            };
+        }
+    }
+
+    private static int[] sample(RoadGraph graph) {
+        int size = Math.min(SAMPLE_EDGES, graph.edgeCount());
+        return IntStream.range(0, size)
+                .map(i -> (int) ((long) i * graph.edgeCount() / size))
+                .toArray();
+    }
+
+    /** Reads the lengths again, because degrees and kilometres lose their digits when rounded to decimetres. */
+    private static Optional<String> otherUnit(CsvTable table, RoadGraph graph) {
+        int[] sample = sample(graph);
+        long likeMetres = Arrays.stream(sample)
+                .filter(edge -> Math.abs(Math.log(graph.lengthDm(edge) / 10.0 / graph.straightMetres(edge))) < 0.7)
+                .count();
+        if (2 * likeMetres > sample.length) {
+            return Optional.empty();
+        }
+        LengthUnits units = new LengthUnits();
+        int id = table.column("id");
+        int length = table.column("length_m");
+        while (table.next()) {
+            int edge = edgeOf(table, id, graph);
+            units.add(
+                    table.decimal(length, -1, Double.MAX_VALUE),
+                    graph.straightMetres(edge),
+                    graph.lat(graph.from(edge)));
+        }
+        return units.plainUnit()
+                .map(unit ->
+                        "length_m must be metres, but against the straight lines between nodes it looks like " + unit);
+    }
+
+    /** Any parallel edges are valid, so it takes a directed graph's columns, or a good share of the rows, to refuse. */
+    private static Optional<String> mirroredRows(CsvTable table, RoadGraph graph) {
+        int[] sample = sample(graph);
+        int[] mirrored =
+                Arrays.stream(sample).filter(edge -> mirrorOf(edge, graph) >= 0).toArray();
+        boolean directed = Stream.of("reversed", "oneway", "osmid").anyMatch(table::has);
+        if (mirrored.length == 0 || (!directed && (mirrored.length < 8 || 4 * mirrored.length < sample.length))) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                ("%d%% of the rows are mirrored, such as edges %d and %d, as OSMnx lists a two-way street. Roads are undirected, "
+                                + "so vehicles side by side would be a street apart: keep one row of each pair")
+                        .formatted(
+                                Math.ceilDiv(100 * mirrored.length, sample.length),
+                                graph.edgeId(mirrored[0]),
+                                graph.edgeId(mirrorOf(mirrored[0], graph))));
+    }
+
+    /** An edge of the same length that runs the other way, or -1. */
+    private static int mirrorOf(int edge, RoadGraph graph) {
+        int from = graph.from(edge);
+        int to = graph.to(edge);
+        for (int arc = graph.firstArc(to);
+                from != to && graph.lengthDm(edge) > 0 && arc < graph.firstArc(to + 1);
+                arc++) {
+            int other = graph.arcEdge(arc);
+            if (graph.from(other) == to && graph.to(other) == from && graph.lengthDm(other) == graph.lengthDm(edge)) {
+                return other;
+            }
+        }
+        return -1;
+    }
+
+    /**
+     * Needs no parser for the column: a road of length L between ends c apart lies inside an ellipse, which reaches
+     * sqrt(L² - c²) / 2 from the straight line.
+     */
+    private static Optional<String> ignoredBends(CsvTable table, RoadGraph graph) {
+        Optional<String> name = Stream.of("geometry", "geom", "the_geom", "wkt")
+                .filter(table::has)
+                .findFirst();
+        if (name.isEmpty()) {
+            return Optional.empty();
+        }
+        int id = table.column("id");
+        int geometry = table.column(name.get());
+        while (table.next()) {
+            int edge = edgeOf(table, id, graph);
+            double length = graph.lengthDm(edge) / 10.0;
+            // Lengths on the ellipsoid differ from those on the sphere by up to 0.6%.
+            double chord = 1.006 * graph.straightMetres(edge);
+            boolean straight = table.text(geometry).matches("|[^,]*\\([^,]*,[^,]*");
+            if (!straight && length * length - chord * chord > 4 * MAX_BEND_METRES * MAX_BEND_METRES) {
+                return Optional.of(
+                        ("edge %d has a curved %s, but lat and lon snap to the straight line between an edge's nodes, so they "
+                                        + "would miss the road: make every bend a node (in OSMnx, simplify=False)")
+                                .formatted(graph.edgeId(edge), name.get()));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static int edgeOf(CsvTable table, int idColumn, RoadGraph graph) {
+        int edge = graph.edgeIndex((int) table.integer(idColumn, 0, Integer.MAX_VALUE));
+        if (edge < 0) {
+            throw table.error("the graph changed while it was being read");
+        }
+        return edge;
+    }
+}
