@@ -4,11 +4,8 @@ import io.tailwatch.paths.VehiclePath;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.roads.distance.RoadIndex;
-import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The best engine we could make that searches afresh in every tick. It has all of {@link PredictingEngine}'s storage,
@@ -23,6 +20,7 @@ public final class SearchingEngine implements Engine {
     private final Horizon horizon;
     private final PathStore paths;
     private final PathIndex index;
+    private final Forest forest;
     private final LongAdder lookups = new LongAdder();
 
     @SuppressWarnings("ThreadLocalUsage") // Each engine's searches hold its own paths.
@@ -32,15 +30,18 @@ public final class SearchingEngine implements Engine {
         horizon = Horizon.of(window);
         paths = new PathStore(window.size());
         index = new PathIndex(roads, horizon, paths);
+        forest = new Forest(roads, paths, index, horizon);
         scratches = ThreadLocal.withInitial(() -> new Scratch(
-                new Search(roads, paths, index, horizon, GUARD), new Forecast(paths, horizon, new long[0])));
+                new Search(roads, paths, index, forest, GUARD, Search.FARTHEST_DM),
+                new Forecast(paths, horizon, 1, new long[0])));
     }
 
     @Override
     public Watch watch(int k, long[] leftOut) {
         return new Watch() {
             private long expected = Forecast.UNKNOWN;
-            private @Nullable Strays strays;
+            private int forestNanos;
+            private int[] lastBest = {};
 
             @Override
             public Matches search(int riderSlot, long limitDm) {
@@ -56,13 +57,17 @@ public final class SearchingEngine implements Engine {
                 Search search = scratches.get().search;
                 Forecast forecast = scratches.get().forecast;
                 forecast.forget();
-                forecast.setStrays(strays);
+                forecast.k = k;
+                forecast.forestNanos = forestNanos;
+                forecast.lastBest = lastBest;
+                forecast.retryGeneration = 0;
                 forecast.expected = expected;
                 forecast.leftOut = leftOut;
                 forecast.rider.become(riderSlot, riderPoints);
-                Matches matches = Objects.requireNonNull(search.run(forecast, k, limitDm, Budget.unlimited()));
+                Matches matches = search.run(forecast, limitDm);
                 expected = forecast.expected;
-                strays = forecast.strays;
+                forestNanos = forecast.forestNanos;
+                lastBest = forecast.lastBest;
                 lookups.add(search.takeLookups());
                 return matches;
             }
@@ -100,11 +105,14 @@ public final class SearchingEngine implements Engine {
     @Override
     public void endLoad(Workers workers) {
         index.update(workers);
+        forest.follow(workers);
     }
 
     @Override
     public void plan(Workers workers, BooleanSupplier hurry) {
-        index.advance(workers);
+        if (index.advance(workers)) {
+            forest.follow(workers);
+        }
     }
 
     @Override
@@ -134,7 +142,7 @@ public final class SearchingEngine implements Engine {
 
     @Override
     public float[] predictedCosts() {
-        return Costs.predict(paths, index, horizon, List.of());
+        return Costs.predict(paths, horizon, new Tracker[0]);
     }
 
     @Override

@@ -1,7 +1,5 @@
 package io.tailwatch.matching;
 
-import io.tailwatch.model.Query;
-import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -12,13 +10,11 @@ import org.jspecify.annotations.Nullable;
 final class Convoy {
     private final PathStore paths;
     private final PathIndex index;
-    private final int window;
     private final Search search;
     private final Prefetch prefetch = new Prefetch();
 
     // Those under way.
     private final Forecast[] forecasts = new Forecast[Search.MOST_TOGETHER];
-    private final int[] ks = new int[Search.MOST_TOGETHER];
     private final @Nullable Matches[] found = new Matches[Search.MOST_TOGETHER];
 
     // By seat, since the last call to searchAhead.
@@ -27,10 +23,9 @@ final class Convoy {
     private @Nullable Matches[] answers = {};
     private long answersLoad;
 
-    Convoy(PathStore paths, PathIndex index, int window, Search search) {
+    Convoy(PathStore paths, PathIndex index, Search search) {
         this.paths = paths;
         this.index = index;
-        this.window = window;
         this.search = search;
     }
 
@@ -58,12 +53,11 @@ final class Convoy {
                     tracker.seat = first + size;
                     seated[tracker.seat] = tracker;
                     riderSlots[tracker.seat] = tracker.forecast().rider.slot();
-                    ks[size] = tracker.k();
                     forecasts[size++] = tracker.forecast();
                 }
             }
             try {
-                search.runTogether(forecasts, ks, size, budget(size, () -> false), found);
+                search.runTogether(forecasts, size, found);
                 System.arraycopy(found, 0, answers, first, size);
             } finally {
                 for (; size > 0; size--) {
@@ -82,7 +76,7 @@ final class Convoy {
         return found && answersLoad == paths.loads() ? answers[seat] : null;
     }
 
-    /** For trackers that were searched in the loaded tick, the last of its epoch. A costly plan is left to the search. */
+    /** For trackers that were searched in the loaded tick, the last of its epoch. */
     void plan(Tracker[] trackers, int from, int to, BooleanSupplier hurry) {
         touch(trackers, from, to, 0);
         long words = 0;
@@ -97,17 +91,11 @@ final class Convoy {
                 Tracker tracker = trackers[next];
                 Forecast forecast = tracker.forecast();
                 tracker.leaveEpoch();
-                if (forecast.rider.gone()) {
-                    continue;
-                }
-                if (forecast.ordinary()) {
-                    ks[size] = tracker.k();
+                if (!forecast.rider.gone() && forecast.ordinary()) {
                     forecasts[size++] = forecast;
-                } else {
-                    search.plan(forecast, new Budget(Budget.ordinaryWork(tracker.k(), window), hurry));
                 }
             }
-            search.planTogether(forecasts, size, budget(size, hurry));
+            search.planTogether(forecasts, size);
         }
     }
 
@@ -119,9 +107,8 @@ final class Convoy {
                     + trackers[i].forecast().rider.slot();
         }
         prefetch.keep(words);
-        Budget each = new Budget(Budget.ordinaryWork(Query.DEFAULT_K, window), () -> false);
         for (int i = from; i < to; i++) {
-            trackers[i].followLoad(search, each.renewed());
+            trackers[i].followLoad(search);
         }
     }
 
@@ -136,9 +123,5 @@ final class Convoy {
             words += forecast.pairs.touch(head) + paths.touchLatest(forecast.rider.slot());
         }
         prefetch.keep(words);
-    }
-
-    private Budget budget(int count, BooleanSupplier stop) {
-        return new Budget(Budget.ordinaryWork(Arrays.stream(ks, 0, count).max().orElse(1), window), stop);
     }
 }

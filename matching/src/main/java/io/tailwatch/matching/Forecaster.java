@@ -5,16 +5,11 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 
 /** Keeps a {@link Forecast} true as the index, the window and the rider move on. */
 final class Forecaster {
-
-    /** The mean distance to the k-th path from which a forecast is {@link Forecast#distant}. */
-    private static final long DISTANT_DM = 15_000;
-
     private final PathStore paths;
     private final PathIndex index;
     private final Horizon horizon;
     private final TermReader reader;
     private final Sketcher sketcher;
-    private final StrayBounds strayBounds;
     private final Collector collector;
     private final double guardMargin;
     private final Listing carried = new Listing();
@@ -28,26 +23,15 @@ final class Forecaster {
         this.index = index;
         this.horizon = horizon;
         this.reader = reader;
-        sketcher = new Sketcher(roads, horizon.period(), horizon.blocks());
-        strayBounds = new StrayBounds(roads, paths, index, horizon, reader);
-        collector = new Collector(
-                paths, index, strayBounds, new RiderEnds(paths, index, horizon.window(), roads.landmarks()), reader);
+        sketcher = new Sketcher(roads, index.sketches().scale(), horizon.blocks(), horizon.keyTicks());
+        collector = new Collector(paths, index);
     }
 
     /** Carries the forecast over to the loaded tick. */
     void catchUp(Forecast forecast) {
-        Strays strays = forecast.strays;
         if (forecast.generation != index.generation()) {
             alone[0] = forecast;
             nextGeneration(alone, 1);
-        } else if (strays != null && strayBounds.anyLeft(strays)) {
-            inspectRider(forecast);
-        } else if (forecast.distant && forecast.collectedTick != paths.tick()) {
-            forecast.dropSleepers();
-            if (strays != null) {
-                // After a jump each new point is one more stray, and a collection that missed it would be wasted.
-                inspectRider(forecast);
-            }
         } else if (forecast.gridsSeen < index.grids().size() && forecast.guard != Forecast.UNKNOWN) {
             collector.admit(forecast);
         }
@@ -67,11 +51,8 @@ final class Forecaster {
             sketchRider(forecast);
             forecast.generation = index.generation();
             forecast.epoch = index.epoch();
-            forecast.frontier = null;
-            forecast.dropSleepers();
-            if (forecast.strays != null) {
-                inspectRider(forecast);
-            }
+            forecast.sleepers.clear();
+            forecast.guard = Forecast.UNKNOWN;
         }
     }
 
@@ -100,29 +81,8 @@ final class Forecaster {
         }
     }
 
-    /** Looks for strays afresh. A steady rider never pays for this: it is done when a guard fails or strays change. */
-    void inspectRider(Forecast forecast) {
-
-        Strays found = strayBounds.find(forecast.rider, sketcher);
-        if (found != null || forecast.strays != null) {
-            forecast.setStrays(found);
-        }
-    }
-
     /** Collects sleepers for a k-th score that the guard does not reach. */
     void widen(Forecast forecast, long guess) {
-        Strays strays = forecast.strays;
-        forecast.distant = guess - forecast.strayWeight > DISTANT_DM * horizon.window()
-                || (strays != null && strays.ticks().length > horizon.period());
-        forecast.collectedTick = paths.tick();
-        collector.collect(forecast, guess, forecast.above(guess, guardMargin));
-    }
-
-    /** The part of the first sleeper's floor that holds for its key alone. */
-    long keyFloorOfFirst(Forecast forecast) {
-        Strays strays = forecast.strays;
-        return forecast.distant || (strays != null && strayBounds.anyInEnds(strays))
-                ? index.sketches().floor(forecast.sketch, forecast.sleepers.slot(0))
-                : forecast.sleepers.floor(0);
+        collector.collect(forecast, forecast.above(guess, guardMargin));
     }
 }

@@ -3,7 +3,6 @@ package io.tailwatch.matching;
 import io.tailwatch.paths.Workers;
 import java.util.Arrays;
 import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
 
 /** Slots by place: horizontal strips of equal height, each sorted by x. Never changed once it is in use. */
 final class Grid {
@@ -16,10 +15,8 @@ final class Grid {
     private final int stripShift;
     private final int[] stripStart;
     private final long[] entries;
-    private volatile @Nullable Bundles bundles;
 
     Grid(long[] unsorted, Workers workers) {
-        // A quarter of the root of the count makes a small bundle about as tall as it is wide.
         int stripBits = Math.max(0, (Integer.SIZE - Integer.numberOfLeadingZeros(unsorted.length) + 1) / 2 - 2);
         int strips = 1 << stripBits;
         stripShift = Short.SIZE - stripBits;
@@ -58,6 +55,11 @@ final class Grid {
         return place & (SIDE - 1);
     }
 
+    /** On the axis where they differ more. */
+    static int apart(int place, int other) {
+        return Math.max(Math.abs(x(place) - x(other)), Math.abs(y(place) - y(other)));
+    }
+
     /** The place's rank on a Z-shaped curve, along which neighbours are mostly near each other. */
     static long curve(int place) {
         return Long.expand(x(place), 0x5555_5555L) | Long.expand(y(place), 0xAAAA_AAAAL);
@@ -87,14 +89,10 @@ final class Grid {
         return found >= 0 ? found : -found - 1;
     }
 
-    /** Made when a search first needs them, as most grids are never searched from afar. */
-    Bundles bundles(Sketches sketches) {
-        Bundles known = bundles;
-        if (known == null) {
-            known = new Bundles(this, sketches);
-            bundles = known;
-        }
-        return known;
+    int[] slots() {
+        int[] slots = new int[size()];
+        Arrays.setAll(slots, i -> slotOf(entries[i]));
+        return slots;
     }
 
     int end(int strip) {

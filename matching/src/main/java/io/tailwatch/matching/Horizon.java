@@ -1,6 +1,7 @@
 package io.tailwatch.matching;
 
 import io.tailwatch.paths.Window;
+import java.util.stream.IntStream;
 
 /**
  * How predictions divide the window. The <em>key</em> is {@code blocks} whole blocks of {@code period} ticks that end
@@ -8,6 +9,8 @@ import io.tailwatch.paths.Window;
  * those that have come since. The key stays in the window until the head holds {@code lastHead()} ticks.
  */
 record Horizon(int window, int period, int blocks) {
+    static final int USUAL_WINDOW = 60;
+
     /** A window of one tick has no past to predict from, so its key is the loaded tick itself. */
     static Horizon of(Window window) {
         return new Horizon(window.size(), window.period(), Math.max(1, window.keyTicks() / window.period()));
@@ -17,8 +20,13 @@ record Horizon(int window, int period, int blocks) {
         return blocks * period;
     }
 
+    /** The tail and the head together. */
+    int endTicks() {
+        return window - keyTicks();
+    }
+
     int lastHead() {
-        return Math.min(period, window - keyTicks());
+        return Math.min(period, endTicks());
     }
 
     /** The earliest epoch whose key lies in this tick's window. */
@@ -29,5 +37,9 @@ record Horizon(int window, int period, int blocks) {
     /** Where a block of the epoch's key, 0 being the oldest, sits in a ring of blocks. */
     int ringPlace(long epoch, int block) {
         return Math.floorMod(epoch / period + block, blocks);
+    }
+
+    int[] ringPlaces(long epoch) {
+        return IntStream.range(0, blocks).map(block -> ringPlace(epoch, block)).toArray();
     }
 }

@@ -123,15 +123,6 @@ final class Pairs {
         table.add(STATE, pair, TAIL_READ);
     }
 
-    /** Makes the floors hold for pairs that were added but whose tails were then not read. */
-    void zeroUnreadTails() {
-        for (int pair = 0; pair < size; pair++) {
-            for (int row = FIRST_TAIL; row < firstBlock && !tailRead(pair); row++) {
-                table.set(row, pair, 0);
-            }
-        }
-    }
-
     /** Replaces the key's floor with its terms. */
     void setKey(int pair, long vehicle, long[] terms, int at, int period) {
         table.set(VEHICLE_LOW, pair, vehicle & 0xFFFF_FFFFL);
@@ -192,6 +183,10 @@ final class Pairs {
         }
         size = count;
         table.clear(FIRST_TAIL, firstBlock);
+    }
+
+    long bytes() {
+        return (long) rows * table.columns() * Integer.BYTES;
     }
 
     long touchSlots() {

@@ -95,9 +95,8 @@ final class PathIndex {
     private void draw(IntUnaryOperator slots, int count, int blocks) {
         int ticks = blocks * horizon.period();
         int from = tail() + horizon.keyTicks() - ticks;
-        int[] ringPlaces = new int[blocks];
-        Arrays.setAll(ringPlaces, block -> horizon.ringPlace(epoch, horizon.blocks() - blocks + block));
-        Sketcher sketcher = new Sketcher(roads, horizon.period(), SLOTS_PER_PASS * blocks);
+        int[] ringPlaces = Arrays.copyOfRange(horizon.ringPlaces(epoch), horizon.blocks() - blocks, horizon.blocks());
+        Sketcher sketcher = new Sketcher(roads, sketches.scale(), SLOTS_PER_PASS * blocks, SLOTS_PER_PASS * ticks);
         Prefetch prefetch = new Prefetch();
         int[] pass = new int[SLOTS_PER_PASS];
         for (int done = 0; done < count; done += SLOTS_PER_PASS) {
@@ -109,7 +108,8 @@ final class PathIndex {
             for (int i = 0; i < size; i++) {
                 paths.copy(pass[i], from, ticks, sketcher.points(), i * ticks);
             }
-            sketcher.sum(size * blocks);
+            sketcher.fetch(size * blocks, horizon.period(), true);
+            sketcher.summarise(0, size * blocks, horizon.period());
             for (int i = 0; i < size; i++) {
                 for (int block = 0; block < blocks; block++) {
                     sketches.draw(pass[i], ringPlaces[block], sketcher, i * blocks + block);
@@ -136,6 +136,10 @@ final class PathIndex {
     /** How many ticks of the window come before the key. */
     int tail() {
         return horizon.window() - horizon.keyTicks() - head();
+    }
+
+    Horizon horizon() {
+        return horizon;
     }
 
     long epoch() {

@@ -8,16 +8,15 @@ import io.tailwatch.roads.distance.RoadIndex;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Matches by lower-bound prediction. Once an epoch each watch collects the few paths that could enter its result
  * before the next, each with a floor under its score. In each tick it reads distances only for those whose floor the
- * k-th score has reached. docs/matching.md has the whole argument.
+ * k-th score has reached. Riders that this does not suit are searched for in a {@link Forest}.
+ * docs/matching.md has the whole argument.
  */
 public final class PredictingEngine implements Engine {
     /** How far above its expected k-th score a watch sets its guard. */
@@ -29,6 +28,8 @@ public final class PredictingEngine implements Engine {
     private final Horizon horizon;
     private final PathStore paths;
     private final PathIndex index;
+    private final Forest forest;
+    private final long farthestDm;
     private final Trackers trackers;
     private final LongAdder lookups = new LongAdder();
 
@@ -36,9 +37,16 @@ public final class PredictingEngine implements Engine {
     private final Map<Thread, Convoy> convoys = new ConcurrentHashMap<>();
 
     public PredictingEngine(RoadIndex roads, Window window) {
+        this(roads, window, Search.FARTHEST_DM);
+    }
+
+    /** With a negative distance it predicts nothing, and searches the forest for every rider. */
+    PredictingEngine(RoadIndex roads, Window window, long farthestDm) {
+        this.farthestDm = farthestDm;
         horizon = Horizon.of(window);
         paths = new PathStore(window.size());
         index = new PathIndex(roads, horizon, paths);
+        forest = new Forest(roads, paths, index, horizon);
         trackers = new Trackers(paths, horizon);
         this.roads = roads;
     }
@@ -47,7 +55,7 @@ public final class PredictingEngine implements Engine {
         Convoy convoy = convoys.get(Thread.currentThread());
         if (convoy == null) {
             convoys.keySet().removeIf(thread -> !thread.isAlive());
-            convoy = new Convoy(paths, index, horizon.window(), new Search(roads, paths, index, horizon, GUARD));
+            convoy = new Convoy(paths, index, new Search(roads, paths, index, forest, GUARD, farthestDm));
             convoys.put(Thread.currentThread(), convoy);
         }
         return convoy;
@@ -81,6 +89,7 @@ public final class PredictingEngine implements Engine {
     @Override
     public void endLoad(Workers workers) {
         index.update(workers);
+        forest.follow(workers);
         if (paths.reloaded()) {
             Tracker[] all = trackers.all();
             inRuns(all.length, workers, (convoy, from, to) -> convoy.followLoad(all, from, to));
@@ -92,6 +101,7 @@ public final class PredictingEngine implements Engine {
         if (hurry.getAsBoolean() || !index.advance(workers)) {
             return;
         }
+        forest.follow(workers);
         // Neighbours look at the same paths and roads, which are then still in the cache.
         Tracker[] active = Arrays.stream(trackers.all())
                 .filter(tracker -> tracker.searchedTick() == paths.tick())
@@ -162,7 +172,12 @@ public final class PredictingEngine implements Engine {
 
     @Override
     public float[] predictedCosts() {
-        return Costs.predict(paths, index, horizon, List.of(trackers.all()));
+        return Costs.predict(paths, horizon, trackers.all());
+    }
+
+    @Override
+    public long bytes() {
+        return Costs.bytes(paths, index, trackers.all()) + forest.bytes();
     }
 
     @Override
@@ -184,39 +199,31 @@ public final class PredictingEngine implements Engine {
 
         @Override
         public Matches search(int riderSlot, long limitDm) {
-            return Objects.requireNonNull(search(riderSlot, limitDm, Budget.unlimited()));
+            return search(riderSlot, Rider.NO_POINTS, limitDm);
         }
 
         @Override
         public Matches search(long[] riderPoints, long limitDm) {
-            return Objects.requireNonNull(search(riderPoints, limitDm, Budget.unlimited()));
+            return search(ABSENT, riderPoints, limitDm);
         }
 
-        @Override
-        public @Nullable Matches search(int riderSlot, long limitDm, Budget budget) {
-            return search(riderSlot, Rider.NO_POINTS, limitDm, budget);
-        }
-
-        @Override
-        public @Nullable Matches search(long[] riderPoints, long limitDm, Budget budget) {
-            return search(ABSENT, riderPoints, limitDm, budget);
-        }
-
-        private @Nullable Matches search(int riderSlot, long[] riderPoints, long limitDm, Budget budget) {
+        private Matches search(int riderSlot, long[] riderPoints, long limitDm) {
             Convoy convoy = ownConvoy();
             Matches matches = riderSlot == ABSENT ? null : convoy.take(tracker, riderSlot);
             if (matches == null) {
-                matches = tracker.search(convoy.search(), riderSlot, riderPoints, limitDm, budget);
+                matches = tracker.search(convoy.search(), riderSlot, riderPoints, limitDm);
                 lookups.add(convoy.search().takeLookups());
             } else {
                 matches = matches.within(limitDm);
             }
-            if (matches != null) {
-                answeredLoad = paths.loads();
-                int k = tracker.k();
-                bar = matches.size() == k ? matches.scoresDm()[k - 1] : Math.min(limitDm, Forecast.HIGHEST);
-            }
+            answeredLoad = paths.loads();
+            bar = matches.bar(tracker.k(), Math.min(limitDm, Forecast.HIGHEST));
             return matches;
+        }
+
+        @Override
+        public int extraNanos() {
+            return tracker.forecast().forestNanos;
         }
 
         @Override

@@ -7,6 +7,7 @@ package io.tailwatch.matching;
  */
 final class Prefetch {
     static final int LONGS_PER_LINE = 8;
+    static final int SHORTS_PER_LINE = 32;
 
     @SuppressWarnings("UnusedVariable")
     private long sum;

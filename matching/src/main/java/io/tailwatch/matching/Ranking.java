@@ -7,9 +7,15 @@ import java.util.Arrays;
 final class Ranking {
     private final long[] vehicles = new long[Query.MAX_K + 1];
     private final long[] scores = new long[Query.MAX_K + 1];
+    private final int[] slots = new int[Query.MAX_K + 1];
+    private final PathStore paths;
     private int k;
     private int size;
     private long limit;
+
+    Ranking(PathStore paths) {
+        this.paths = paths;
+    }
 
     void reset(int k, long limit) {
         this.k = k;
@@ -17,7 +23,7 @@ final class Ranking {
         size = 0;
     }
 
-    void offer(long vehicle, long score) {
+    void offer(long vehicle, int slot, long score) {
         if (score > bar() || vehicle == Pairs.LEFT_OUT) {
             return;
         }
@@ -25,9 +31,11 @@ final class Ranking {
         for (; at > 0 && (scores[at - 1] > score || (scores[at - 1] == score && vehicles[at - 1] > vehicle)); at--) {
             scores[at] = scores[at - 1];
             vehicles[at] = vehicles[at - 1];
+            slots[at] = slots[at - 1];
         }
         scores[at] = score;
         vehicles[at] = vehicle;
+        slots[at] = slot;
         size = Math.min(k, size + 1);
     }
 
@@ -40,7 +48,15 @@ final class Ranking {
         return size == k ? scores[k - 1] : limit;
     }
 
+    int[] slots() {
+        return Arrays.copyOf(slots, size);
+    }
+
     Matches matches() {
-        return size == 0 ? Matches.NONE : new Matches(Arrays.copyOf(vehicles, size), Arrays.copyOf(scores, size));
+        int[] silentTicks = new int[size];
+        for (int i = 0; i < size; i++) {
+            silentTicks[i] = paths.silentTicks(slots[i]);
+        }
+        return new Matches(Arrays.copyOf(vehicles, size), Arrays.copyOf(scores, size), silentTicks);
     }
 }

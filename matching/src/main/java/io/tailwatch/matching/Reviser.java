@@ -25,8 +25,7 @@ final class Reviser {
 
     /**
      * Takes in the last load, and returns the lowest floor, before or after, of the pairs that it changed or removed and
-     * the paths that it added. Any other path that it changed was ruled out without its newest point, unless
-     * {@link Forecast#floorsCount}. So an answer whose k-th score is lower still stands.
+     * the paths that it added. Any other path that it changed was ruled out without its newest point. So an answer whose k-th score is lower still stands.
      */
     long followLoad(Forecast forecast) {
         int slot = forecast.rider.slot();
@@ -38,12 +37,6 @@ final class Reviser {
             return EVERYTHING;
         }
         long lowest = followPairs(forecast);
-        if (forecast.floorsCount(paths.tick())) {
-            if (!paths.amended().isEmpty()) {
-                forecast.dropSleepers();
-            }
-            return EVERYTHING;
-        }
         if (forecast.gridsSeen < index.grids().size()) {
             forecaster.catchUp(forecast);
             lowest = Math.min(lowest, Math.min(forecast.guard + 1, forecast.sleepers.floor(0)));
@@ -62,10 +55,6 @@ final class Reviser {
             }
         }
         reader.correctNewest(forecast, wrong, count, before, pathsToo);
-        if (forecast.floorsCount(paths.tick())) {
-            forecast.dropSleepers();
-            forecaster.inspectRider(forecast);
-        }
     }
 
     private long followPairs(Forecast forecast) {

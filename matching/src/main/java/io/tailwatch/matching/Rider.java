@@ -31,10 +31,6 @@ final class Rider {
         return slot != Engine.ABSENT && !paths.holds(slot);
     }
 
-    long point(int index) {
-        return slot == Engine.ABSENT ? remote[index] : paths.point(slot, index);
-    }
-
     long latest() {
         return slot == Engine.ABSENT ? remote[remote.length - 1] : paths.latest(slot);
     }

@@ -6,7 +6,8 @@ import io.tailwatch.roads.distance.RoadIndex;
 
 /**
  * A few bytes about each path's key, from which a pair's floor follows without a single road distance. For each block
- * it holds every landmark lane's sum, and the mean place on the {@link Plane}, all cut down to 16 bits.
+ * it holds the mean of every landmark lane, the <em>span</em> between any lane's lowest and highest values, and the
+ * mean place on the {@link Plane}, all in the 16 bits of a {@link Scale}.
  */
 final class Sketches {
     /** A rider's sketch. */
@@ -15,7 +16,7 @@ final class Sketches {
         private int centre;
 
         Sketch(Horizon horizon) {
-            lanes = new short[horizon.blocks() * Landmarks.LANES + LaneGaps.PADDING];
+            lanes = new short[size(horizon.blocks()) + LaneGaps.PADDING];
         }
 
         int centre() {
@@ -23,89 +24,99 @@ final class Sketches {
         }
     }
 
-    /** A lane's unit for each tick of a block, at most. Gaps of up to 2^15 units, 50 km or more, do not wrap. */
-    private static final int LANE_UNIT_DM = 31;
-
     private final short[][] lanes = new short[PathStore.MAX_CHUNKS][];
     private final int[][] places = new int[PathStore.MAX_CHUNKS][];
     private final Horizon horizon;
 
     private final int blocks;
     private final int size;
-    private final int laneShift;
-    private final int placeShift;
+    private final Scale scale;
 
     Sketches(RoadIndex roads, Horizon horizon) {
         this.horizon = horizon;
-
         blocks = horizon.blocks();
-        size = blocks * Landmarks.LANES;
-        laneShift = Math.min(Short.SIZE, 31 - Integer.numberOfLeadingZeros(horizon.period() * LANE_UNIT_DM));
-        placeShift = Math.max(0, Integer.numberOfTrailingZeros(roads.plane().side()) - Short.SIZE);
+        size = size(blocks);
+        scale = Scale.of(roads, horizon.period());
+    }
+
+    /** A sketch has every block of its first lane, then of its second, and so on, and then the spans. */
+    static int size(int blocks) {
+        return blocks * (Landmarks.LANES + 1);
     }
 
     void reserve(int slotCount) {
         for (int chunk = PathStore.chunk(slotCount + PathStore.CHUNK_SLOTS - 1) - 1;
                 chunk >= 0 && lanes[chunk] == null;
                 chunk--) {
-            lanes[chunk] = newShelf(PathStore.CHUNK_SLOTS);
+            lanes[chunk] = new short[PathStore.CHUNK_SLOTS * size + LaneGaps.PADDING];
             places[chunk] = new int[PathStore.CHUNK_SLOTS * blocks];
         }
     }
 
     /** Takes one block of a path from the sketcher. */
     void draw(int slot, int ringPlace, Sketcher sketcher, int block) {
-        int at = PathStore.within(slot) * blocks + ringPlace;
-        places[PathStore.chunk(slot)][at] =
-                drawBlock(sketcher, block, lanes[PathStore.chunk(slot)], PathStore.within(slot) * size + ringPlace);
+        sketcher.draw(block, horizon.period(), chunk(slot), start(slot) + ringPlace, blocks);
+        places[PathStore.chunk(slot)][PathStore.within(slot) * blocks + ringPlace] = sketcher.place(block);
     }
 
     /** Sketches a rider whose key is in the sketcher's points. */
     void draw(Sketch rider, long epoch, Sketcher sketcher) {
-        sketcher.sum(blocks);
+        sketcher.summarise(0, blocks, horizon.period());
         int x = 0;
         int y = 0;
         for (int block = 0; block < blocks; block++) {
-            int place = drawBlock(sketcher, block, rider.lanes, horizon.ringPlace(epoch, block));
+            sketcher.draw(block, horizon.period(), rider.lanes, horizon.ringPlace(epoch, block), blocks);
+            int place = sketcher.place(block);
             x += Grid.x(place);
             y += Grid.y(place);
         }
         rider.centre = Grid.place(x / blocks, y / blocks);
     }
 
-    private int drawBlock(Sketcher sketcher, int block, short[] out, int firstLane) {
-        for (int lane = 0; lane < Landmarks.LANES; lane++) {
-            out[firstLane + lane * blocks] = (short) (sketcher.laneSum(block, lane) >> laneShift);
-        }
-        return sketcher.place(block, placeShift);
+    void copy(int slot, Sketch rider) {
+        System.arraycopy(chunk(slot), start(slot), rider.lanes, 0, size);
+        rider.centre = centre(slot);
     }
 
-    void copy(int slot, Sketch rider) {
-        shelve(slot, rider.lanes, 0);
-        rider.centre = centre(slot);
+    Scale scale() {
+        return scale;
+    }
+
+    /** The array that has the slot's sketch. */
+    short[] chunk(int slot) {
+        return lanes[PathStore.chunk(slot)];
+    }
+
+    int start(int slot) {
+        return PathStore.within(slot) * size;
+    }
+
+    int place(int slot, int ringPlace) {
+        return places[PathStore.chunk(slot)][PathStore.within(slot) * blocks + ringPlace];
+    }
+
+    long spanDm(int slot, int ringPlace) {
+        long units = Scale.unpack(chunk(slot)[start(slot) + Landmarks.LANES * blocks + ringPlace]);
+        return (units << scale.laneShift()) / horizon.period();
     }
 
     /** See {@link Prefetch}. */
     int touch(int slot) {
-        short[] chunk = lanes[PathStore.chunk(slot)];
-
-        return chunk[PathStore.within(slot) * size]
-                + chunk[PathStore.within(slot) * size + size / 2]
-                + chunk[PathStore.within(slot) * size + size + 2];
+        short[] chunk = chunk(slot);
+        return chunk[start(slot)] + chunk[start(slot) + size / 2] + chunk[start(slot) + size - 1];
     }
 
-    /** The same for some of a grid's entries. */
-    long touch(Grid grid, int from, int to) {
+    long touch(int[] slots, int count) {
         long words = 0;
-        for (int i = from; i < to; i++) {
-            words += touch(Grid.slotOf(grid.entry(i)));
+        for (int i = 0; i < count; i++) {
+            words += touch(slots[i]);
         }
         return words;
     }
 
     /** The same for a rider, whose places are wanted too. The slot may be {@link Engine#ABSENT}. */
     int touchWhole(int slot) {
-        return slot < 0 ? 0 : touch(slot) + places[PathStore.chunk(slot)][PathStore.within(slot) * blocks];
+        return slot < 0 ? 0 : touch(slot) + place(slot, 0) + place(slot, blocks - 1);
     }
 
     /** The path's mean place over the key. */
@@ -123,38 +134,15 @@ final class Sketches {
 
     /**
      * A floor for the pair's distances summed over the key. In one block that sum is at least the gap between the two
-     * sums of any lane. Rounding both down widens a gap by less than one unit, which is taken off, and wrapping can
-     * only narrow it.
+     * sums of any lane. Rounding both down widens a gap by less than one unit, which is taken off.
      */
     long floor(Sketch rider, int slot) {
-        return floorOf(gaps(rider.lanes, 0, slot));
+        int gaps = LaneGaps.BEST.sum(rider.lanes, 0, chunk(slot), start(slot), blocks);
+        return (long) Math.max(0, gaps - blocks) << scale.laneShift();
     }
 
-    /** The same for every path that is at most {@code spread} {@link #apart} from a shelved one. */
-    long floor(Sketch rider, short[] shelf, int place, int spread) {
-        return floorOf(LaneGaps.BEST.sum(rider.lanes, 0, shelf, place * size, blocks) - spread);
-    }
-
-    private long floorOf(int gaps) {
-        return (long) Math.max(0, gaps - blocks) << laneShift;
-    }
-
-    /** Room for copies of this many paths' lanes. */
-    short[] newShelf(int count) {
-        return new short[count * size + LaneGaps.PADDING];
-    }
-
-    void shelve(int slot, short[] shelf, int place) {
-        System.arraycopy(lanes[PathStore.chunk(slot)], PathStore.within(slot) * size, shelf, place * size, size);
-    }
-
-    /** The gaps between two paths' sketches, in lane units. */
-    int apart(int slot, int other) {
-        return gaps(lanes[PathStore.chunk(slot)], PathStore.within(slot) * size, other);
-    }
-
-    private int gaps(short[] sketch, int at, int slot) {
-        return LaneGaps.BEST.sum(sketch, at, lanes[PathStore.chunk(slot)], PathStore.within(slot) * size, blocks);
+    int bytesPerSlot() {
+        return size * Short.BYTES + blocks * Integer.BYTES;
     }
 
     /**
@@ -162,6 +150,6 @@ final class Sketches {
      * most the mean distance, and a centre is rounded down twice, so by less than two units.
      */
     int reach(long keySumDm) {
-        return (int) Math.min(Grid.SIDE, ((keySumDm / horizon.keyTicks()) >> placeShift) + 2);
+        return (int) Math.min(Grid.SIDE, ((keySumDm / horizon.keyTicks()) >> scale.placeShift()) + 2);
     }
 }

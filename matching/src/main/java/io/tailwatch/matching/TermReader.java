@@ -2,9 +2,6 @@ package io.tailwatch.matching;
 
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.distance.Distances;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
@@ -44,26 +41,12 @@ final class TermReader {
 
     private int queued;
     private long lookups;
-    private Budget budget = Budget.unlimited();
 
     TermReader(PathStore paths, PathIndex index, Horizon horizon, Distances distances) {
         this.paths = paths;
         this.index = index;
         this.horizon = horizon;
         this.distances = distances;
-    }
-
-    /** The budget of the search that is starting. */
-    void chargeTo(Budget next) {
-        // Storing a reference costs a memory fence, which would keep the cache misses on each side of it apart.
-        if (!next.equals(budget)) {
-            budget = next;
-        }
-        queued = 0;
-    }
-
-    Budget budget() {
-        return budget;
     }
 
     /** Brings the listed pairs' heads and tails up to the loaded tick, and strikes those whose paths were removed. */
@@ -93,7 +76,7 @@ final class TermReader {
             int missing = lacks[i] / ONE_TERM;
             queue(due.owner(owners[i]), slots[i], window - missing, missing + (lacks[i] & LACKS_TAIL) * tail);
         }
-        read(due);
+        read();
         for (int n = 0; n < currentCount; n++) {
             due.owner(owners[current[n]]).pairs.extendHead(due.pairs[current[n]], 1, terms[n]);
         }
@@ -118,7 +101,7 @@ final class TermReader {
             int i = behind[n];
             queue(carried.owner(owners[i]), slots[i], end - lacks[i] / ONE_TERM, lacks[i] / ONE_TERM);
         }
-        read(carried);
+        read();
         for (int n = 0, at = 0; n < behindCount; n++) {
             at = takeHead(carried, behind[n], at);
         }
@@ -133,7 +116,7 @@ final class TermReader {
         for (int i = 0; i < unread.size; i++) {
             queue(forecast, slots[i], index.tail(), horizon.keyTicks());
         }
-        read(unread);
+        read();
         for (int i = 0; i < unread.size; i++) {
             long vehicle = forecast.leavesOut(paths.vehicle(slots[i])) ? Pairs.LEFT_OUT : paths.vehicle(slots[i]);
             forecast.pairs.setKey(unread.pairs[i], vehicle, terms, i * horizon.keyTicks(), horizon.period());
@@ -151,7 +134,8 @@ final class TermReader {
             riderPoints[count + i] = forecast.rider.latest();
             pathPoints[count + i] = paths.latest(slot);
         }
-        between(riderPoints, pathPoints, 2 * count, terms);
+        queued = 2 * count;
+        read();
         for (int i = 0; i < count; i++) {
             pairs.correctHead(listed[i], terms[count + i] - terms[i]);
         }
@@ -250,48 +234,10 @@ final class TermReader {
         }
     }
 
-    private void read(Listing listing) {
-        budget.spend(queued);
-        if (listing.ownerCount() == 1 && listing.owner(0).distant) {
-            readBySource();
-        } else if (queued > 0) {
-            distances.between(riderPoints, 0, pathPoints, 0, queued, terms);
-            lookups += queued;
-        }
+    private void read() {
+        distances.between(riderPoints, 0, pathPoints, 0, queued, terms);
+        lookups += queued;
         queued = 0;
-    }
-
-    /** Beyond the near table, changing the source costs as much as many distances from one. */
-    private void readBySource() {
-        Long2ObjectOpenHashMap<IntArrayList> bySource = new Long2ObjectOpenHashMap<>();
-        for (int i = 0; i < queued; i++) {
-            bySource.computeIfAbsent(riderPoints[i], _ -> new IntArrayList()).add(i);
-        }
-        for (Long2ObjectMap.Entry<IntArrayList> source : bySource.long2ObjectEntrySet()) {
-            IntArrayList places = source.getValue();
-            long[] targets = new long[places.size()];
-            Arrays.setAll(targets, i -> pathPoints[places.getInt(i)]);
-            long[] found = new long[targets.length];
-            // Already paid for, but a long read must be able to stop.
-            budget.spend(0);
-            distances.between(source.getLongKey(), targets, targets.length, found);
-            lookups += targets.length;
-            for (int i = 0; i < found.length; i++) {
-                terms[places.getInt(i)] = found[i];
-            }
-        }
-    }
-
-    void between(long[] points, long[] others, int count, long[] out) {
-        distances.between(points, 0, others, 0, count, out);
-        lookups += count;
-        budget.note(count);
-    }
-
-    void between(long point, long[] others, int count, long[] out) {
-        distances.between(point, others, count, out);
-        lookups += count;
-        budget.note(count);
     }
 
     long takeLookups() {

@@ -2,7 +2,6 @@ package io.tailwatch.matching;
 
 import java.util.Arrays;
 import java.util.concurrent.locks.ReentrantLock;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Follows one rider for every watch that asks the same question about it, and tells when the rider's path no longer
@@ -11,18 +10,15 @@ import org.jspecify.annotations.Nullable;
 final class Tracker {
     private final PathStore paths;
     private final int window;
-    private final int k;
     private final Forecast forecast;
     private final Rider rider;
     private final ReentrantLock lock = new ReentrantLock();
     private long searchedTick = Long.MIN_VALUE;
 
-    // The last answer, which stands until the next load, and its work; or null, and the budget that was too small.
-    private @Nullable Matches answer;
+    // The last answer, which stands until the next load.
+    private Matches answer = Matches.NONE;
     private long answerLoad = Forecast.UNKNOWN;
     private long answerLimit;
-    private long answerWork;
-    private volatile long workUnderWay;
 
     /** The searched tick's answers whose k-th score is under this have outlived the loads made since the first. */
     private long standsBelow;
@@ -39,18 +35,12 @@ final class Tracker {
     Tracker(PathStore paths, Horizon horizon, int k, long[] leftOut) {
         this.paths = paths;
         window = horizon.window();
-        this.k = k;
-        forecast = new Forecast(paths, horizon, leftOut);
+        forecast = new Forecast(paths, horizon, k, leftOut);
         rider = forecast.rider;
     }
 
-    /** The points are used only if the slot is {@link Engine#ABSENT}. Null if the budget runs out. */
-    @Nullable
-    Matches search(Search search, int slot, long[] riderPoints, long limitDm, Budget budget) {
-        // Waiting for a search with a larger budget would cost more than this one may.
-        if (workUnderWay > budget.work()) {
-            return null;
-        }
+    /** The points are used only if the slot is {@link Engine#ABSENT}. */
+    Matches search(Search search, int slot, long[] riderPoints, long limitDm) {
         lock.lock();
         try {
             if (slot == Engine.ABSENT) {
@@ -58,7 +48,7 @@ final class Tracker {
             } else if (slot != rider.slot()) {
                 startOver(slot, 0);
             }
-            return watches > 1 ? sharedAnswer(search, limitDm, budget) : answer(search, limitDm, budget);
+            return watches > 1 ? sharedAnswer(search, limitDm) : answer(search, limitDm);
         } finally {
             lock.unlock();
         }
@@ -98,25 +88,19 @@ final class Tracker {
     }
 
     /** Only shared answers are kept: keeping all for a tick would have the garbage collector copy them. */
-    private @Nullable Matches sharedAnswer(Search search, long limitDm, Budget budget) {
-        if (answerLoad == paths.loads() && answerLimit == limitDm && (answer != null || budget.work() <= answerWork)) {
-            budget.note(answerWork);
-            return answer;
+    private Matches sharedAnswer(Search search, long limitDm) {
+        if (answerLoad != paths.loads() || answerLimit != limitDm) {
+            answer = answer(search, limitDm);
+            answerLoad = paths.loads();
+            answerLimit = limitDm;
         }
-        workUnderWay = budget.work();
-        answer = answer(search, limitDm, budget);
-        workUnderWay = 0;
-        // A search that was merely told to stop says nothing about the next.
-        answerLoad = answer != null || budget.overspent() ? paths.loads() : Forecast.UNKNOWN;
-        answerLimit = limitDm;
-        answerWork = answer == null ? budget.work() : budget.spent();
         return answer;
     }
 
-    private @Nullable Matches answer(Search search, long limitDm, Budget budget) {
+    private Matches answer(Search search, long limitDm) {
         enterTick();
-        Matches matches = search.run(forecast, k, limitDm, budget);
-        fragile |= forecast.floorsCount(searchedTick);
+        Matches matches = search.run(forecast, limitDm);
+        fragile |= forecast.forestNanos > 0;
         return matches;
     }
 
@@ -146,7 +130,6 @@ final class Tracker {
     }
 
     void leaveConvoy() {
-        fragile |= forecast.floorsCount(searchedTick);
         lock.unlock();
     }
 
@@ -166,15 +149,15 @@ final class Tracker {
     }
 
     /** For a tick that has just been loaded again. */
-    void followLoad(Search search, Budget budget) {
+    void followLoad(Search search) {
         if (searchedTick == paths.tick()) {
-            long lowest = search.followLoad(forecast, budget);
+            long lowest = search.followLoad(forecast);
             standsBelow = fragile ? Reviser.EVERYTHING : Math.min(standsBelow, lowest);
         }
     }
 
     int k() {
-        return k;
+        return forecast.k;
     }
 
     long standsBelow() {

@@ -1,5 +1,6 @@
 package io.tailwatch.matching;
 
+import io.tailwatch.roads.distance.Landmarks;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
@@ -47,5 +48,51 @@ final class VectorLaneGaps implements LaneGaps {
                 .and(ShortVector.fromArray(BLOCKS, ONES_THEN_ZEROS, unused))
                 .reinterpretAsInts();
         return twos.and(0xFFFF).add(twos.lanewise(VectorOperators.LSHR, 16)).reduceLanes(VectorOperators.ADD);
+    }
+
+    @Override
+    public void outside(short[] rider, int riderAt, short[] box, int lows, int highs, int blocks, short[] gaps) {
+        for (int block = 0; block < blocks; block += BLOCKS.length()) {
+            ShortVector.broadcast(BLOCKS, Short.MIN_VALUE).intoArray(gaps, block);
+            for (int i = block; i < blocks * Landmarks.LANES; i += 4 * blocks) {
+                outsideFour(rider, riderAt + i, box, lows + i, highs + i, blocks, gaps, block);
+            }
+        }
+    }
+
+    /** The differences are unsigned, so they are packed before they are compared. */
+    private static void outsideFour(
+            short[] rider, int from, short[] box, int lows, int highs, int step, short[] gaps, int at) {
+        ShortVector a = ShortVector.fromArray(BLOCKS, rider, from);
+        a = a.max(ShortVector.fromArray(BLOCKS, box, lows))
+                .sub(a.min(ShortVector.fromArray(BLOCKS, box, highs)))
+                .add(Short.MIN_VALUE);
+        ShortVector b = ShortVector.fromArray(BLOCKS, rider, from + step);
+        b = b.max(ShortVector.fromArray(BLOCKS, box, lows + step))
+                .sub(b.min(ShortVector.fromArray(BLOCKS, box, highs + step)))
+                .add(Short.MIN_VALUE);
+        ShortVector c = ShortVector.fromArray(BLOCKS, rider, from + 2 * step);
+        c = c.max(ShortVector.fromArray(BLOCKS, box, lows + 2 * step))
+                .sub(c.min(ShortVector.fromArray(BLOCKS, box, highs + 2 * step)))
+                .add(Short.MIN_VALUE);
+        ShortVector d = ShortVector.fromArray(BLOCKS, rider, from + 3 * step);
+        d = d.max(ShortVector.fromArray(BLOCKS, box, lows + 3 * step))
+                .sub(d.min(ShortVector.fromArray(BLOCKS, box, highs + 3 * step)))
+                .add(Short.MIN_VALUE);
+        a.max(b).max(c.max(d)).max(ShortVector.fromArray(BLOCKS, gaps, at)).intoArray(gaps, at);
+    }
+
+    @Override
+    public void widen(short[] box, int at, short[] other, int lows, int highs, int size) {
+        for (int done = 0; done < size; done += BLOCKS.length()) {
+            // The last vector overlaps the one before, which does no harm.
+            int i = Math.min(done, size - BLOCKS.length());
+            ShortVector.fromArray(BLOCKS, box, at + i)
+                    .min(ShortVector.fromArray(BLOCKS, other, lows + i))
+                    .intoArray(box, at + i);
+            ShortVector.fromArray(BLOCKS, box, at + size + i)
+                    .max(ShortVector.fromArray(BLOCKS, other, highs + i))
+                    .intoArray(box, at + size + i);
+        }
     }
 }

@@ -1,6 +1,5 @@
 package io.tailwatch.region;
 
-import io.tailwatch.matching.Budget;
 import io.tailwatch.matching.Matches;
 import io.tailwatch.matching.Watch;
 import io.tailwatch.model.Query;
@@ -12,6 +11,20 @@ import org.jspecify.annotations.Nullable;
 
 /** A query whose rider's path is in this region, and what its last search learnt. */
 final class Home {
+    // CPU nanoseconds for each match, when the query is warm and when it is cold.
+    private static final int WARM_NANOS = 250;
+    private static final int COLD_NANOS = 5500;
+
+    /** Each rank of cost ends at this many times the one before. */
+    private static final int RANK_BITS = 4;
+
+    private static final int FIRST_RANK_BITS = 19;
+
+    /** A k-th score is expected to go on rising as it did, and besides by a quarter, within these bounds. */
+    private static final long LEAST_RISE_DM = 1000;
+
+    private static final long MOST_RISE_DM = 30_000;
+
     final Query query;
     final long[] leftOut;
 
@@ -21,16 +34,18 @@ final class Home {
 
     long key;
     long centreEpoch = Long.MIN_VALUE;
-    /** The k-th score of the last result that needed other regions; no limit if it did not. */
-    long sharedKthDm = Watch.NO_LIMIT;
 
-    /** The tier in which its next search starts. */
-    int tier = Tiers.CHEAP;
+    /** What its last search took beyond an ordinary one's, in all regions. */
+    long extraNanos;
 
     /** Only while a search is being revised: the result that the new one may keep. */
     @Nullable
     Result onDraft;
 
+    private long kthDm = Watch.NO_LIMIT;
+    private long kthTick;
+    private long riseDm;
+    private long guessDm = Watch.NO_LIMIT;
     private Watches.@Nullable Entry entry;
 
     Home(Query query, int slot) {
@@ -61,11 +76,55 @@ final class Home {
         return entry == null || entry.idleAt(tick);
     }
 
-    @Nullable
-    Matches search(Watches watches, long tick, long limitDm, Budget budget) {
+    /** What its next search is expected to take. */
+    long nanosAt(long tick) {
+        return (long) query.k() * (coldAt(tick) ? COLD_NANOS : WARM_NANOS) + extraNanos;
+    }
+
+    /** 0 for a warm query of an ordinary rider; then 1 under half a millisecond, 2 under eight, and so on. */
+    int rankAt(long tick) {
+        int bits = Long.SIZE - Long.numberOfLeadingZeros(nanosAt(tick) >> FIRST_RANK_BITS);
+        return extraNanos == 0 && !coldAt(tick) ? 0 : 1 + Math.ceilDiv(bits, RANK_BITS);
+    }
+
+    /**
+     * A limit that its k-th score is likely to be under. Where other regions supply many of the matches, the k-th score
+     * here is far too high a one. A rider that has just come here was probed for with about the right limit.
+     */
+    long guess(Watches watches, long tick) {
+        if (coldAt(tick)) {
+            long probedDm = entry(watches, tick).probedDm;
+            guessDm = probedDm == Watch.NO_LIMIT ? probedDm : probedDm + probedDm / 16;
+        }
+        return guessDm;
+    }
+
+    /** Takes the tick's k-th score, or no limit if it has none. */
+    void found(long tick, long scoreDm, boolean shared) {
+        if (tick != kthTick) {
+            riseDm = tick == kthTick + 1 ? Math.max(0, scoreDm - kthDm) : 0;
+        }
+        kthDm = scoreDm;
+        kthTick = tick;
+        guessDm = shared && scoreDm != Watch.NO_LIMIT
+                ? scoreDm
+                        + Math.min(scoreDm, riseDm)
+                        + LEAST_RISE_DM
+                        + Math.min(scoreDm / 4, MOST_RISE_DM + scoreDm / 64)
+                : Watch.NO_LIMIT;
+    }
+
+    Matches search(Watches watches, long tick, long limitDm) {
+        Watch watch = entry(watches, tick).at(tick);
+        Matches matches = watch.search(slot, limitDm);
+        extraNanos = watch.extraNanos();
+        return matches;
+    }
+
+    private Watches.Entry entry(Watches watches, long tick) {
         if (entry == null || entry.idleAt(tick)) {
             entry = watches.of(query.id(), query.k(), leftOut, tick);
         }
-        return entry.at(tick).search(slot, limitDm, budget);
+        return entry;
     }
 }

@@ -1,18 +1,19 @@
 package io.tailwatch.region;
 
+import io.tailwatch.matching.Matches;
 import io.tailwatch.matching.Watch;
 
-/** A query that waits for other regions or, if it is costly, for its own, and the best matches so far. */
+/** A query that waits for other regions, and the best matches so far. */
 final class Inquiry {
     final int index;
     final int[] servers;
     final byte[] probe;
     final long limitDm;
     private final int k;
-    private Ranked best;
+    private Matches best;
     private int awaited;
 
-    Inquiry(int index, Probe probe, int[] servers, Ranked local) {
+    Inquiry(int index, Probe probe, int[] servers, Matches local) {
         this.index = index;
         this.servers = servers;
         this.probe = probe.encode();
@@ -23,7 +24,7 @@ final class Inquiry {
     }
 
     /** Takes one region's reply, and says whether it was the last. */
-    boolean merge(Ranked reply) {
+    boolean merge(Matches reply) {
         best = best.merge(reply, k);
         return --awaited == 0;
     }
@@ -37,7 +38,7 @@ final class Inquiry {
         return best.size() == k || limitDm == Watch.NO_LIMIT;
     }
 
-    Ranked best() {
+    Matches best() {
         return best;
     }
 }

@@ -6,11 +6,6 @@ import io.tailwatch.paths.WindowCodec;
 
 /** Asks another region for its k best matches that score at most the limit. It needs nothing from earlier ticks. */
 record Probe(long query, int k, long[] leftOut, long limitDm, long[] riderPoints) {
-    /** A query always leaves out its rider, and lists it first. */
-    long rider() {
-        return leftOut[0];
-    }
-
     byte[] encode() {
         ByteWriter out = new ByteWriter(32 + 4 * riderPoints.length)
                 .unsigned(query)

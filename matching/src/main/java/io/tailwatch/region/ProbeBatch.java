@@ -5,20 +5,15 @@ import io.tailwatch.model.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 
-/**
- * Probes for one region. Give its {@link Region#answer} back to {@link TickSearch#accept}. A costly batch is about a
- * single rider, and may be for the region that sends it.
- */
+/** Probes for another region. Give its {@link Region#answer} back to {@link TickSearch#accept}. */
 public final class ProbeBatch {
     private final int server;
-    private final int tier;
     private final ByteWriter request = new ByteWriter(1024);
     final List<Inquiry> inquiries = new ArrayList<>();
 
-    ProbeBatch(int server, int tier) {
+    ProbeBatch(int server, int cost) {
         this.server = server;
-        this.tier = tier;
-        request.unsigned(tier);
+        request.unsigned(cost);
     }
 
     void add(Inquiry inquiry) {
@@ -30,12 +25,8 @@ public final class ProbeBatch {
         return server;
     }
 
-    public boolean costly() {
-        return tier > Tiers.CHEAP;
-    }
-
-    /** How costly a request may be: 0 if it is cheap. Lower tiers should be answered first. */
-    public static int tierOf(byte[] request) {
+    /** The {@link TickSearch#nextCost rank} of the queries that a request is for. Lower ones should be answered first. */
+    public static int costOf(byte[] request) {
         return new ByteReader(request).unsignedInt();
     }
 

@@ -1,10 +1,8 @@
 package io.tailwatch.region;
 
-import io.tailwatch.matching.Budget;
 import io.tailwatch.matching.Engine;
 import io.tailwatch.matching.Matches;
 import io.tailwatch.matching.PredictingEngine;
-import io.tailwatch.matching.Watch;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.partition.CostProfile;
@@ -42,17 +40,11 @@ public final class Region {
     private final PathRoster roster;
     private final Homes homes;
     private final Watches watches;
-    private final Tiers tiers;
     private @Nullable Holding held;
     private @Nullable Cover cover;
 
     /** The reader id tells this region's requests from all others', so that shards can remember what it holds. */
     public Region(RoadIndex roads, Window window, int shards, int server, long readerId) {
-        this(roads, window, shards, server, readerId, new Tiers(k -> Budget.ordinaryWork(k, window.size())));
-    }
-
-    Region(RoadIndex roads, Window window, int shards, int server, long readerId, Tiers tiers) {
-        this.tiers = tiers;
         this.window = window;
         this.server = server;
         plane = roads.plane();
@@ -126,7 +118,7 @@ public final class Region {
     public TickSearch search(QuerySet queries, Workers workers) {
         Holding now = Objects.requireNonNull(held);
         List<Home> atHome = homes.update(queries, now, workers);
-        return new TickSearch(engine, watches, tiers, Objects.requireNonNull(cover), server, now.tick(), atHome);
+        return new TickSearch(engine, watches, Objects.requireNonNull(cover), server, now.tick(), atHome);
     }
 
     /** Answers a {@link ProbeBatch#request} from a region that holds the same edition of a tick under the same map. */
@@ -134,40 +126,37 @@ public final class Region {
         return answer(request, workers, () -> false);
     }
 
-    /** The same, but leaves the remaining probes unanswered soon after it is told to stop. */
+    /** The same, but if it is told to stop it does so between two probes, and its answer is empty and useless. */
     public byte[] answer(byte[] request, Workers workers, BooleanSupplier stop) {
         ByteReader in = new ByteReader(request);
-        int tier = in.unsignedInt();
+        in.unsignedInt();
         List<byte[]> probes = new ArrayList<>();
         while (in.hasMore()) {
             probes.add(in.block());
         }
-        Reply[] replies = new Reply[probes.size()];
-        Chunks.forEachIndex(workers, replies.length, i -> replies[i] = reply(Probe.decode(probes.get(i)), tier, stop));
+        @Nullable Matches[] replies = new Matches[probes.size()];
+        int[] extraNanos = new int[probes.size()];
+        long tick = Objects.requireNonNull(held).tick();
+        Chunks.forEachIndex(workers, replies.length, i -> {
+            if (!stop.getAsBoolean()) {
+                Probe probe = Probe.decode(probes.get(i));
+                Watches.Entry entry = watches.of(probe.query(), probe.k(), probe.leftOut(), tick);
+                synchronized (entry) {
+                    entry.probedDm = probe.limitDm();
+                    replies[i] = entry.at(tick).search(probe.riderPoints(), probe.limitDm());
+                    extraNanos[i] = entry.watch().extraNanos();
+                }
+            }
+        });
         ByteWriter out = new ByteWriter(16 * replies.length);
-        for (Reply reply : replies) {
-            reply.write(out);
+        for (int i = 0; i < replies.length; i++) {
+            Matches reply = replies[i];
+            if (reply == null) {
+                return new byte[0];
+            }
+            reply.write(out.unsigned(extraNanos[i]));
         }
         return out.toArray();
-    }
-
-    private Reply reply(Probe probe, int tier, BooleanSupplier stop) {
-        if (stop.getAsBoolean()) {
-            return new Reply(null, Tiers.after(tier));
-        }
-        long tick = Objects.requireNonNull(held).tick();
-        Budget budget = tiers.budget(tier, probe.k(), stop);
-        Watches.Entry entry = watches.of(probe.query(), probe.k(), probe.leftOut(), tick);
-        int slot = tier == Tiers.CHEAP ? Engine.ABSENT : engine.slotOf(probe.rider());
-        Matches found;
-        synchronized (entry) {
-            found = slot == Engine.ABSENT
-                    ? entry.at(tick).search(probe.riderPoints(), probe.limitDm(), budget)
-                    : entry.at(tick).search(slot, probe.limitDm(), budget);
-        }
-        return found == null
-                ? new Reply(null, Tiers.after(tier))
-                : new Reply(Ranked.of(found, engine), tiers.needed(budget, probe.k()));
     }
 
     /** Plans the next tick, and starts the queries that will be new here, so that neither happens after it closes. */
@@ -187,8 +176,8 @@ public final class Region {
 
     private void warm(List<Home> chosen, Holding now, Workers workers, BooleanSupplier hurry) {
         Chunks.forEach(workers, chosen, home -> {
-            if (home.tier == Tiers.CHEAP && !hurry.getAsBoolean()) {
-                home.search(watches, now.tick(), Watch.NO_LIMIT, tiers.budget(Tiers.CHEAP, home.query.k(), hurry));
+            if (home.extraNanos == 0 && !hurry.getAsBoolean()) {
+                home.search(watches, now.tick(), home.guess(watches, now.tick()));
             }
         });
     }
@@ -202,6 +191,11 @@ public final class Region {
 
     public int pathCount() {
         return engine.pathCount();
+    }
+
+    /** The heap that its paths, index and predictions take, by its own estimate. */
+    public long bytes() {
+        return engine.bytes();
     }
 
     /** Exact distances read so far. */

@@ -11,7 +11,6 @@ import io.tailwatch.paths.Workers;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +18,6 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,54 +25,50 @@ import org.jspecify.annotations.Nullable;
  * The search for one tick's results of the queries at home in a region. Each query searches here first. Its k-th score
  * here is an upper bound on the true one, so only the regions which that score reaches are probed.
  *
- * <p>Searches here and cheap probes have a small budget. A query that overruns it goes on in costly batches of its own,
- * even to this region, so nothing cheap waits for it and the driver is free to {@link #giveUp}.
+ * <p>Queries go in slices, those that were cheapest in the last tick first. So a driver that runs out of time can
+ * {@link #giveUp} between any two, and has finished as many whole queries as it could.
  *
  * <p>One thread drives it; any may read {@link #results}.
  */
 public final class TickSearch {
-    /** Cold queries go last and in slices, so a flood of them holds up neither the others nor their merges. */
-    private static final int COLD_SLICE = 512;
+    /** The CPU time that a slice is expected to take. */
+    private static final long SLICE_NANOS = 40_000_000;
 
-    /** How much a k-th score is expected to rise in a tick: a quarter, plus this for scores near zero. */
-    private static final long RISE_DM = 1000;
-
-    private record Address(int server, int tier, long rider) {}
+    /** From this limit on, a guess that fails is raised by a quarter: with no limit, most regions would search. */
+    private static final long WIDE_DM = 600_000;
 
     private final Engine engine;
-    private final Tiers tiers;
     private final Watches watches;
     private final Cover cover;
     private final int server;
     private final long tick;
     private final List<Home> homes;
-    private final int warmCount;
     private final AtomicReferenceArray<Result> results;
-    private final int[] neededTiers;
+    private final int[] ranks;
 
     /** The results that needed no other region, and so depend only on this one's paths. */
     private final @Nullable Result[] local;
 
-    private final Map<Address, ProbeBatch> unsent = new LinkedHashMap<>();
     private int searched;
     private int inquiring;
 
-    TickSearch(
-            Engine engine, Watches watches, Tiers tiers, Cover cover, int server, long tick, List<Home> inCurveOrder) {
+    TickSearch(Engine engine, Watches watches, Cover cover, int server, long tick, List<Home> inCurveOrder) {
         this.engine = engine;
         this.watches = watches;
-        this.tiers = tiers;
         this.cover = cover;
         this.server = server;
         this.tick = tick;
         homes = new ArrayList<>(inCurveOrder.size());
-        List<Home> cold = new ArrayList<>();
-        for (Home home : inCurveOrder) {
-            (home.coldAt(tick) ? cold : homes).add(home);
+        ranks = new int[inCurveOrder.size()];
+        List<Home> left = inCurveOrder;
+        for (int rank = 0; !left.isEmpty(); rank++) {
+            List<Home> costlier = new ArrayList<>();
+            for (Home home : left) {
+                ranks[homes.size()] = rank;
+                (home.rankAt(tick) <= rank ? homes : costlier).add(home);
+            }
+            left = costlier;
         }
-        warmCount = homes.size();
-        homes.addAll(cold);
-        neededTiers = new int[homes.size()];
         results = new AtomicReferenceArray<>(homes.size());
         local = new Result[homes.size()];
     }
@@ -87,7 +81,7 @@ public final class TickSearch {
         for (int index = 0; index < homes.size(); index++) {
             homes.get(index).onDraft = local[index];
         }
-        TickSearch revised = new TickSearch(engine, watches, tiers, cover, server, tick, inCurveOrder);
+        TickSearch revised = new TickSearch(engine, watches, cover, server, tick, inCurveOrder);
         for (int index = 0; index < revised.homes.size(); index++) {
             Home home = revised.homes.get(index);
             revised.local[index] = home.onDraft;
@@ -105,88 +99,77 @@ public final class TickSearch {
         return !hasUnsearched() && inquiring == 0;
     }
 
+    /** The rank of the next slice's queries, if there is one: 0 if they are ordinary, and higher the more they cost. */
+    public int nextCost() {
+        return hasUnsearched() ? ranks[searched] : 0;
+    }
+
     /** Searches the next slice of queries, and returns the probes that they need. */
     public List<ProbeBatch> advance(Workers workers) {
         int from = searched;
-        searched = Math.min(homes.size(), Math.max(from, warmCount) + COLD_SLICE);
+        int rank = nextCost();
+        for (long nanos = 0; hasUnsearched() && ranks[searched] == rank && nanos < SLICE_NANOS; searched++) {
+            nanos += homes.get(searched).nanosAt(tick);
+        }
         Queue<Inquiry> inquiries = new ConcurrentLinkedQueue<>();
         Chunks.forEachRun(workers, searched - from, (first, end) -> {
             engine.expect(Home.watches(homes.subList(from + first, from + end)));
             for (int index = from + first; index < from + end; index++) {
                 if (!keep(index)) {
-                    search(index, guess(homes.get(index)), inquiries);
+                    search(index, homes.get(index).guess(watches, tick), inquiries);
                 }
             }
         });
-        return send(inquiries);
+        return send(inquiries, rank);
     }
 
-    /** Merges a region's reply, and returns the probes of the queries whose budget or guessed limit proved too low. */
+    /** Merges a region's reply, and returns the probes of the queries whose guessed limit proved too low. */
     public List<ProbeBatch> accept(ProbeBatch batch, byte[] replies, Workers workers) {
         ByteReader in = new ByteReader(replies);
-        List<Inquiry> answered = new ArrayList<>();
+        List<Inquiry> unsettled = new ArrayList<>();
         for (Inquiry inquiry : batch.inquiries) {
-            Reply reply = Reply.read(in);
-            Ranked matches = reply.matches();
-            neededTiers[inquiry.index] = Math.max(neededTiers[inquiry.index], reply.tier());
-            if (matches == null) {
-                Home home = homes.get(inquiry.index);
-                home.tier = Math.max(home.tier, reply.tier());
-                enlist(inquiry, batch.server());
-            } else if (inquiry.merge(matches)) {
+            homes.get(inquiry.index).extraNanos += in.unsigned();
+            if (inquiry.merge(Matches.read(in))) {
                 inquiring--;
-                if (batch.server() != server && inquiry.settled()) {
+                if (inquiry.settled()) {
                     finish(inquiry.index, inquiry.best(), true);
                 } else {
-                    answered.add(inquiry);
+                    unsettled.add(inquiry);
                 }
             }
         }
         Queue<Inquiry> inquiries = new ConcurrentLinkedQueue<>();
-        Chunks.forEach(workers, answered, inquiry -> {
-            if (batch.server() == server) {
-                askOthers(inquiry.index, inquiry.limitDm, inquiry.best(), inquiries);
-            } else {
-                search(inquiry.index, Watch.NO_LIMIT, inquiries);
-            }
-        });
-        return send(inquiries);
+        Chunks.forEach(workers, unsettled, inquiry -> search(inquiry.index, raise(inquiry), inquiries));
+        return send(inquiries, ranks[batch.inquiries.getFirst().index]);
     }
 
-    /** Ends the search once only costly probes are out. Their queries are incomplete, and no others. */
+    private long raise(Inquiry failed) {
+        long first = homes.get(failed.index).guess(watches, tick);
+        return failed.limitDm >= WIDE_DM && failed.limitDm < first + first / 2
+                ? failed.limitDm + failed.limitDm / 4
+                : Watch.NO_LIMIT;
+    }
+
+    /** Ends the search, when no other call is under way. The queries that have no result yet are incomplete. */
     public void giveUp() {
         for (int index = 0; index < homes.size(); index++) {
             if (results.get(index) == null) {
                 Home home = homes.get(index);
                 // It may have become cheaper, and would never find out from behind the costliest.
-                home.tier = Math.max(Tiers.after(Tiers.CHEAP), home.tier - 1);
+                home.extraNanos /= 2;
                 results.setRelease(index, Result.incomplete(home.query.id(), tick));
             }
         }
+        searched = homes.size();
         inquiring = 0;
     }
 
     /** The results so far. */
     public List<Result> results() {
-        return resultsAt(IntStream.range(0, results.length()));
-    }
-
-    /** A view of the results that are still to come. */
-    public Supplier<List<Result>> laterResults() {
-        int[] missing = IntStream.range(0, results.length())
-                .filter(index -> results.get(index) == null)
-                .toArray();
-        return () -> resultsAt(Arrays.stream(missing));
-    }
-
-    private List<Result> resultsAt(IntStream indexes) {
-        return indexes.mapToObj(results::get).filter(Objects::nonNull).toList();
-    }
-
-    /** Where neighbours supply many of the matches, the k-th score here is far too high a limit: the last is better. */
-    private static long guess(Home home) {
-        long last = home.sharedKthDm;
-        return last == Watch.NO_LIMIT ? last : last + last / 4 + RISE_DM;
+        return IntStream.range(0, results.length())
+                .mapToObj(results::get)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     private boolean keep(int index) {
@@ -212,34 +195,20 @@ public final class TickSearch {
 
     private void search(int index, long guessDm, Queue<Inquiry> inquiries) {
         Home home = homes.get(index);
-        if (home.tier == Tiers.CHEAP) {
-            Matches here = home.search(watches, tick, guessDm, tiers.budget(Tiers.CHEAP, home.query.k(), () -> false));
-            if (here != null) {
-                askOthers(index, guessDm, Ranked.of(here, engine), inquiries);
-                return;
-            }
-            home.tier = Tiers.after(Tiers.CHEAP);
-            neededTiers[index] = home.tier;
-        }
-        inquiries.add(inquiry(index, guessDm, new int[] {server}, Ranked.NONE));
-    }
-
-    private Inquiry inquiry(int index, long limitDm, int[] servers, Ranked here) {
-        Home home = homes.get(index);
-        long[] points = engine.path(home.slot).points();
-        return new Inquiry(
-                index, new Probe(home.query.id(), home.query.k(), home.leftOut, limitDm, points), servers, here);
-    }
-
-    private void askOthers(int index, long guessDm, Ranked here, Queue<Inquiry> inquiries) {
-        Home home = homes.get(index);
         int k = home.query.k();
-        long limitDm = here.size() == k ? here.scoresDm()[k - 1] : guessDm;
+        Matches here = home.search(watches, tick, guessDm);
+        long limitDm = here.bar(k, guessDm);
         int[] reached = cover.reached(home.centre, limitDm);
         if (reached.length > 1 || (reached.length == 1 && reached[0] != server)) {
             int[] others =
                     Arrays.stream(reached).filter(other -> other != server).toArray();
-            inquiries.add(inquiry(index, limitDm, others, here));
+            Probe probe = new Probe(
+                    home.query.id(),
+                    k,
+                    home.leftOut,
+                    limitDm,
+                    engine.path(home.slot).points());
+            inquiries.add(new Inquiry(index, probe, others, here));
         } else if (here.size() == k || guessDm == Watch.NO_LIMIT) {
             finish(index, here, false);
         } else {
@@ -247,11 +216,9 @@ public final class TickSearch {
         }
     }
 
-    private void finish(int index, Ranked best, boolean shared) {
+    private void finish(int index, Matches best, boolean shared) {
         Home home = homes.get(index);
-        int k = home.query.k();
-        home.sharedKthDm = shared && best.size() == k ? best.scoresDm()[k - 1] : Watch.NO_LIMIT;
-        home.tier = neededTiers[index];
+        home.found(tick, best.bar(home.query.k(), Watch.NO_LIMIT), shared);
         int silentTicks = engine.silentTicks(home.slot);
         Result result = new Result(
                 home.query.id(), tick, Status.EXACT, silentTicks, best.vehicles(), best.scoresDm(), best.silentTicks());
@@ -259,25 +226,14 @@ public final class TickSearch {
         results.setRelease(index, result);
     }
 
-    /** Batches the new inquiries, and takes the batches that may go now: costly ones wait for the last slice. */
-    private List<ProbeBatch> send(Collection<Inquiry> inquiries) {
+    private List<ProbeBatch> send(Collection<Inquiry> inquiries, int rank) {
+        Map<Integer, ProbeBatch> batches = new LinkedHashMap<>();
         for (Inquiry inquiry : inquiries) {
             inquiring++;
             for (int asked : inquiry.servers) {
-                enlist(inquiry, asked);
+                batches.computeIfAbsent(asked, _ -> new ProbeBatch(asked, rank)).add(inquiry);
             }
         }
-        List<ProbeBatch> ready = unsent.values().stream()
-                .filter(batch -> !batch.costly() || !hasUnsearched())
-                .sorted(Comparator.comparing(ProbeBatch::costly))
-                .toList();
-        unsent.values().removeIf(batch -> !batch.costly() || !hasUnsearched());
-        return ready;
-    }
-
-    private void enlist(Inquiry inquiry, int asked) {
-        Home home = homes.get(inquiry.index);
-        Address address = new Address(asked, home.tier, home.tier == Tiers.CHEAP ? 0 : home.query.rider());
-        unsent.computeIfAbsent(address, _ -> new ProbeBatch(asked, home.tier)).add(inquiry);
+        return List.copyOf(batches.values());
     }
 }

@@ -22,6 +22,9 @@ final class Watches {
         private final long[] leftOut;
         private long usedTick;
 
+        /** The limit of the last probe. */
+        long probedDm = Watch.NO_LIMIT;
+
         private Entry(Watch watch, int k, long[] leftOut, long tick) {
             this.watch = watch;
             this.k = k;

@@ -1,7 +1,5 @@
 package io.tailwatch.matching;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.city.CityGenerator;
@@ -13,7 +11,6 @@ import io.tailwatch.simulator.Traffic;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -41,8 +38,8 @@ class DistantRiderTest {
     void equalsTheOracleWhileOthersJumpOutToTheRiders(int seed) {
         Traffic traffic = traffic(8000, seed);
         long[] riders = riders(traffic);
-        Trial trial = new Trial(ROADS, new int[] {60, 30, 17}[seed / 3 % 3], riders, seed);
-        (seed % 3 == 0 ? trial : seed % 3 == 1 ? trial.drafting() : trial.abandoningSearches()).run(70, tick -> {
+        Trial trial = new Trial(ROADS, new int[] {60, 30, 17}[seed / 3 % 3], riders, seed, seed % 3 == 2);
+        (seed % 3 == 0 ? trial : trial.drafting()).run(70, tick -> {
             PositionBatch batch = traffic.next(tick);
             // Each visit lasts three ticks, which brings a path from deep in the town into the result.
             SplittableRandom visit = new SplittableRandom(seed * 1000L + tick / 3);
@@ -54,21 +51,5 @@ class DistantRiderTest {
             }
             return batch;
         });
-    }
-
-    @Test
-    void laterTicksOfAnEpochTakeLessThanHalfTheWorkOfAFreshCollection() {
-        Traffic traffic = traffic(20_000, 1);
-        TwoRegions regions = new TwoRegions(ROADS, 60);
-        Engine engine = regions.engine(0);
-        long rider = riders(traffic)[0];
-        Watch watch = engine.watch(10, new long[] {rider});
-        float[] costs = new float[75];
-        for (int tick = 0; tick < costs.length; tick++) {
-            regions.advance(traffic.next(tick), _ -> false);
-            watch.search(engine.slotOf(rider), Watch.NO_LIMIT);
-            costs[tick] = engine.predictedCosts()[engine.slotOf(rider)];
-        }
-        assertThat(costs[74]).isLessThan(costs[70] / 2);
     }
 }

@@ -2,7 +2,6 @@ package io.tailwatch.matching;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tailwatch.roads.distance.Landmarks;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -15,7 +14,7 @@ class LaneGapsTest {
         short[] extremes = {0, 1, -1, Short.MIN_VALUE, Short.MAX_VALUE};
         for (int round = 0; round < 5000; round++) {
             int blocks = 1 + round % 11;
-            short[] rider = new short[blocks * Landmarks.LANES + LaneGaps.PADDING];
+            short[] rider = new short[Sketches.size(blocks) + LaneGaps.PADDING];
             short[] paths = new short[3 * rider.length];
             for (short[] lanes : List.of(rider, paths)) {
                 for (int i = 0; i < lanes.length; i++) {
@@ -29,6 +28,15 @@ class LaneGapsTest {
             int at = round % 3 * rider.length;
             assertThat(new VectorLaneGaps().sum(rider, 0, paths, at, blocks))
                     .isEqualTo(new ScalarLaneGaps().sum(rider, 0, paths, at, blocks));
+            short[][] gaps = new short[2][blocks + LaneGaps.PADDING];
+            short[][] boxes = {paths.clone(), paths.clone()};
+            for (int twin = 0; twin < 2; twin++) {
+                LaneGaps loops = twin == 0 ? new VectorLaneGaps() : new ScalarLaneGaps();
+                loops.outside(rider, 0, paths, at, rider.length, blocks, gaps[twin]);
+                loops.widen(boxes[twin], 1, paths, 0, at, Sketches.size(blocks));
+            }
+            assertThat(Arrays.copyOf(gaps[0], blocks)).isEqualTo(Arrays.copyOf(gaps[1], blocks));
+            assertThat(boxes[0]).isEqualTo(boxes[1]);
         }
     }
 }

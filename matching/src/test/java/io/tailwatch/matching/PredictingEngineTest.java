@@ -42,22 +42,28 @@ class PredictingEngineTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void equalsTheOracleOnOddGraphs(int seed) {
-        onOddGraphs(seed, trial -> trial);
+        onOddGraphs(seed, false, trial -> trial);
     }
 
     @ParameterizedTest
     @MethodSource("seeds")
     void equalsTheOracleOnOddGraphsAfterDrafts(int seed) {
-        onOddGraphs(seed, Trial::drafting);
+        onOddGraphs(seed, false, Trial::drafting);
     }
 
-    private static void onOddGraphs(int seed, UnaryOperator<Trial> variant) {
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void theForestAloneEqualsTheOracleOnOddGraphs(int seed) {
+        onOddGraphs(seed, true, trial -> seed % 3 == 0 ? trial : trial.drafting());
+    }
+
+    private static void onOddGraphs(int seed, boolean forestOnly, UnaryOperator<Trial> variant) {
         int[] windows = {1, 2, 3, 5, 11, 12, 17, 29};
         RoadIndex roads = RoadIndexes.build(OddGraphs.random(seed, 2 + seed * 37 % 150));
         // Seven scenarios and eight windows, so that 56 seeds give every pairing. Teleports come too late for these.
         Scenario scenario = List.of(Scenario.values()).get(seed % 7);
         Traffic traffic = new Traffic(roads.graph(), scenario, 3 + seed * 53 % 300, 6, seed);
-        variant.apply(new Trial(roads, windows[seed % windows.length], traffic.riders(), seed))
+        variant.apply(new Trial(roads, windows[seed % windows.length], traffic.riders(), seed, forestOnly))
                 .run(70, traffic::next);
     }
 
@@ -71,19 +77,19 @@ class PredictingEngineTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void equalsTheOracleWhenVehiclesJumpAndFallSilent(int seed) {
-        jumpAndFallSilent(seed, trial -> trial);
+        jumpAndFallSilent(seed, false, trial -> trial);
     }
 
     @ParameterizedTest
     @MethodSource("seeds")
-    void equalsTheOracleAfterAbandonedSearches(int seed) {
-        jumpAndFallSilent(seed, Trial::abandoningSearches);
+    void theForestAloneEqualsTheOracleWhenVehiclesJump(int seed) {
+        jumpAndFallSilent(seed, true, trial -> seed % 3 == 0 ? trial : trial.drafting());
     }
 
     @ParameterizedTest
     @MethodSource("seeds")
     void equalsTheOracleAfterDrafts(int seed) {
-        jumpAndFallSilent(seed, trial -> seed % 3 == 0 ? trial.drafting().abandoningSearches() : trial.drafting());
+        jumpAndFallSilent(seed, false, Trial::drafting);
     }
 
     @ParameterizedTest
@@ -114,27 +120,28 @@ class PredictingEngineTest {
     }
 
     @Test
-    void equalsTheOracleAfterAbandonedSearchesForATeleportedRider() {
+    void equalsTheOracleForATeleportedRider() {
         Traffic traffic = new Traffic(TOWN.graph(), Scenario.TELEPORTS, 2500, 4, 11);
-        new Trial(TOWN, 30, traffic.riders(), 1).abandoningSearches().run(130, traffic::next);
+        new Trial(TOWN, 30, traffic.riders(), 1).run(130, traffic::next);
     }
 
-    private static void jumpAndFallSilent(int seed, UnaryOperator<Trial> variant) {
+    private static void jumpAndFallSilent(int seed, boolean forestOnly, UnaryOperator<Trial> variant) {
         RoadGraph graph = TOWN.graph();
         Traffic traffic = new Traffic(graph, Scenario.STEADY, 250, 4, seed);
         SplittableRandom random = new SplittableRandom(seed);
         int window = 2 + seed * 7 % 30;
         int oneIn = 8 << seed % 4;
-        variant.apply(new Trial(TOWN, window, traffic.riders(), seed)).run(60, tick -> {
-            PositionBatch batch = traffic.next(tick);
-            for (int i = 0; i < batch.size(); i++) {
-                if (random.nextInt(oneIn) == 0) {
-                    batch.edgeIds()[i] = graph.edgeId(random.nextInt(graph.edgeCount()));
-                    batch.offsetsDm()[i] = 0;
-                }
-            }
-            return keep(batch, i -> (tick + 7L * i) % 50 >= i % 5 * 6L);
-        });
+        variant.apply(new Trial(TOWN, window, traffic.riders(), seed, forestOnly))
+                .run(60, tick -> {
+                    PositionBatch batch = traffic.next(tick);
+                    for (int i = 0; i < batch.size(); i++) {
+                        if (random.nextInt(oneIn) == 0) {
+                            batch.edgeIds()[i] = graph.edgeId(random.nextInt(graph.edgeCount()));
+                            batch.offsetsDm()[i] = 0;
+                        }
+                    }
+                    return keep(batch, i -> (tick + 7L * i) % 50 >= i % 5 * 6L);
+                });
     }
 
     @ParameterizedTest
@@ -170,7 +177,7 @@ class PredictingEngineTest {
             boolean jumps = tick == jumpTick;
             PositionBatch.Builder batch = new PositionBatch.Builder(tick);
             batch.add(0, 0, 0);
-            // The second thousand are beyond the guard, in bundles that only their ends rule out.
+            // The second thousand are in nodes that only their ends rule out.
             for (int vehicle = 1; vehicle <= 2000; vehicle++) {
                 int offsetDm = (vehicle <= 1000 ? 500_000 : 504_000) + vehicle % 1000 / 20;
                 batch.add(vehicle, 0, jumps && vehicle == jumper ? 0 : offsetDm);
@@ -207,7 +214,7 @@ class PredictingEngineTest {
         regions.migrate(parked::contains);
         Matches matches = engine.watch(10, new long[] {Long.MAX_VALUE}).search(engine.slotOf(Long.MAX_VALUE), 0);
         assertThat(matches.vehicles()).hasSize(10).startsWith(Long.MAX_VALUE - crowd + 1);
-        assertThat(engine.lookups()).isLessThan(Budget.ordinaryWork(10, 60));
+        assertThat(engine.lookups()).isLessThan(15_000);
     }
 
     @Test

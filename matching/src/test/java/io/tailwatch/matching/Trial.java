@@ -10,6 +10,7 @@ import io.tailwatch.paths.Workers;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.simulator.oracle.Oracle;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -38,9 +39,8 @@ final class Trial {
     private final Oracle oracle;
     private final SplittableRandom random;
     private final List<Watched> watched = new ArrayList<>();
+    private final boolean forestOnly;
     private int checked;
-    private boolean abandoning;
-    private int abandoned;
     private boolean drafting;
     private int stood;
 
@@ -48,7 +48,12 @@ final class Trial {
     private final Map<Watch, Answer> answers = new LinkedHashMap<>();
 
     Trial(RoadIndex roads, int window, long[] riders, long seed) {
-        regions = new TwoRegions(roads, window);
+        this(roads, window, riders, seed, false);
+    }
+
+    Trial(RoadIndex roads, int window, long[] riders, long seed, boolean forestOnly) {
+        this.forestOnly = forestOnly;
+        regions = new TwoRegions(roads, window, forestOnly ? -1 : Search.FARTHEST_DM);
         oracle = new Oracle(roads.graph(), window);
         random = new SplittableRandom(seed);
         // The last query repeats the first, so the two share a tracker.
@@ -61,12 +66,6 @@ final class Trial {
                 regions.engine(0).watch(query.k(), leftOut), regions.engine(1).watch(query.k(), leftOut)
             }));
         }
-    }
-
-    /** Also cuts searches short at any stage, some to be asked again at once and some only in a later tick. */
-    Trial abandoningSearches() {
-        abandoning = true;
-        return this;
     }
 
     /** Also matches most ticks on a draft first, and repeats every search whose answer is said to stand. */
@@ -102,8 +101,7 @@ final class Trial {
             }
         }
         assertThat(checked).isGreaterThan(ticks);
-        assertThat(abandoned > ticks).isEqualTo(abandoning);
-        assertThat(stood > 0).isEqualTo(drafting);
+        assertThat(stood > 0).isEqualTo(drafting && !forestOnly);
     }
 
     private void draftAndAmend(PositionBatch batch) {
@@ -134,14 +132,6 @@ final class Trial {
         long[] points = engine.path(slot).points();
         Watch local = each.watches[home];
         Watch remote = each.watches[1 - home];
-        if (abandoning && random.nextInt(3) == 0) {
-            // One that completes replaces the answer that the watch vouches for.
-            answers.remove(local);
-            answers.remove(remote);
-            local.search(slot, Watch.NO_LIMIT, smallBudget());
-            remote.search(points, Watch.NO_LIMIT, smallBudget());
-            return;
-        }
         long limit = limit(local.search(slot, Watch.NO_LIMIT).scoresDm());
         remember(local, () -> local.search(slot, limit));
         remember(remote, () -> remote.search(points, limit));
@@ -192,14 +182,6 @@ final class Trial {
         long limit = limit(truth.scoresDm());
         Engine engine = regions.engine(home);
         int slot = engine.slotOf(each.query.rider());
-        while (abandoning && random.nextInt(3) > 0) {
-            abandoned += each.watches[home].search(slot, limit, smallBudget()) == null ? 1 : 0;
-            abandoned +=
-                    each.watches[1 - home].search(engine.path(slot).points(), limit, smallBudget()) == null ? 1 : 0;
-            if (random.nextInt(4) == 0) {
-                return;
-            }
-        }
         Matches local = each.watches[home].search(slot, limit);
         long remoteLimit = local.size() == each.query.k() ? local.scoresDm()[local.size() - 1] : limit;
         Matches remote = each.watches[1 - home].search(engine.path(slot).points(), remoteLimit);
@@ -209,6 +191,11 @@ final class Trial {
         for (Matches part : List.of(local, remote)) {
             assertThat(part.size()).isLessThanOrEqualTo(each.query.k());
             assertThat(matches(part.vehicles(), part.scoresDm())).isSortedAccordingTo(bestFirst);
+            Engine holder = regions.engine(part.equals(local) ? home : 1 - home);
+            assertThat(part.silentTicks())
+                    .isEqualTo(Arrays.stream(part.vehicles())
+                            .mapToInt(vehicle -> holder.silentTicks(holder.slotOf(vehicle)))
+                            .toArray());
             found.addAll(matches(part.vehicles(), part.scoresDm()));
         }
         assertThat(found.stream().sorted(bestFirst).limit(each.query.k()).toList())
@@ -216,12 +203,6 @@ final class Trial {
                 .isEqualTo(wanted.stream().filter(match -> match.score <= limit).toList());
         assertThat(engine.silentTicks(slot)).isEqualTo(truth.riderSilentTicks());
         checked++;
-    }
-
-    private Budget smallBudget() {
-        return random.nextBoolean()
-                ? new Budget(random.nextInt(1 << random.nextInt(12)), () -> false)
-                : new Budget(Long.MAX_VALUE, () -> random.nextInt(4) == 0);
     }
 
     /** Mostly none; otherwise on, just under or well above one of the true scores. */

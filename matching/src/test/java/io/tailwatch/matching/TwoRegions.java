@@ -28,10 +28,15 @@ final class TwoRegions {
     private long tick;
 
     TwoRegions(RoadIndex roads, int window) {
+        this(roads, window, Search.FARTHEST_DM);
+    }
+
+    TwoRegions(RoadIndex roads, int window, long farthestDm) {
         graph = roads.graph();
         this.window = window;
         engines = new Engine[] {
-            new PredictingEngine(roads, new Window(window)), new PredictingEngine(roads, new Window(window))
+            new PredictingEngine(roads, new Window(window), farthestDm),
+            new PredictingEngine(roads, new Window(window), farthestDm)
         };
     }
 

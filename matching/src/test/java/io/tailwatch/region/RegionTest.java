@@ -2,7 +2,6 @@ package io.tailwatch.region;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tailwatch.matching.Budget;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
@@ -51,16 +50,6 @@ class RegionTest {
     @ParameterizedTest
     @MethodSource("cases")
     void equalsTheOracle(int seed, Scenario scenario, int windowSize, int regionCount) {
-        play(seed, scenario, windowSize, regionCount, new Tiers(k -> Budget.ordinaryWork(k, windowSize)));
-    }
-
-    @ParameterizedTest
-    @MethodSource("cases")
-    void equalsTheOracleWhenManySearchesAreCostly(int seed, Scenario scenario, int windowSize, int regionCount) {
-        play(seed, scenario, windowSize, regionCount, new Tiers(k -> (long) k * windowSize / (1 + seed % 3) + 1));
-    }
-
-    private static void play(int seed, Scenario scenario, int windowSize, int regionCount, Tiers tiers) {
         SplittableRandom random = new SplittableRandom(seed);
         SplittableRandom drafting = new SplittableRandom(~seed);
         RoadGraph graph = seed % 3 == 0 ? OddGraphs.random(seed, 80) : CityGenerator.generate(1000, seed);
@@ -68,7 +57,7 @@ class RegionTest {
         Window window = new Window(windowSize);
         Traffic traffic = new Traffic(graph, scenario, VEHICLES, RIDERS, seed);
         Oracle oracle = new Oracle(graph, windowSize);
-        SteppedCluster cluster = new SteppedCluster(roads, window, tiers);
+        SteppedCluster cluster = new SteppedCluster(roads, window);
         int[] servers = IntStream.range(0, regionCount).toArray();
         RegionMap map = RegionMap.even(1, servers);
         List<Query> queries = List.of();

@@ -2,7 +2,6 @@ package io.tailwatch.region;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tailwatch.matching.Budget;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Result;
 import io.tailwatch.paths.Holding;
@@ -26,7 +25,6 @@ final class SteppedCluster {
 
     private final RoadIndex roads;
     private final Window window;
-    private final Tiers tiers;
     private final List<PositionTable> tables = new ArrayList<>();
     private final List<PathServer> shards = new ArrayList<>();
     private final Map<Integer, Region> regions = new TreeMap<>();
@@ -35,11 +33,6 @@ final class SteppedCluster {
     private int probes;
 
     SteppedCluster(RoadIndex roads, Window window) {
-        this(roads, window, new Tiers(k -> Budget.ordinaryWork(k, window.size())));
-    }
-
-    SteppedCluster(RoadIndex roads, Window window, Tiers tiers) {
-        this.tiers = tiers;
         this.roads = roads;
         this.window = window;
         for (int shard = 0; shard < SHARDS; shard++) {
@@ -109,8 +102,7 @@ final class SteppedCluster {
     void load(Holding want) {
         regions.keySet().retainAll(Arrays.stream(want.map().servers()).boxed().toList());
         for (int server : want.map().servers()) {
-            Region region =
-                    regions.computeIfAbsent(server, _ -> new Region(roads, window, SHARDS, server, readers++, tiers));
+            Region region = regions.computeIfAbsent(server, _ -> new Region(roads, window, SHARDS, server, readers++));
             byte[][] replies = new byte[SHARDS][];
             Arrays.setAll(replies, shard -> shards.get(shard).answer(region.request(shard, want)));
             region.load(want, replies, Workers.INLINE);
@@ -122,7 +114,7 @@ final class SteppedCluster {
         return search(queries, () -> true);
     }
 
-    /** The same, but each costly batch is answered only if there is time for it. */
+    /** The same, but each slice is searched and each batch answered only if there is time for it. */
     Map<Long, Result> search(QuerySet queries, BooleanSupplier timeLeft) {
         Map<Long, Result> results = new HashMap<>();
         for (int server : regions.keySet()) {
@@ -132,18 +124,18 @@ final class SteppedCluster {
                     : regions.get(server).revise(onDraft, queries, Workers.INLINE);
             boolean unanswered = false;
             ArrayDeque<ProbeBatch> pending = new ArrayDeque<>();
-            while (search.hasUnsearched()) {
+            while (search.hasUnsearched() && timeLeft.getAsBoolean()) {
                 pending.addAll(search.advance(Workers.INLINE));
             }
             for (ProbeBatch batch = pending.poll(); batch != null; batch = pending.poll()) {
-                if (batch.costly() && !timeLeft.getAsBoolean()) {
+                if (!timeLeft.getAsBoolean()) {
                     unanswered = true;
                     continue;
                 }
-                probes += batch.server() == server ? 0 : 1;
+                probes += 1;
                 pending.addAll(answer(search, batch));
             }
-            if (unanswered) {
+            if (unanswered || search.hasUnsearched()) {
                 assertThat(search.complete()).isFalse();
                 search.giveUp();
             }

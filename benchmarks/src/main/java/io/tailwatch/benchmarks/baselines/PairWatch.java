@@ -76,10 +76,11 @@ abstract class PairWatch implements Watch {
         if (searches % keptTicks == 0) {
             pairs.values().removeIf(pair -> pair.tick() < trips.tick() - keptTicks);
         }
-        Matches matches = new Matches(new long[best.size()], new long[best.size()]);
+        Matches matches = new Matches(new long[best.size()], new long[best.size()], new int[best.size()]);
         for (int i = 0; i < best.size(); i++) {
             matches.vehicles()[i] = best.get(i).vehicle;
             matches.scoresDm()[i] = best.get(i).sum();
+            matches.silentTicks()[i] = trips.silentTicks(best.get(i).slot);
         }
         return matches;
     }

@@ -3,6 +3,7 @@ package io.tailwatch.benchmarks.matching;
 import io.tailwatch.benchmarks.rig.Cpu;
 import io.tailwatch.benchmarks.rig.ShardSet;
 import io.tailwatch.matching.Engine;
+import io.tailwatch.matching.ForestOnly;
 import io.tailwatch.matching.Matches;
 import io.tailwatch.matching.PredictingEngine;
 import io.tailwatch.matching.SearchingEngine;
@@ -39,7 +40,8 @@ public final class MatchingBenchmark implements Callable<Integer> {
 
     enum Design {
         PREDICTING,
-        SEARCHING
+        SEARCHING,
+        FOREST
     }
 
     @Option(names = "--graph", required = true)
@@ -127,7 +129,10 @@ public final class MatchingBenchmark implements Callable<Integer> {
         IntStream.range(0, samples).parallel().forEach(sample -> {
             int query = sample * (queries / samples) + sample % 2;
             Result truth = oracle.answer(Query.of(query, traffic.riders()[query], k), lastTick);
-            if (compare(runs.getFirst().results[query], new Matches(truth.vehicles(), truth.scoresDm())) != 0) {
+            if (compare(
+                            runs.getFirst().results[query],
+                            new Matches(truth.vehicles(), truth.scoresDm(), truth.silentTicks()))
+                    != 0) {
                 throw new IllegalStateException("The oracle disagrees: " + truth);
             }
         });
@@ -188,6 +193,7 @@ public final class MatchingBenchmark implements Callable<Integer> {
             this.traffic = traffic;
             engine = switch (design) {
                 case PREDICTING -> new PredictingEngine(roads, window);
+                case FOREST -> ForestOnly.engine(roads, window);
                 case SEARCHING -> new SearchingEngine(roads, window);
             };
             roster = new PathRoster(window, TimedLoad.SHARDS, 0, designs.indexOf(design));

@@ -34,6 +34,11 @@ record HubLabels(MemorySegment directory, MemorySegment entries, int fullCount, 
         return (HEADER + 2L * handleLimit) * Long.BYTES;
     }
 
+    /** Above every rank. */
+    int rankLimit() {
+        return (int) (directory.byteSize() / Long.BYTES - HEADER) / 2;
+    }
+
     long ofRank(int rank) {
         return directory.getAtIndex(JAVA_LONG_UNALIGNED, HEADER + 2L * rank);
     }
@@ -68,7 +73,8 @@ record HubLabels(MemorySegment directory, MemorySegment entries, int fullCount, 
         return wide ? entry(label, size(label) + index) << 32 | low : low;
     }
 
-    private long entry(long label, int index) {
+    /** The hub's rank, under the low half of its distance. */
+    long entry(long label, int index) {
         return entries.get(JAVA_LONG_UNALIGNED, start(label) * Long.BYTES + (long) index * Long.BYTES);
     }
 

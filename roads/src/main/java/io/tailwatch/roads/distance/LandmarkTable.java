@@ -21,6 +21,9 @@ final class LandmarkTable implements Landmarks {
 
     private final MemorySegment records;
 
+    /** Found when first asked for. Threads that race find the same. */
+    private int greatest;
+
     LandmarkTable(MemorySegment records) {
         this.records = records;
     }
@@ -68,6 +71,53 @@ final class LandmarkTable implements Landmarks {
     public void add(long point, long[] sums, int at) {
         for (int lane = 0; lane < LANES; lane++) {
             sums[at + lane] += lane(point, lane);
+        }
+    }
+
+    /** The lesser of the two ways is at most their mean, which is the same all along an edge. */
+    @Override
+    public int greatest() {
+        int found = greatest;
+        if (found == 0) {
+            for (long record = 0; record < records.byteSize(); record += RECORD) {
+                for (long at = record; at < record + HALF; at += Integer.BYTES) {
+                    int both = records.get(JAVA_INT_UNALIGNED, at) + records.get(JAVA_INT_UNALIGNED, at + HALF);
+                    found = Math.max(found, both / 2);
+                }
+            }
+            greatest = found;
+        }
+        return found;
+    }
+
+    @Override
+    public void summarise(long[] points, int from, int blocks, int ticks, int cap, int[] summaries) {
+        for (int block = 0; block < blocks; block++) {
+            for (int lane = 0; lane < LANES; lane++) {
+                int sum = 0;
+                int lowest = cap;
+                int highest = 0;
+                for (int i = from + block * ticks; i < from + (block + 1) * ticks; i++) {
+                    int value = Math.min(lane(points[i], lane), cap);
+                    sum += value;
+                    lowest = Math.min(lowest, value);
+                    highest = Math.max(highest, value);
+                }
+                summaries[block * SUMMARY + lane] = sum;
+                summaries[block * SUMMARY + LANES + lane] = lowest;
+                summaries[block * SUMMARY + 2 * LANES + lane] = highest;
+            }
+        }
+    }
+
+    @Override
+    public void gaps(long[] points, int count, int cap, int[] summaries, int[] floors) {
+        for (int i = 0; i < count; i++) {
+            floors[i] = 0;
+            for (int lane = 0; lane < LANES; lane++) {
+                int gap = Math.min(lane(points[i], lane), cap) - summaries[i * SUMMARY + lane];
+                floors[i] = Math.max(floors[i], Math.abs(gap));
+            }
         }
     }
 

@@ -1,7 +1,5 @@
 package io.tailwatch.roads.distance;
 
-import java.util.Arrays;
-
 /**
  * Road distances to a few far-apart nodes, one a lane. Each lane f lies in {@code [0, 2^30]} and has
  * {@code |f(p) - f(q)| <= distance(p, q)} exactly, so over any ticks {@code |sum f(p) - sum f(q)|} is a floor for the
@@ -12,17 +10,22 @@ import java.util.Arrays;
  */
 public interface Landmarks {
     int LANES = 8;
+    int SUMMARY = 3 * LANES;
 
     /** Adds the point's lanes to {@code sums[at]} up to {@code sums[at + LANES - 1]}. */
     void add(long point, int[] sums, int at);
 
-    /** Sets the lanes of each of the first blocks of {@code period} points to their sums. */
-    default void sum(long[] points, int blocks, int period, int[] sums) {
-        Arrays.fill(sums, 0, blocks * LANES, 0);
-        for (int i = 0; i < blocks * period; i++) {
-            add(points[i], sums, i / period * LANES);
-        }
-    }
+    /** No lane of any point is higher. */
+    int greatest();
+
+    /**
+     * Sets {@link #SUMMARY} ints for each block of {@code ticks} points: its lanes' sums, then their lowest values, then
+     * their highest. Lanes stop at the cap, which keeps sums from wrapping and never widens a difference.
+     */
+    void summarise(long[] points, int from, int blocks, int ticks, int cap, int[] summaries);
+
+    /** Sets each floor to the widest gap between that point's capped lanes and the sums of that summary. */
+    void gaps(long[] points, int count, int cap, int[] summaries, int[] floors);
 
     /** Reads a word of what the point's lanes are made from, so that a later call finds it in the cache. */
     int touch(long point);

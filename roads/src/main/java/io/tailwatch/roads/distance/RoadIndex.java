@@ -11,4 +11,7 @@ public interface RoadIndex {
     Landmarks landmarks();
 
     Distances newDistances();
+
+    /** For paths of this many ticks. */
+    Field newField(int ticks);
 }

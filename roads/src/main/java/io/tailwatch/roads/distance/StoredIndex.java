@@ -82,4 +82,13 @@ final class StoredIndex implements RoadIndex {
         ScalarDistances scalar = new ScalarDistances(chains, near, labels);
         return vectors ? new VectorDistances(chains, near, scalar) : scalar;
     }
+
+    @Override
+    public Field newField(int ticks) {
+        // No distance exceeds twice the greatest lane, unless that was capped.
+        boolean fitsInts = !labels.wide() && landmarks.greatest() < VectorField.FAR / 2 - 1;
+        return vectors && fitsInts && ticks <= VectorField.MOST_TICKS
+                ? new VectorField(chains, labels, ticks)
+                : new PairwiseField(newDistances(), ticks);
+    }
 }

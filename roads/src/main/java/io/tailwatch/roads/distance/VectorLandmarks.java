@@ -3,8 +3,8 @@ package io.tailwatch.roads.distance;
 import io.tailwatch.roads.Point;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
 /** The vector twin of {@link LandmarkTable}. */
@@ -36,14 +36,62 @@ final class VectorLandmarks implements Landmarks {
     }
 
     @Override
-    public void sum(long[] points, int blocks, int period, int[] sums) {
-        Arrays.fill(sums, 0, blocks * LANES, 0);
+    public int greatest() {
+        return scalar.greatest();
+    }
+
+    @Override
+    public void summarise(long[] points, int from, int blocks, int ticks, int cap, int[] summaries) {
         // One point of every block in turn, so that no addition waits for the one before it.
-        for (int first = 0; first < period; first++) {
+        for (int tick = 0; tick < ticks; tick++) {
             for (int block = 0; block < blocks; block++) {
-                add(points[block * period + first], sums, block * LANES);
+                take(points[from + block * ticks + tick], tick == 0, cap, summaries, block * SUMMARY);
             }
         }
+    }
+
+    private void take(long point, boolean first, int cap, int[] summaries, int start) {
+        int offset = Math.min(Point.offset(point), LandmarkTable.CAP);
+        for (int lane = 0; lane < LANES; lane += INTS.length()) {
+            long address = Point.edge(point) * LandmarkTable.RECORD + (long) lane * Integer.BYTES;
+            IntVector viaFrom = IntVector.fromMemorySegment(INTS, records, address, ByteOrder.nativeOrder());
+            IntVector viaTo =
+                    IntVector.fromMemorySegment(INTS, records, address + LandmarkTable.HALF, ByteOrder.nativeOrder());
+            IntVector values = viaFrom.add(offset).min(viaTo.sub(offset)).min(cap);
+            int at = start + lane;
+            if (first) {
+                values.intoArray(summaries, at);
+                values.intoArray(summaries, at + LANES);
+                values.intoArray(summaries, at + 2 * LANES);
+            } else {
+                values.add(IntVector.fromArray(INTS, summaries, at)).intoArray(summaries, at);
+                values.min(IntVector.fromArray(INTS, summaries, at + LANES)).intoArray(summaries, at + LANES);
+                values.max(IntVector.fromArray(INTS, summaries, at + 2 * LANES)).intoArray(summaries, at + 2 * LANES);
+            }
+        }
+    }
+
+    @Override
+    public void gaps(long[] points, int count, int cap, int[] summaries, int[] floors) {
+        for (int i = 0; i < count; i++) {
+            floors[i] = gap(points[i], cap, summaries, i * SUMMARY);
+        }
+    }
+
+    private int gap(long point, int cap, int[] summaries, int at) {
+        int offset = Math.min(Point.offset(point), LandmarkTable.CAP);
+        int widest = 0;
+        for (int lane = 0; lane < LANES; lane += INTS.length()) {
+            long address = Point.edge(point) * LandmarkTable.RECORD + (long) lane * Integer.BYTES;
+            IntVector viaFrom = IntVector.fromMemorySegment(INTS, records, address, ByteOrder.nativeOrder());
+            IntVector viaTo =
+                    IntVector.fromMemorySegment(INTS, records, address + LandmarkTable.HALF, ByteOrder.nativeOrder());
+            IntVector values = viaFrom.add(offset).min(viaTo.sub(offset)).min(cap);
+            IntVector gaps =
+                    values.sub(IntVector.fromArray(INTS, summaries, at + lane)).abs();
+            widest = Math.max(widest, gaps.reduceLanes(VectorOperators.MAX));
+        }
+        return widest;
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.tailwatch.roads.distance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.roads.Point;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.city.CityGenerator;
 import java.util.ArrayList;
@@ -116,5 +117,30 @@ class DistancesTest {
                 expected, i -> i < targets.length - 2 ? truths.get(picks[i + 1]).to(targets[i + 2]) : found[i]);
         distances.between(mixed, 1, targets, 2, Math.max(0, targets.length - 2), found);
         assertThat(found).as("pairwise, seed %d", seed).isEqualTo(expected);
+        assertFieldExact(index, random);
+    }
+
+    private static void assertFieldExact(RoadIndex index, SplittableRandom random) {
+        Distances distances = index.newDistances();
+        for (int ticks : new int[] {60, 1, 200, 7}) {
+            Field field = index.newField(ticks);
+            long[] path = {};
+            for (int round = 0; round < 8; round++) {
+                if (round % 4 == 0) {
+                    path = lingering(index.graph(), random, ticks);
+                    field.centreOn(path);
+                }
+                long[] other = lingering(index.graph(), random, ticks);
+                for (int i = 0; i < ticks && round == 0; i++) {
+                    other[i] = TestGraphs.point(index.graph(), random, Point.edge(path[i]));
+                }
+                int from = random.nextInt(ticks);
+                long expected = 0;
+                for (int i = from; i < ticks; i++) {
+                    expected += distances.between(path[i], other[i]);
+                }
+                assertThat(field.sum(other, from, ticks)).isEqualTo(expected);
+            }
+        }
     }
 }

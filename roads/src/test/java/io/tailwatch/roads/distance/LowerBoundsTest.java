@@ -38,6 +38,39 @@ class LowerBoundsTest {
     }
 
     @Test
+    void bothTwinsSummariseTheCappedLanes() {
+        for (int seed = 0; seed < 60; seed++) {
+            RoadGraph graph = TestGraphs.random(seed, 1 + seed);
+            MemoryStore store = new MemoryStore();
+            StoredIndex.write(graph, StoredIndex.FULL_LABEL_BYTES, store);
+            RoadIndex index = new StoredIndex(graph, store.sections(), seed % 2 == 0);
+            SplittableRandom random = new SplittableRandom(seed);
+            long[] points = random.ints(7, 0, graph.edgeCount())
+                    .mapToLong(edge -> TestGraphs.point(graph, random, edge))
+                    .toArray();
+            int cap = Math.min(Integer.MAX_VALUE / 3, index.landmarks().greatest() / (1 + seed % 3));
+            int[] summaries = new int[2 * Landmarks.SUMMARY];
+            index.landmarks().summarise(points, 1, 2, 3, cap, summaries);
+            int[] floors = new int[1];
+            index.landmarks().gaps(points, 1, cap, summaries, floors);
+            long widest = 0;
+            for (int lane = 0; lane < Landmarks.LANES; lane++) {
+                int at = 2 + lane;
+                var second = Arrays.stream(points, 4, 7)
+                        .map(point -> Math.min(cap, lanes(index, point)[at]))
+                        .summaryStatistics();
+                assertThat((long) summaries[Landmarks.SUMMARY + lane]).isEqualTo(second.getSum());
+                assertThat((long) summaries[Landmarks.SUMMARY + Landmarks.LANES + lane])
+                        .isEqualTo(second.getMin());
+                assertThat((long) summaries[Landmarks.SUMMARY + 2 * Landmarks.LANES + lane])
+                        .isEqualTo(second.getMax());
+                widest = Math.max(widest, Math.abs(Math.min(cap, lanes(index, points[0])[at]) - summaries[lane]));
+            }
+            assertThat((long) floors[0]).isEqualTo(widest);
+        }
+    }
+
+    @Test
     void thePlaneKeepsTheMapDespiteMisplacedNodes() {
         RoadIndex index = RoadIndexes.build(TestGraphs.square(30, 0.02));
         assertThat(meanGapBetweenNeighbours(index)).isGreaterThan(950);
@@ -64,6 +97,8 @@ class LowerBoundsTest {
         index.landmarks().add(point, lanes, 2);
         index.landmarks().add(point, narrow, 2);
         assertThat(Arrays.stream(narrow).asLongStream().toArray()).isEqualTo(lanes);
+        assertThat(Arrays.stream(narrow).max().orElseThrow())
+                .isLessThanOrEqualTo(index.landmarks().greatest());
         long located = index.plane().locate(point);
         lanes[0] = Plane.x(located);
         lanes[1] = Plane.y(located);

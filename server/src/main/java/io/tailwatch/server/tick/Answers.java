@@ -38,7 +38,7 @@ final class Answers {
     void add(ByteReader in, long nowNanos, CompletableFuture<byte[]> reply) {
         Stage asker = Stage.read(in);
         byte[] request = in.block();
-        waiting.add(new Probes(asker, ProbeBatch.tierOf(request), request, nowNanos, reply));
+        waiting.add(new Probes(asker, ProbeBatch.costOf(request), request, nowNanos, reply));
     }
 
     void open(Stage held, Region holder) {

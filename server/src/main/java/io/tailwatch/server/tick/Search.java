@@ -81,7 +81,7 @@ final class Search {
         if (!replies.isEmpty()) {
             return MERGING;
         }
-        return begun == null || begun.hasUnsearched() ? 0 : NO_WORK;
+        return begun == null ? 0 : begun.hasUnsearched() ? begun.nextCost() : NO_WORK;
     }
 
     void work() {

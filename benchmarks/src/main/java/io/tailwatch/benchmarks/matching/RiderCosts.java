@@ -1,0 +1,61 @@
+package io.tailwatch.benchmarks.matching;
+
+import io.tailwatch.matching.Matches;
+import io.tailwatch.roads.distance.Plane;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The CPU time of single searches, by the kind of rider. */
+final class RiderCosts {
+    private static final int LEAP_DM = 15_000;
+
+    enum Kind {
+        ORDINARY,
+        /** It has no answer from the tick before. */
+        COLD,
+        /** Its window leaps once. */
+        SPLIT,
+        /** It leaps more often. */
+        WILD,
+        /** Its last match was over 1.5 km away. */
+        LONELY
+    }
+
+    private final Map<Kind, LongSummaryStatistics> nanos = new EnumMap<>(Kind.class);
+
+    static Kind kindOf(Plane plane, long[] points, @Nullable Matches last) {
+        int leaps = 0;
+        long before = plane.locate(points[0]);
+        for (long point : points) {
+            long at = plane.locate(point);
+            leaps += Math.hypot(Plane.x(at) - Plane.x(before), Plane.y(at) - Plane.y(before)) > LEAP_DM ? 1 : 0;
+            before = at;
+        }
+        if (leaps > 0) {
+            return leaps == 1 ? Kind.SPLIT : Kind.WILD;
+        }
+        if (last == null || last.size() == 0) {
+            return Kind.COLD;
+        }
+        return last.scoresDm()[last.size() - 1] > (long) LEAP_DM * points.length ? Kind.LONELY : Kind.ORDINARY;
+    }
+
+    synchronized void add(Kind kind, long searchNanos) {
+        nanos.computeIfAbsent(kind, _ -> new LongSummaryStatistics()).accept(searchNanos);
+    }
+
+    /** Prints what was added over this many ticks, and starts again. */
+    synchronized void report(int ticks) {
+        nanos.forEach((kind, all) -> System.out.printf(
+                "  %-6s %6.0f riders a tick, %6.1f ms in all; each %.3f ms on average and %.1f at worst%n",
+                kind.name().toLowerCase(Locale.ROOT),
+                (double) all.getCount() / ticks,
+                all.getSum() * 1e-6 / ticks,
+                all.getAverage() * 1e-6,
+                all.getMax() * 1e-6));
+        nanos.clear();
+    }
+}

@@ -1,0 +1,169 @@
+package io.tailwatch.matching;
+
+import static io.tailwatch.roads.distance.Landmarks.LANES;
+import static io.tailwatch.roads.distance.Landmarks.SUMMARY;
+
+import io.tailwatch.roads.distance.Landmarks;
+import java.util.Arrays;
+
+/**
+ * A rider's whole window, in the form in which it is compared with sketches and their boxes. One thread at a time.
+ *
+ * <p>Over any n ticks, the distances sum to at least n times the gap between the two paths' mean lanes. A block in
+ * which the rider leaps has its mean halfway, where the rider never was, so it is also taken in <em>pieces</em>. A
+ * path's mean over a piece's ticks is within the path's span of its mean over the block.
+ */
+final class Outline {
+    private static final int MOST_PIECES = 3;
+
+    final long[] points;
+    final Part key;
+    final Part ends = new Part(2);
+
+    private final Landmarks landmarks;
+    private final PathIndex index;
+    private final Horizon horizon;
+    private final Scale scale;
+    private final double unitDm;
+
+    /** A summary for each tick. */
+    private final int[] lanes;
+
+    private final int[] sums = new int[(1 + MOST_PIECES) * LANES];
+    private final int[] firstTicks = new int[1 + MOST_PIECES];
+
+    Outline(Landmarks landmarks, PathIndex index, Horizon horizon) {
+        this.landmarks = landmarks;
+        this.index = index;
+        this.horizon = horizon;
+        scale = index.sketches().scale();
+        // Rounded down, so that a product with it is at most the true one rounded up, which no score is below.
+        unitDm = Math.nextDown((double) (1L << scale.laneShift()) / scale.period());
+        points = new long[horizon.window()];
+        lanes = new int[horizon.window() * SUMMARY];
+        key = new Part(horizon.blocks());
+    }
+
+    /** Starts on a rider, and says whether it leaps from any tick to the next. */
+    boolean take(Rider rider) {
+        rider.copy(0, points.length, points, 0);
+        landmarks.summarise(points, 0, points.length, 1, scale.cap(), lanes);
+        for (int tick = 1; tick < points.length; tick++) {
+            if (leaps(tick - 1, tick)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void draw() {
+        for (int block = 0; block < horizon.blocks(); block++) {
+            int from = index.tail() + block * horizon.period();
+            key.draw(horizon.ringPlace(index.epoch(), block), from, horizon.period());
+        }
+        ends.draw(Forest.TAIL, 0, index.tail());
+        ends.draw(Forest.HEAD, points.length - index.head(), index.head());
+    }
+
+    /** Sets a floor for each of a path's terms. */
+    void floors(long[] path, int[] floors) {
+        landmarks.gaps(path, points.length, scale.cap(), lanes, floors);
+    }
+
+    private boolean leaps(int tick, int other) {
+        int widest = 0;
+        for (int lane = 0; lane < LANES; lane++) {
+            widest = Math.max(widest, Math.abs(lanes[tick * SUMMARY + lane] - lanes[other * SUMMARY + lane]));
+        }
+        return widest > scale.leapDm();
+    }
+
+    /** The key or the ends. Layer 0 has whole blocks, and each later layer one piece of every block that is split. */
+    final class Part {
+        private final int blocks;
+        private final int size;
+        private final short[] layers;
+        private final int[] ticks;
+        private final int[] pieces;
+        private final short[] gaps;
+        private final long[] gains;
+        private int mostPieces;
+
+        private Part(int blocks) {
+            this.blocks = blocks;
+            size = Sketches.size(blocks);
+            layers = new short[(1 + MOST_PIECES) * size + LaneGaps.PADDING];
+            ticks = new int[(1 + MOST_PIECES) * blocks];
+            pieces = new int[blocks];
+            gaps = new short[blocks + LaneGaps.PADDING];
+            gains = new long[blocks];
+        }
+
+        private void draw(int block, int from, int count) {
+            Arrays.fill(sums, 0);
+            for (int layer = 0; layer <= MOST_PIECES; layer++) {
+                ticks[layer * blocks + block] = layer == 0 ? count : 0;
+            }
+            int found = 0;
+            for (int tick = from; tick < from + count; tick++) {
+                int piece = 1;
+                while (piece <= found && piece < MOST_PIECES && leaps(firstTicks[piece], tick)) {
+                    piece++;
+                }
+                if (piece > found) {
+                    firstTicks[++found] = tick;
+                }
+                ticks[piece * blocks + block]++;
+                for (int lane = 0; lane < LANES; lane++) {
+                    sums[lane] += lanes[tick * SUMMARY + lane];
+                    sums[piece * LANES + lane] += lanes[tick * SUMMARY + lane];
+                }
+            }
+            for (int layer = 0; layer <= found && count > 0; layer++) {
+                for (int lane = 0; lane < LANES; lane++) {
+                    int mean = scale.mean(sums[layer * LANES + lane], ticks[layer * blocks + block]);
+                    layers[layer * size + lane * blocks + block] = Scale.pack(mean);
+                }
+            }
+            pieces[block] = found > 1 ? found : 0;
+            mostPieces = 0;
+            for (int each : pieces) {
+                mostPieces = Math.max(mostPieces, each);
+            }
+        }
+
+        /**
+         * A floor for this part's terms against any path whose sketch lies between two others. It may stop at any
+         * floor above the bar.
+         */
+        long floor(short[] box, int lows, int highs, long bar) {
+            LaneGaps.BEST.outside(layers, 0, box, lows, highs, blocks, gaps);
+            long units = 0;
+            for (int block = 0; block < blocks; block++) {
+                long whole = (long) ticks[block] * Math.max(0, Scale.unpack(gaps[block]) - 1);
+                gains[block] = -whole;
+                units += whole;
+            }
+            if (mostPieces > 0 && (long) (units * unitDm) <= bar) {
+                units += gainFromPieces(box, lows, highs);
+            }
+            return (long) (units * unitDm);
+        }
+
+        private long gainFromPieces(short[] box, int lows, int highs) {
+            for (int layer = 1; layer <= mostPieces; layer++) {
+                LaneGaps.BEST.outside(layers, layer * size, box, lows, highs, blocks, gaps);
+                for (int block = 0; block < blocks; block++) {
+                    int span = Scale.unpack(box[highs + LANES * blocks + block]);
+                    gains[block] +=
+                            (long) ticks[layer * blocks + block] * Math.max(0, Scale.unpack(gaps[block]) - span - 1);
+                }
+            }
+            long gain = 0;
+            for (long each : gains) {
+                gain += Math.max(0, each);
+            }
+            return gain;
+        }
+    }
+}
