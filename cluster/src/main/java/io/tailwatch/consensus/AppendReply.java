@@ -11,7 +11,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
  */
 record AppendReply(long usable, AppendEntriesReplyProto proto) {
     /** Sent instead by a server that has no replica to append to. */
-    static final byte[] NEEDS_SEED = {0};
+    static final byte[] NEEDS_SNAPSHOT = {0};
 
     static AppendReply decode(byte[] bytes) throws IOException {
         return new AppendReply(

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's thread for one follower. One batch is in flight at a time, and heartbeats go on beside it, so a slow disk
- * is not taken for a dead server. A follower that the log cannot serve gets a {@link Seed} and starts afresh, because
+ * is not taken for a dead server. A follower that the log cannot serve gets a {@link Snapshot} and starts afresh, because
  * Ratis's own snapshot install wedges replicas.
  */
 final class Appender extends LogAppenderBase {
@@ -37,9 +37,10 @@ final class Appender extends LogAppenderBase {
 
     private static final int KEPT_UP_MILLIS = 1_500;
     private static final int GONE_MILLIS = 2_000;
-    private static final int SEED_RETRY_MILLIS = 500;
+    private static final int SNAPSHOT_RETRY_MILLIS = 500;
 
-    private final Messenger messenger;
+    private final LocalServer local;
+private final Messenger messenger;
     private final int group;
     private final int follower;
     private final HostedMachine machine;
@@ -47,25 +48,25 @@ final class Appender extends LogAppenderBase {
     private volatile @Nullable Thread thread;
     private CompletableFuture<?> heartbeat = CompletableFuture.completedFuture(null);
     private boolean probing;
-    private long sentAt = Host.millis() - HEARTBEAT_MILLIS;
+    private long sentAt = LocalServer.millis() - HEARTBEAT_MILLIS;
     private long urgentIndex;
     private long toldCommitted;
 
     private long goal;
-    private long goalSetAt = Host.millis();
-    private volatile long keptUpAt = Host.millis() - KEPT_UP_MILLIS;
+    private long goalSetAt = LocalServer.millis();
+    private volatile long keptUpAt = LocalServer.millis() - KEPT_UP_MILLIS;
     private volatile long keptUpSince;
-    private volatile boolean seeding;
+    private volatile boolean sendingSnapshot;
 
     Appender(
             RaftServer.Division division,
             LeaderState state,
             FollowerInfo info,
-            Messenger messenger,
-            int group,
+            LocalServer local, int group,
             HostedMachine machine) {
         super(division, state, info);
-        this.messenger = messenger;
+        this.local = local;
+this.messenger = local.messenger();
         this.group = group;
         this.follower = RatisNames.server(info.getId());
         this.machine = machine;
@@ -73,13 +74,13 @@ final class Appender extends LogAppenderBase {
     }
 
     long keptUpMillis() {
-        long now = Host.millis();
+        long now = LocalServer.millis();
         return isRunning() && now - keptUpAt < KEPT_UP_MILLIS ? now - keptUpSince : -1;
     }
 
     /** The oldest entry that the follower still needs, unless it has gone silent. */
     long oldestNeeded() {
-        boolean alive = seeding || getFollower().getLastRpcResponseTime().elapsedTimeMs() < GONE_MILLIS;
+        boolean alive = sendingSnapshot || getFollower().getLastRpcResponseTime().elapsedTimeMs() < GONE_MILLIS;
         return alive && isRunning() ? getFollower().getNextIndex() - 1 : Long.MAX_VALUE;
     }
 
@@ -91,7 +92,7 @@ final class Appender extends LogAppenderBase {
             getFollower().setNextIndex(getRaftLog().getNextIndex());
         }
         while (isRunning()) {
-            long untilHeartbeat = sentAt + HEARTBEAT_MILLIS - Host.millis();
+            long untilHeartbeat = sentAt + HEARTBEAT_MILLIS - LocalServer.millis();
             if (untilHeartbeat > 0 && !hasAppendEntries() && !owesCommit()) {
                 park(untilHeartbeat);
                 continue;
@@ -120,18 +121,18 @@ final class Appender extends LogAppenderBase {
         long next = getFollower().getNextIndex();
         TermIndex previous = getPrevious(next);
         if (previous == null) {
-            return seed();
+            return snapshot();
         }
         List<LogEntryProto> batch = probing ? List.of() : batch(next);
         var request = getLeaderState().newAppendEntriesRequestProto(getFollower(), batch, previous, getCallId());
-        long startedAt = Host.millis();
+        long startedAt = LocalServer.millis();
         byte[] bytes = await(messenger.send(follower, Messenger.Kind.APPEND, group, request));
         if (bytes.length == 0) {
             return false;
         }
-        if (Arrays.equals(bytes, AppendReply.NEEDS_SEED)) {
-            // The seed destroys what files the follower has, so the group must first have shown that it works without.
-            return getServer().getInfo().isLeaderReady() && seed();
+        if (Arrays.equals(bytes, AppendReply.NEEDS_SNAPSHOT)) {
+            // The snapshot destroys what files the follower has, so the group must first have shown that it works without.
+            return getServer().getInfo().isLeaderReady() && snapshot();
         }
         AppendReply reply = AppendReply.decode(bytes);
         if (!heard(reply.proto())) {
@@ -143,7 +144,7 @@ final class Appender extends LogAppenderBase {
             noteProgress(reply.usable());
             if (getLeaderState().isFollowerBootstrapping(getFollower())) {
                 long busyUntil = startedAt + request.getSerializedSize() / MOVE_BYTES_PER_MILLI;
-                Thread.sleep(Math.max(0, busyUntil - Host.millis()));
+                Thread.sleep(Math.max(0, busyUntil - LocalServer.millis()));
             }
         } else {
             long wanted = Math.max(reply.proto().getNextIndex(), reply.proto().getFollowerCommit() + 1);
@@ -170,23 +171,23 @@ final class Appender extends LogAppenderBase {
         return batch;
     }
 
-    private boolean seed() throws InterruptedException {
+    private boolean snapshot() throws InterruptedException {
         if (probing && await(sendHeartbeat()).length == 0) {
             return false;
         }
-        Seed seed = machine.seed();
-        // Set first, so that what follows the seed is not purged while the follower replaces its files.
-        resumeAt(seed.at().getIndex() + 1);
-        seeding = true;
-        boolean planted = await(messenger.send(follower, Messenger.Kind.GIVE_SEED, group, seed.encode())).length > 0;
-        if (planted) {
+        Snapshot snapshot = machine.snapshot();
+        // Set first, so that what follows the snapshot is not purged while the follower replaces its files.
+        resumeAt(snapshot.at().getIndex() + 1);
+        sendingSnapshot = true;
+        boolean installed = await(messenger.send(follower, Messenger.Kind.GIVE_SNAPSHOT, group, snapshot.encodeAfter(local.diskRecord().restarts(group)))).length > 0;
+        if (installed) {
             getFollower().updateLastRpcResponseTime();
         }
-        seeding = false;
-        if (!planted) {
-            Thread.sleep(SEED_RETRY_MILLIS);
+        sendingSnapshot = false;
+        if (!installed) {
+            Thread.sleep(SNAPSHOT_RETRY_MILLIS);
         }
-        return planted;
+        return installed;
     }
 
     private void matched(long index) {
@@ -208,7 +209,7 @@ final class Appender extends LogAppenderBase {
     /** A follower keeps up while it applies what was committed a moment ago. */
     private void noteProgress(long usable) {
         if (usable >= goal) {
-            long now = Host.millis();
+            long now = LocalServer.millis();
             if (now - keptUpAt >= KEPT_UP_MILLIS) {
                 keptUpSince = now;
             }
@@ -229,7 +230,7 @@ final class Appender extends LogAppenderBase {
     }
 
     private byte[] await(CompletableFuture<byte[]> call) throws InterruptedException {
-        sentAt = Host.millis();
+        sentAt = LocalServer.millis();
         while (true) {
             try {
                 return call.get(HEARTBEAT_MILLIS, TimeUnit.MILLISECONDS);

@@ -1,5 +1,6 @@
 package io.tailwatch.consensus;
 
+import io.tailwatch.disk.DurableFiles;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.Json;

@@ -1,5 +1,7 @@
 package io.tailwatch.consensus;
 
+import io.tailwatch.model.wire.ByteReader;
+import java.util.List;
 import io.tailwatch.model.wire.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,27 +26,27 @@ final class Group {
 
     private final int number;
     private final ThreadPoolExecutor thread;
-    private final Slot slot;
-    private final Directory directory;
-    private final Voucher voucher;
-    private final Failover failover;
-    private final Steering steering;
+    private final ReplicaKeeper keeper;
+    private final LeaderDirectory directory;
+    private final FenceFinder fenceFinder;
+    private final Succession succession;
+    private final ReplicaMover mover;
     private final AtomicBoolean tending = new AtomicBoolean();
-    private volatile long tendedAt = Host.millis() - CALM_MILLIS;
+    private volatile long tendedAt = LocalServer.millis() - CALM_MILLIS;
     private volatile boolean elsewhere;
     private volatile boolean closed;
     private @Nullable Replica tended;
 
     Group(
-            Host host,
+            LocalServer local,
             int number,
-            Slot slot,
-            Directory directory,
-            Layout layout,
+            ReplicaKeeper keeper,
+            LeaderDirectory directory,
+            TargetPlacement layout,
             AtomicBoolean feeding,
             Path acceptLoss) {
         this.number = number;
-        this.slot = slot;
+        this.keeper = keeper;
         this.directory = directory;
         thread = new ThreadPoolExecutor(
                 0,
@@ -53,26 +55,26 @@ final class Group {
                 TimeUnit.SECONDS,
                 new ArrayBlockingQueue<>(MAX_WAITING_REQUESTS),
                 Thread.ofPlatform().daemon().name("group-" + number).factory());
-        voucher = new Voucher(host, number, slot, directory, thread, acceptLoss);
-        failover = new Failover(host, number, slot, thread, () -> layout.of(number));
-        steering = new Steering(host, number, layout, directory, feeding);
+        fenceFinder = new FenceFinder(local, number, keeper, directory, thread, acceptLoss);
+        succession = new Succession(local, number, keeper, thread, () -> layout.of(number));
+        mover = new ReplicaMover(local, number, layout, directory, feeding);
     }
 
-    Slot slot() {
-        return slot;
+    ReplicaKeeper keeper() {
+        return keeper;
     }
 
     boolean leads() {
-        Replica replica = slot.replica();
+        Replica replica = keeper.replica();
         return replica != null && replica.leads();
     }
 
-    Optional<Directory.Claim> claim() {
-        return Optional.ofNullable(slot.replica()).filter(Replica::leads).map(steering::claim);
+    Optional<LeaderDirectory.Claim> claim() {
+        return Optional.ofNullable(keeper.replica()).filter(Replica::leads).map(mover::claim);
     }
 
     Optional<String> problem() {
-        return voucher.problem().or(slot::trouble);
+        return fenceFinder.problem().or(keeper::trouble);
     }
 
     CompletableFuture<byte[]> handle(byte[] request) {
@@ -85,16 +87,16 @@ final class Group {
 
     /** Called often, and cheap when there is nothing to do. */
     void poke() {
-        Replica replica = slot.replica();
+        Replica replica = keeper.replica();
         boolean calm = replica == null
                 || replica.info().isLeader()
-                || slot.gate().silentMillis() <= 2 * Appender.HEARTBEAT_MILLIS;
+                || keeper.gate().silentMillis() <= 2 * Appender.HEARTBEAT_MILLIS;
         // Most groups of a large cluster are elsewhere, and then need no thread here.
-        if (slot.isEmpty()
+        if (keeper.isEmpty()
                 && directory.leader(number).isPresent()
-                && voucher.problem().isEmpty()) {
+                && fenceFinder.problem().isEmpty()) {
             elsewhere = true;
-        } else if ((!calm || Host.millis() - tendedAt >= CALM_MILLIS) && tending.compareAndSet(false, true)) {
+        } else if ((!calm || LocalServer.millis() - tendedAt >= CALM_MILLIS) && tending.compareAndSet(false, true)) {
             if (!submit(this::tend)) {
                 tending.set(false);
             }
@@ -109,8 +111,8 @@ final class Group {
                 () -> {
                     try {
                         thread.close();
-                        slot.noteProgress();
-                        slot.close();
+                        keeper.noteProgress();
+                        keeper.close();
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);
                     }
@@ -123,51 +125,54 @@ final class Group {
             if (closed) {
                 return;
             }
-            slot.tend();
-            Replica replica = slot.replica();
+            keeper.tend();
+            Replica replica = keeper.replica();
             if (replica != tended || elsewhere) {
                 tended = replica;
                 elsewhere = false;
-                voucher.restartWait();
+                fenceFinder.restartWait();
             }
-            voucher.tend();
-            failover.tend();
+            fenceFinder.tend();
+            succession.tend();
             if (replica != null) {
-                steering.tend(replica);
+                mover.tend(replica);
             }
         } catch (IOException | RuntimeException e) {
-            LOG.warn("Cannot tend {}: {}", Host.name(number), e.toString());
+            LOG.warn("Cannot tend {}: {}", LocalServer.name(number), e.toString());
         } finally {
-            tendedAt = Host.millis();
+            tendedAt = LocalServer.millis();
             tending.set(false);
         }
     }
 
     private CompletableFuture<byte[]> answer(byte[] request) {
         Messenger.Kind kind = Messenger.kind(request);
-        Replica replica = slot.replica();
+        Replica replica = keeper.replica();
         byte[] reply = Messenger.REFUSED;
         try {
             if (closed) {
                 return CompletableFuture.completedFuture(reply);
-            } else if (kind == Messenger.Kind.STANDING) {
-                reply = slot.standing().map(Json::write).orElse(reply);
-            } else if (kind == Messenger.Kind.GIVE_SEED) {
-                reply = slot.plant(Seed.decode(Messenger.body(request))) ? new byte[1] : reply;
+            } else if (kind == Messenger.Kind.STATUS) {
+                reply = keeper.status().map(Json::write).orElse(reply);
+            } else if (kind == Messenger.Kind.GIVE_SNAPSHOT) {
+                var in = new ByteReader(request, Messenger.HEADER);
+keeper.noteProgress();
+keeper.setAsideIfUndone(List.of(Json.read(in.block(), UnprovenRestart[].class)));
+reply = keeper.install(Snapshot.decode(in.block())) ? new byte[1] : reply;
                 tend();
             } else if (replica == null || replica.failure().isPresent()) {
-                reply = kind == Messenger.Kind.APPEND && slot.needsSeed() ? AppendReply.NEEDS_SEED : reply;
+                reply = kind == Messenger.Kind.APPEND && keeper.needsSnapshot() ? AppendReply.NEEDS_SNAPSHOT : reply;
             } else if (kind == Messenger.Kind.APPEND) {
-                return slot.gate().append(replica, request);
+                return keeper.gate().append(replica, request);
             } else if (kind == Messenger.Kind.VOTE) {
-                reply = slot.gate().vote(replica, request);
+                reply = keeper.gate().vote(replica, request);
             } else if (kind == Messenger.Kind.CAMPAIGN) {
-                reply = slot.gate().campaign(replica, request);
-            } else if (kind == Messenger.Kind.FETCH_SEED) {
-                reply = replica.machine().seed().encode();
+                reply = keeper.gate().campaign(replica, request);
+            } else if (kind == Messenger.Kind.FETCH_SNAPSHOT) {
+                reply = replica.machine().snapshot().encode();
             }
         } catch (IOException | RuntimeException e) {
-            LOG.debug("Refusing {} for {}", kind, Host.name(number), e);
+            LOG.debug("Refusing {} for {}", kind, LocalServer.name(number), e);
         }
         return CompletableFuture.completedFuture(reply);
     }

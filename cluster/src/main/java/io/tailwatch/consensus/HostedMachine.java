@@ -1,5 +1,6 @@
 package io.tailwatch.consensus;
 
+import java.util.function.Consumer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -42,7 +43,7 @@ final class HostedMachine extends BaseStateMachine {
         }
     }
 
-    private record Snapshot(TermIndex at) implements SnapshotInfo {
+    private record LatestSnapshot(TermIndex at) implements SnapshotInfo {
         @Override
         public TermIndex getTermIndex() {
             return at;
@@ -61,30 +62,31 @@ final class HostedMachine extends BaseStateMachine {
     static final Message SKIPPED = Message.valueOf("skipped");
 
     private final ReplicaFolder folder;
+private final Consumer<UnprovenRestart> onRestart;
     private final Object machineLock = new Object();
     private final NavigableMap<Long, LogEntryProto> voterChanges = new ConcurrentSkipListMap<>();
     private @Nullable Machine machine;
-    private volatile Seed seed;
+    private volatile Snapshot snapshot;
     private volatile @Nullable Throwable failure;
 
-    HostedMachine(ReplicaFolder folder, Seed seed, Machine machine) {
-        this.folder = folder;
-        this.seed = seed;
+    HostedMachine(ReplicaFolder folder, Snapshot snapshot, Machine machine, Consumer<UnprovenRestart> onRestart) { this.folder = folder;
+this.onRestart = onRestart;
+        this.snapshot = snapshot;
         this.machine = machine;
-        voterChanges.put(seed.voters().getIndex(), seed.voters());
-        setLastAppliedTermIndex(seed.at());
+        voterChanges.put(snapshot.voters().getIndex(), snapshot.voters());
+        setLastAppliedTermIndex(snapshot.at());
     }
 
     void restore() {
         synchronized (machineLock) {
-            if (machine != null && seed.at().getIndex() > 0) {
-                machine.restore(new Machine.Checkpoint(seed.at().getIndex(), seed.state()));
+            if (machine != null && snapshot.at().getIndex() > 0) {
+                machine.restore(new Machine.Checkpoint(snapshot.at().getIndex(), snapshot.state()));
             }
         }
     }
 
-    Seed seed() {
-        return seed;
+    Snapshot snapshot() {
+        return snapshot;
     }
 
     /** Asks for this replica to be closed and opened again. */
@@ -103,20 +105,20 @@ final class HostedMachine extends BaseStateMachine {
     void checkpoint(RaftLog log) throws IOException {
         Optional<Machine.Checkpoint> offered;
         synchronized (machineLock) {
-            boolean changed = getLastAppliedTermIndex().getIndex() > seed.at().getIndex();
+            boolean changed = getLastAppliedTermIndex().getIndex() > snapshot.at().getIndex();
             offered = machine != null && failure == null && changed ? machine.checkpoint() : Optional.empty();
         }
-        if (offered.isEmpty() || offered.get().index() <= seed.at().getIndex()) {
+        if (offered.isEmpty() || offered.get().index() <= snapshot.at().getIndex()) {
             return;
         }
         long index = offered.get().index();
         var voters = Objects.requireNonNull(voterChanges.floorEntry(index));
-        Seed newer = new Seed(
+        Snapshot newer = new Snapshot(
                 Objects.requireNonNull(log.getTermIndex(index)),
                 voters.getValue(),
                 offered.get().state());
         folder.save(newer);
-        seed = newer;
+        snapshot = newer;
         voterChanges.headMap(voters.getKey()).clear();
     }
 
@@ -147,7 +149,11 @@ final class HostedMachine extends BaseStateMachine {
 
     @Override
     public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto voters) {
-        var entry = LogEntryProto.newBuilder().setTerm(term).setIndex(index).setConfigurationEntry(voters);
+        // Every term begins with such an entry.
+if (term - voterChanges.lastEntry().getValue().getTerm() >= UnprovenRestart.TERM_LEAP) {
+ onRestart.accept(new UnprovenRestart(term, index));
+}
+var entry = LogEntryProto.newBuilder().setTerm(term).setIndex(index).setConfigurationEntry(voters);
         voterChanges.put(index, entry.build());
     }
 
@@ -155,7 +161,7 @@ final class HostedMachine extends BaseStateMachine {
     @Override
     public CompletableFuture<Void> flush(long index) {
         try {
-            folder.syncNames();
+            folder.syncSegmentNames();
             return CompletableFuture.completedFuture(null);
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
@@ -163,13 +169,19 @@ final class HostedMachine extends BaseStateMachine {
     }
 
     @Override
-    public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+public CompletableFuture<Void> truncate(long index) {
+ folder.forgetSegment();
+ return CompletableFuture.completedFuture(null);
+}
+
+@Override
+public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
         fail(cause);
     }
 
     @Override
     public SnapshotInfo getLatestSnapshot() {
-        return new Snapshot(seed.at());
+        return new LatestSnapshot(snapshot.at());
     }
 
     @Override

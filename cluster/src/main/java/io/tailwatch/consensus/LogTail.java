@@ -1,5 +1,7 @@
 package io.tailwatch.consensus;
 
+import io.tailwatch.disk.DurableFiles;
+import java.util.Arrays;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -30,21 +32,20 @@ final class LogTail {
             written--;
         }
         int start = SegmentedRaftLogFormat.getHeaderLength();
-        while (start < written) {
-            long checksumAt = checksumAt(bytes, start);
-            if (!isWhole(bytes, start, checksumAt)) {
-                try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
-                    file.truncate(start);
-                }
-                return checksumAt >= written;
-            }
-            start = (int) checksumAt + Integer.BYTES;
-        }
-        return true;
-    }
+        long checksumAt = checksumAt(bytes, start);
+while (start < written && isWhole(bytes, start, checksumAt)) {
+ start = (int) checksumAt + Integer.BYTES;
+ checksumAt = checksumAt(bytes, start);
+}
+// After a failed fsync the kernel still shows the bytes but never writes them, so they go to a new file.
+Path draft = segment.resolveSibling("segment.draft");
+DurableFiles.publish(Files.write(draft, Arrays.copyOf(bytes, Math.min(start, bytes.length))), segment);
+return start >= written || checksumAt >= written;
+}
 
-    private static long checksumAt(byte[] bytes, int start) {
-        CodedInputStream in = CodedInputStream.newInstance(bytes, start, bytes.length - start);
+private static long checksumAt(byte[] bytes, int start) {
+        if (start >= bytes.length) { return bytes.length; }
+CodedInputStream in = CodedInputStream.newInstance(bytes, start, bytes.length - start);
         try {
             int length = in.readRawVarint32();
             boolean plausible = length > 0 && length <= RatisSettings.MAX_RECORD_BYTES;

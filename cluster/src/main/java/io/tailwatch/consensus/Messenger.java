@@ -25,12 +25,12 @@ final class Messenger {
     /** The order is part of the wire format. */
     enum Kind {
         HELLO(Topic.REPLICAS, 500),
-        STANDING(Topic.REPLICAS, 150),
+        STATUS(Topic.REPLICAS, 150),
         APPEND(Topic.REPLICAS, 3_000),
         VOTE(Topic.REPLICAS, 1_000),
         CAMPAIGN(Topic.REPLICAS, 1_000),
-        GIVE_SEED(Topic.REPLICA_SEEDS, 10_000),
-        FETCH_SEED(Topic.REPLICA_SEEDS, 10_000);
+        GIVE_SNAPSHOT(Topic.REPLICA_SEEDS, 10_000),
+        FETCH_SNAPSHOT(Topic.REPLICA_SEEDS, 10_000);
 
         private final Topic topic;
         private final Duration timeout;
@@ -62,10 +62,6 @@ final class Messenger {
 
     static int group(byte[] request) {
         return ByteBuffer.wrap(request).getInt(1);
-    }
-
-    static byte[] body(byte[] request) {
-        return Arrays.copyOfRange(request, HEADER, request.length);
     }
 
     /** Parses without copying the entries, which keep pointing into {@code bytes}. */

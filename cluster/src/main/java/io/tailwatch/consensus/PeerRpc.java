@@ -27,9 +27,9 @@ import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.IOUtils;
 
-/** One replica's outgoing Raft traffic, carried by the servers' own connections. {@link Gate} takes it in. */
+/** One replica's outgoing Raft traffic, carried by the servers' own connections. {@link ReplicaGate} takes it in. */
 final class PeerRpc implements ServerFactory, RaftServerRpc {
-    private final Host host;
+    private final LocalServer local;
     private final int group;
     private final ReplicaFolder folder;
     private final HostedMachine machine;
@@ -37,12 +37,12 @@ final class PeerRpc implements ServerFactory, RaftServerRpc {
     private final Map<Integer, Appender> appenders = new ConcurrentHashMap<>();
 
     PeerRpc(
-            Host host,
+            LocalServer local,
             int group,
             ReplicaFolder folder,
             HostedMachine machine,
             Predicate<RequestVoteRequestProto> mayAskForVote) {
-        this.host = host;
+        this.local = local;
         this.group = group;
         this.folder = folder;
         this.machine = machine;
@@ -65,7 +65,7 @@ final class PeerRpc implements ServerFactory, RaftServerRpc {
 
     @Override
     public LogAppender newLogAppender(RaftServer.Division division, LeaderState state, FollowerInfo follower) {
-        Appender appender = new Appender(division, state, follower, host.messenger(), group, machine);
+        Appender appender = new Appender(division, state, follower, local, group, machine);
         appenders.put(RatisNames.server(follower.getId()), appender);
         return appender;
     }
@@ -75,7 +75,7 @@ final class PeerRpc implements ServerFactory, RaftServerRpc {
         if (!mayAskForVote.test(request)) {
             throw new IOException("this replica may not stand for election now");
         }
-        folder.syncNames();
+        if (!request.getPreVote()) { folder.syncVote(); }
         return RequestVoteReplyProto.parseFrom(call(Messenger.Kind.VOTE, request.getServerRequest(), request));
     }
 
@@ -88,7 +88,7 @@ final class PeerRpc implements ServerFactory, RaftServerRpc {
 
     private byte[] call(Messenger.Kind kind, RaftRpcRequestProto address, MessageLite request) throws IOException {
         int server = RatisNames.server(RaftPeerId.valueOf(address.getReplyId()));
-        byte[] reply = IOUtils.getFromFuture(host.messenger().send(server, kind, group, request), () -> kind);
+        byte[] reply = IOUtils.getFromFuture(local.messenger().send(server, kind, group, request), () -> kind);
         if (reply.length == 0) {
             throw new IOException("server " + server + " refused " + kind);
         }
@@ -102,7 +102,7 @@ final class PeerRpc implements ServerFactory, RaftServerRpc {
 
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) {
-        throw new UnsupportedOperationException("Appender sends seeds instead");
+        throw new UnsupportedOperationException("Appender sends snapshots instead");
     }
 
     @Override
@@ -117,7 +117,7 @@ final class PeerRpc implements ServerFactory, RaftServerRpc {
 
     @Override
     public InetSocketAddress getInetSocketAddress() {
-        return InetSocketAddress.createUnresolved("server-" + host.self(), 0);
+        return InetSocketAddress.createUnresolved("server-" + local.self(), 0);
     }
 
     // The connections belong to the network, so there are none to open, reset or close.

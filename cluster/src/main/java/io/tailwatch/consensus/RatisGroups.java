@@ -35,18 +35,18 @@ public final class RatisGroups implements Groups, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RatisGroups.class);
     private static final int POKE_MILLIS = 20;
     private static final int POKES_PER_REVIEW = 5;
-    private static final int LEDGER_MILLIS = 500;
-    private static final int ADMISSION_MILLIS = 50;
+    private static final int RECORD_MILLIS = 500;
+    private static final int DISK_CHECK_MILLIS = 50;
     private static final int COMPLAIN_MILLIS = 10_000;
     private static final int COMPLAIN_AGAIN_MILLIS = 60_000;
 
-    private final Host host;
+    private final LocalServer local;
     private final Peers peers;
     private final Path folder;
     private final List<ReplicaFolder> folders;
-    private final Admission admission;
-    private final Directory directory;
-    private final Layout layout;
+    private final DiskCheck diskCheck;
+    private final LeaderDirectory directory;
+    private final TargetPlacement layout;
     /** A thread for each chore that waits for the disk. */
     private final ScheduledExecutorService chores = Executors.newScheduledThreadPool(
             2, Thread.ofPlatform().daemon().name("groups-", 0).factory());
@@ -58,9 +58,11 @@ public final class RatisGroups implements Groups, AutoCloseable {
     private final Map<String, String> failingChores = new ConcurrentHashMap<>();
     private volatile List<Group> groups = List.of();
     private List<Group> led = List.of();
-    private List<Directory.Claim> claims = List.of();
-    private long pokes;
-    private long complainAt = Host.millis() + COMPLAIN_MILLIS;
+    private List<LeaderDirectory.Claim> claims = List.of();
+    private volatile List<Path> lost;
+private long recordedAt = LocalServer.millis();
+private long pokes;
+    private long complainAt = LocalServer.millis() + COMPLAIN_MILLIS;
 
     /**
      * Raft traffic travels over {@code peers}, so it has their address and their TLS.
@@ -75,34 +77,35 @@ public final class RatisGroups implements Groups, AutoCloseable {
         this.peers = peers;
         folder = dataDir.resolve("raft");
         try {
-            Ledger ledger = new Ledger(folder, config.clusterId(), self.id());
-            host = new Host(config, self.id(), liveness, new Messenger(peers, liveness), ledger, tuning);
+            DiskRecord diskRecord = new DiskRecord(folder, config.clusterId(), self.id());
+            local = new LocalServer(config, self.id(), liveness, new Messenger(peers, liveness), diskRecord, tuning);
+lost = ReplicaFolder.setAsideIn(folder);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot use " + folder + ": " + e, e);
         }
-        folders = IntStream.range(0, host.groups())
+        folders = IntStream.range(0, local.groups())
                 .mapToObj(group -> new ReplicaFolder(folder, config.clusterId(), group))
                 .toList();
-        admission = new Admission(host, folders);
-        directory = new Directory(config, liveness);
-        layout = new Layout(host);
+        diskCheck = new DiskCheck(local, folders);
+        directory = new LeaderDirectory(config, liveness);
+        layout = new TargetPlacement(local);
     }
 
     /** Returns at once. A machine is made, on some other thread, whenever this server opens a replica of a group. */
     public void start(IntFunction<Machine> newMachine) {
         AtomicBoolean feeding = new AtomicBoolean();
         Path acceptLoss = folder.resolve("accept-loss");
-        groups = IntStream.range(0, host.groups())
+        groups = IntStream.range(0, local.groups())
                 .mapToObj(number -> {
-                    Slot slot = new Slot(host, number, folders.get(number), newMachine);
-                    return new Group(host, number, slot, directory, layout, feeding, acceptLoss);
+                    ReplicaKeeper keeper = new ReplicaKeeper(local, number, folders.get(number), newMachine);
+                    return new Group(local, number, keeper, directory, layout, feeding, acceptLoss);
                 })
                 .toList();
         peers.serve(Topic.REPLICAS, this::handle);
         peers.serve(Topic.REPLICA_SEEDS, this::handle);
         repeat(poker, "tend the groups", POKE_MILLIS, this::poke);
         chores.execute(this::enter);
-        repeat(chores, "save checkpoints", host.tuning().checkpointEvery().toMillis(), this::checkpoint);
+        repeat(chores, "save checkpoints", local.tuning().checkpointEvery().toMillis(), this::checkpoint);
     }
 
     /** Moves every replica off these servers. Every server must be told. */
@@ -122,7 +125,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
 
     /** False once every group's leader has said that the server is not one of its voters. */
     public boolean holdsReplicas(int server) {
-        return IntStream.range(0, host.groups()).anyMatch(group -> directory.involves(group, server));
+        return IntStream.range(0, local.groups()).anyMatch(group -> directory.involves(group, server));
     }
 
     /** The entry, of at most 4 MiB, is not copied and must not be changed afterwards. */
@@ -135,7 +138,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
         }
         if (replica == null || !replica.leads()) {
             return CompletableFuture.failedFuture(
-                    new NotProposedException("server " + host.self() + " does not lead " + Host.name(group)));
+                    new NotProposedException("server " + local.self() + " does not lead " + LocalServer.name(group)));
         }
         return replica.propose(entry);
     }
@@ -165,17 +168,18 @@ public final class RatisGroups implements Groups, AutoCloseable {
 
     /** Whether every group has a leader and this server's replicas have caught up, so that another server may stop. */
     public boolean ready() {
-        return IntStream.rangeClosed(CONTROL, host.config().shards())
-                .allMatch(group -> directory.isSound(group, host.self()));
+        return IntStream.rangeClosed(CONTROL, local.config().shards())
+                .allMatch(group -> directory.isSound(group, local.self()));
     }
 
     @Override
     public List<String> problems() {
         List<String> problems = new ArrayList<>(failingChores.values());
-        if (!admission.admitted()) {
-            problems.add("waiting for " + admission.waitingFor());
+        if (!diskCheck.admitted()) {
+            problems.add("waiting for " + diskCheck.waitingFor());
         }
-        groups.forEach(group -> group.problem().ifPresent(problems::add));
+        lost.forEach(files -> problems.add("saved data was lost: its group went on without entries that are in " + files + ". Results since then may be wrong; move the folder away to end this report"));
+groups.forEach(group -> group.problem().ifPresent(problems::add));
         return problems;
     }
 
@@ -187,21 +191,21 @@ public final class RatisGroups implements Groups, AutoCloseable {
         poker.close();
         chores.close();
         groups.stream().map(Group::close).toList().forEach(CompletableFuture::join);
-        if (admission.admitted()) {
-            attempt("write to " + folder, admission::advance);
+        if (diskCheck.admitted()) {
+            attempt("write to " + folder, diskCheck::advance);
         }
     }
 
     @Nullable
     Replica replica(int group) {
-        return groups.isEmpty() ? null : groups.get(group).slot().replica();
+        return groups.isEmpty() ? null : groups.get(group).keeper().replica();
     }
 
     private CompletableFuture<byte[]> handle(int caller, byte[] request) {
         if (Messenger.kind(request) == Messenger.Kind.HELLO) {
-            return CompletableFuture.completedFuture(Json.write(admission.hello(caller)));
+            return CompletableFuture.completedFuture(Json.write(diskCheck.hello(caller)));
         }
-        return admission.admitted()
+        return diskCheck.admitted()
                 ? groups.get(Messenger.group(request)).handle(request)
                 : CompletableFuture.completedFuture(Messenger.REFUSED);
     }
@@ -215,7 +219,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
             claims = leading.stream().flatMap(group -> group.claim().stream()).toList();
         }
         directory.refresh(claims);
-        if (admission.admitted()) {
+        if (diskCheck.admitted()) {
             if (thorough) {
                 layout.refresh();
             }
@@ -224,22 +228,30 @@ public final class RatisGroups implements Groups, AutoCloseable {
     }
 
     private void enter() {
-        attempt("write to " + folder, admission::tryToEnter);
-        if (admission.admitted()) {
-            repeat(chores, "write to " + folder, LEDGER_MILLIS, admission::advance);
+        attempt("write to " + folder, diskCheck::tryToEnter);
+        if (diskCheck.admitted()) {
+            repeat(chores, "write to " + folder, POKE_MILLIS * POKES_PER_REVIEW, this::record);
             return;
         }
-        if (Host.millis() >= complainAt) {
-            LOG.warn("Waiting for {}", admission.waitingFor());
-            complainAt = Host.millis() + COMPLAIN_AGAIN_MILLIS;
+        if (LocalServer.millis() >= complainAt) {
+            LOG.warn("Waiting for {}", diskCheck.waitingFor());
+            complainAt = LocalServer.millis() + COMPLAIN_AGAIN_MILLIS;
         }
-        var _ = chores.schedule(this::enter, ADMISSION_MILLIS, TimeUnit.MILLISECONDS);
+        var _ = chores.schedule(this::enter, DISK_CHECK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
-    private void checkpoint() {
+    private void record() throws IOException {
+ if (local.diskRecord().isUrgent() || LocalServer.millis() - recordedAt >= RECORD_MILLIS) {
+  recordedAt = LocalServer.millis();
+  diskCheck.advance();
+  lost = ReplicaFolder.setAsideIn(folder);
+ }
+}
+
+private void checkpoint() {
         for (int group = 0; group < groups.size(); group++) {
             Replica replica = replica(group);
-            attempt("save a checkpoint of " + Host.name(group), replica == null ? () -> {} : replica::checkpoint);
+            attempt("save a checkpoint of " + LocalServer.name(group), replica == null ? () -> {} : replica::checkpoint);
         }
     }
 

@@ -19,7 +19,7 @@ final class RatisSettings {
         properties.set("raft.rpc.type", PeerRpcType.class.getName());
         RaftServerConfigKeys.setStorageDir(properties, List.of(storage.toFile()));
         Map.ofEntries(
-                        // Only a backstop: Failover starts most elections, and sooner.
+                        // Only a backstop: Succession starts most elections, and sooner.
                         Map.entry("rpc.timeout.min", "700ms"),
                         Map.entry("rpc.timeout.max", "1200ms"),
                         Map.entry("leaderelection.leader.step-down.wait-time", "1s"),

@@ -50,30 +50,30 @@ final class Replica implements AutoCloseable {
     private final ClientId client = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
     private final ArrayDeque<Long> checkpoints = new ArrayDeque<>();
-    private long purgedFreelyAt = Host.millis();
+    private long purgedFreelyAt = LocalServer.millis();
     private boolean closed;
 
     /** Fails if the files cannot be loaded. */
     Replica(
-            Host host,
+            LocalServer local,
             int group,
             ReplicaFolder folder,
-            Seed seed,
+            Snapshot snapshot,
             Machine state,
             Predicate<RequestVoteRequestProto> mayAskForVote)
             throws IOException {
         this.group = group;
-        groupId = RatisNames.groupId(host.config().clusterId(), group);
-        machine = new HostedMachine(folder, seed, state);
-        rpc = new PeerRpc(host, group, folder, machine, mayAskForVote);
+        groupId = RatisNames.groupId(local.config().clusterId(), group);
+        machine = new HostedMachine(folder, snapshot, state, restart -> local.diskRecord().noteRestart(group, restart));
+        rpc = new PeerRpc(local, group, folder, machine, mayAskForVote);
         Parameters parameters = new Parameters();
         parameters.put(PeerRpcType.KEY, rpc, PeerRpc.class);
         server = RaftServer.newBuilder()
-                .setServerId(RatisNames.peerId(host.self()))
+                .setServerId(RatisNames.peerId(local.self()))
                 .setGroup(RaftGroup.valueOf(groupId))
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setStateMachine(machine)
-                .setProperties(RatisSettings.of(folder.root(), host.tuning()))
+                .setProperties(RatisSettings.of(folder.root(), local.tuning()))
                 .setParameters(parameters)
                 .build();
         try {
@@ -81,8 +81,8 @@ final class Replica implements AutoCloseable {
             server.start();
             division = server.getDivision(groupId);
             long first = division.getRaftLog().getStartIndex();
-            if (first > seed.at().getIndex() + 1) {
-                throw new IOException("the log starts at " + first + ", past the checkpoint at " + seed.at());
+            if (first > snapshot.at().getIndex() + 1) {
+                throw new IOException("the log starts at " + first + ", past the checkpoint at " + snapshot.at());
             }
         } catch (IOException | RuntimeException e) {
             machine.close();
@@ -109,12 +109,14 @@ final class Replica implements AutoCloseable {
 
     TermIndex last() {
         TermIndex last = log().getLastEntryTermIndex();
-        TermIndex checkpoint = machine.seed().at();
+        TermIndex checkpoint = machine.snapshot().at();
         return last == null || last.getIndex() < checkpoint.getIndex() ? checkpoint : last;
     }
 
-    boolean holds(TermIndex committed) {
-        return machine.seed().at().getIndex() >= committed.getIndex() || log().contains(committed);
+    boolean isFlushed() { return log().getFlushIndex() >= last().getIndex(); }
+
+boolean holds(TermIndex committed) {
+        return machine.snapshot().at().getIndex() >= committed.getIndex() || log().contains(committed);
     }
 
     /** During a change, the voters before it and after it. */
@@ -180,7 +182,7 @@ final class Replica implements AutoCloseable {
             }
             Throwable cause = thrown != null ? thrown : reply.getException();
             throw new CompletionException(
-                    proposal.appended() ? cause : new Groups.NotProposedException(Host.name(group) + ": " + cause));
+                    proposal.appended() ? cause : new Groups.NotProposedException(LocalServer.name(group) + ": " + cause));
         });
     }
 
@@ -219,7 +221,14 @@ final class Replica implements AutoCloseable {
         }
     }
 
-    private RaftRpcRequestProto.Builder fromLeaderOr(RaftPeerId otherwise) {
+    /** Moves on to a later term, by a request for its vote that it cannot grant. */
+void raiseTerm(long term) throws IOException {
+ server.requestVote(RequestVoteRequestProto.newBuilder()
+   .setServerRequest(fromLeaderOr(server.getId()).setRequestorId(server.getId().toByteString()))
+   .setCandidateTerm(term).build());
+}
+
+private RaftRpcRequestProto.Builder fromLeaderOr(RaftPeerId otherwise) {
         return RaftRpcRequestProto.newBuilder()
                 .setRequestorId(Objects.requireNonNullElse(info().getLeaderId(), otherwise)
                         .toByteString())
@@ -227,25 +236,25 @@ final class Replica implements AutoCloseable {
                 .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(groupId));
     }
 
-    /** Purges behind an older checkpoint than the newest, so that a short absence needs no seed. */
+    /** Purges behind an older checkpoint than the newest, so that a short absence needs no snapshot. */
     synchronized void checkpoint() throws IOException {
         if (closed || failure().isPresent()) {
             return;
         }
-        checkpoints.addLast(machine.seed().at().getIndex());
+        checkpoints.addLast(machine.snapshot().at().getIndex());
         if (checkpoints.size() >= SPARE_CHECKPOINTS) {
             purge(checkpoints.removeFirst());
         }
         machine.checkpoint(log());
     }
 
-    /** Waits for a follower that is catching up, or it might be seeded for ever; but not so long that the disk fills. */
+    /** Waits for a follower that is catching up, or it might be sent snapshots for ever; but not so long that the disk fills. */
     private void purge(long through) {
         long unneeded = rpc.oldestNeeded() - 1;
         if (through <= unneeded) {
-            purgedFreelyAt = Host.millis();
+            purgedFreelyAt = LocalServer.millis();
         }
-        boolean patient = Host.millis() - purgedFreelyAt < MAX_PURGE_DELAY_MILLIS;
+        boolean patient = LocalServer.millis() - purgedFreelyAt < MAX_PURGE_DELAY_MILLIS;
         var _ = log().purge(patient ? Math.min(through, unneeded) : through);
     }
 
@@ -255,8 +264,8 @@ final class Replica implements AutoCloseable {
         machine.close();
         server.close();
         // If Ratis had begun to close the division itself, the call above has not waited for it to free the files.
-        long deadline = Host.millis() + CLOSE_MILLIS;
-        while (info().getLifeCycleState() == LifeCycle.State.CLOSING && Host.millis() < deadline) {
+        long deadline = LocalServer.millis() + CLOSE_MILLIS;
+        while (info().getLifeCycleState() == LifeCycle.State.CLOSING && LocalServer.millis() < deadline) {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
         }
     }

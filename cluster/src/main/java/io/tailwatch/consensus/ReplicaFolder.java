@@ -1,5 +1,6 @@
 package io.tailwatch.consensus;
 
+import io.tailwatch.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
@@ -13,13 +14,12 @@ import org.jspecify.annotations.Nullable;
 /** One replica's files: our checkpoint, and beside it the folder in which Ratis keeps its log and its vote. */
 final class ReplicaFolder {
     private static final String PREFIX = "group-";
-    /** Longer than any file system's timestamp granularity that we expect. */
-    private static final int TIMESTAMP_MILLIS = 20;
+    private static final String LOST_PREFIX = "lost-";
 
-    private final Path root;
+private final Path root;
     private final Path checkpoint;
     private final Path log;
-    private volatile @Nullable FileTime syncedNames;
+    private volatile @Nullable Path syncedSegment;
 
     ReplicaFolder(Path parent, String cluster, int group) {
         root = parent.resolve(PREFIX + group);
@@ -32,7 +32,10 @@ final class ReplicaFolder {
         return !list(parent, PREFIX + "*").isEmpty();
     }
 
-    Path root() {
+    /** The folders of {@link #setAside}. */
+static List<Path> setAsideIn(Path parent) throws IOException { return list(parent, LOST_PREFIX + "*"); }
+
+Path root() {
         return root;
     }
 
@@ -44,48 +47,61 @@ final class ReplicaFolder {
         return Files.exists(root);
     }
 
-    /** Replaces everything with the seed, but for the term and vote if they are to be kept. */
-    void plant(Seed seed, boolean keepVote) throws IOException {
+    /** Replaces everything with the snapshot, but for the term and vote if they are to be kept. */
+    void install(Snapshot snapshot, boolean keepVote) throws IOException {
         Path vote = log.resolve("raft-meta");
         byte[] voteFile = keepVote
                 ? Files.readAllBytes(vote)
-                : ("term=" + seed.at().getTerm() + "\nvotedFor=\n").getBytes(StandardCharsets.UTF_8);
+                : ("term=" + snapshot.at().getTerm() + "\nvotedFor=\n").getBytes(StandardCharsets.UTF_8);
         delete();
         DurableFiles.createFolder(log);
         DurableFiles.replace(vote, voteFile);
-        save(seed);
+        save(snapshot);
     }
 
-    void save(Seed seed) throws IOException {
-        DurableFiles.replace(checkpoint, DurableFiles.seal(seed.encode()));
+    void save(Snapshot snapshot) throws IOException {
+        DurableFiles.replace(checkpoint, DurableFiles.seal(snapshot.encode()));
     }
 
     /** Reads the checkpoint, and readies the rest for Ratis. */
-    Seed load() throws IOException {
-        Seed seed = Seed.decode(DurableFiles.read(checkpoint));
+    Snapshot load() throws IOException {
+        Snapshot snapshot = Snapshot.decode(DurableFiles.read(checkpoint));
         if (!Files.exists(log.resolve("raft-meta"))) {
             throw new IOException(log + " has lost its term and vote");
         }
         // Ratis's copy of the voters has no checksum. Ours has, and the log holds every later change.
-        Files.write(log.resolve("raft-meta.conf"), seed.voters().toByteArray());
-        return seed;
+        Files.write(log.resolve("raft-meta.conf"), snapshot.voters().toByteArray());
+// What a killed process wrote, or an operator copied, may be in memory only, and Ratis counts it as on disk.
+DurableFiles.syncTree(root);
+forgetSegment();
+        return snapshot;
     }
 
     List<Path> openSegments() throws IOException {
         return list(log, "log_inprogress_*");
     }
 
-    /** Makes new and renamed files durable, which Ratis does not. Costs one stat when there are none. */
-    void syncNames() throws IOException {
-        FileTime changed = Files.getLastModifiedTime(log);
-        if (!changed.equals(syncedNames)) {
-            boolean settled = Math.abs(System.currentTimeMillis() - changed.toMillis()) > TIMESTAMP_MILLIS;
-            DurableFiles.sync(log);
-            syncedNames = settled ? changed : null;
-        }
-    }
+    /** Ratis renames a new term and vote into place, and leaves the name unsynced. */
+void syncVote() throws IOException { DurableFiles.sync(log); }
 
-    void delete() throws IOException {
+/** Nor does it sync a new segment's name. Any new one takes away the name of the last, so one stat tells. */
+void syncSegmentNames() throws IOException {
+ Path synced = syncedSegment;
+ if (synced == null || !Files.exists(synced)) {
+  DurableFiles.sync(log);
+  syncedSegment = openSegments().stream().findAny().orElse(null);
+ }
+}
+
+/** After a truncation, a new segment may have the name of the last. */
+void forgetSegment() { syncedSegment = null; }
+
+/** Keeps the files for the operator, out of the replica's way. */
+void setAside(long term) throws IOException {
+ DurableFiles.publish(root, root.resolveSibling(LOST_PREFIX + root.getFileName() + "-term-" + term));
+}
+
+void delete() throws IOException {
         Files.deleteIfExists(checkpoint);
         DurableFiles.deleteTree(root);
     }

@@ -1,5 +1,6 @@
 package io.tailwatch.consensus;
 
+import io.tailwatch.disk.DurableFiles;
 import static io.tailwatch.consensus.TestCluster.SHARD;
 import static io.tailwatch.consensus.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -171,18 +172,18 @@ class DiskTrustTest {
     @Test
     @Execution(CONCURRENT)
     void refusesTheFolderOfAnotherServerClusterOrVersion() throws IOException {
-        new Ledger(folder, "a", 1).save();
-        assertThatThrownBy(() -> new Ledger(folder, "a", 2))
+        new DiskRecord(folder, "a", 1).save();
+        assertThatThrownBy(() -> new DiskRecord(folder, "a", 2))
                 .isInstanceOf(BadInputException.class)
                 .hasMessageContaining("belongs to server 1 of cluster a");
-        assertThatThrownBy(() -> new Ledger(folder, "b", 1)).isInstanceOf(BadInputException.class);
+        assertThatThrownBy(() -> new DiskRecord(folder, "b", 1)).isInstanceOf(BadInputException.class);
 
         var crc = new CRC32C();
         crc.update(new byte[] {0, 0, 0, 2});
         Files.write(
                 folder.resolve("ledger"),
                 ByteBuffer.allocate(8).putInt((int) crc.getValue()).putInt(2).array());
-        assertThatThrownBy(() -> new Ledger(folder, "a", 1)).hasMessageContaining("has format 2");
+        assertThatThrownBy(() -> new DiskRecord(folder, "a", 1)).hasMessageContaining("has format 2");
     }
 
     private static boolean waits(TestCluster cluster, int server) {

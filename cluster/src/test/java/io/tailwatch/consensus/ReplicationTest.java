@@ -35,7 +35,7 @@ class ReplicationTest {
     void commitsInOrderAndEveryServerKnowsTheLeaders() {
         try (var cluster = new TestCluster(folder, 4, 4, TestCluster.WHOLE_LOG)) {
             cluster.startAll();
-            List<List<Integer>> layout = Layout.founding(cluster.config);
+            List<List<Integer>> layout = TargetPlacement.founding(cluster.config);
             for (int group = 1; group <= 4; group++) {
                 int shard = group;
                 List<Integer> holders = layout.get(group);

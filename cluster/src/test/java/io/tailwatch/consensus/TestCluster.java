@@ -1,5 +1,6 @@
 package io.tailwatch.consensus;
 
+import io.tailwatch.net.Relays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.model.Schedule;
@@ -52,7 +53,10 @@ final class TestCluster implements AutoCloseable {
     private final Set<Integer> muted = ConcurrentHashMap.newKeySet();
     private final Map<Integer, Long> acknowledged = new ConcurrentHashMap<>();
 
-    private volatile Set<Integer> deaf = Set.of();
+    private final Map<Integer, CompletableFuture<Void>> closing = new ConcurrentHashMap<>();
+private final Relays relays = new Relays();
+private boolean relayed;
+private volatile Set<Integer> deaf = Set.of();
     private volatile BiPredicate<Integer, byte[]> lost = (_, _) -> false;
 
     TestCluster(Path folder, int servers, int shards, Tuning tuning) {
@@ -89,7 +93,9 @@ final class TestCluster implements AutoCloseable {
         return running.values();
     }
 
-    Path disk(int server) {
+    /** Waits until a server that was stopped has let go of it. */
+Path disk(int server) {
+closing.getOrDefault(server, CompletableFuture.completedFuture(null)).join();
         return networks.dataDir(server).resolve("raft");
     }
 
@@ -97,14 +103,27 @@ final class TestCluster implements AutoCloseable {
         return tallies.getOrDefault(List.of(server, group), new Tally());
     }
 
-    void startAll() {
+    /** Lets links be cut. A stopped server is then silent, like a machine without power, and refuses nothing. */
+TestCluster behindRelays() { relayed = true; return this; }
+
+void cutOff(int server) {
+ for (Member other : members) { relays.cut(server, other.id()); relays.cut(other.id(), server); }
+}
+
+void heal() { relays.heal(); }
+
+/** Goes on numbering from that entry. */
+void forgetAfter(int group, long entry) { acknowledged.put(group, entry); }
+
+void startAll() {
         start(members.stream().mapToInt(Member::id).toArray());
     }
 
     void start(int... servers) {
+Arrays.stream(servers).forEach(this::disk);
         for (int server : servers) {
             Member member = members.get(server);
-            Network network = networks.start(config, member);
+            Network network = networks.start(relayed ? relays.seenBy(server, config) : config, member);
             if (members.size() > config.members().size()) {
                 network.liveness().setMembers(members.size(), List.copyOf(members));
             }
@@ -131,12 +150,12 @@ final class TestCluster implements AutoCloseable {
     /** The sockets close first, so the others see a crash. */
     void stop(int... servers) {
         Arrays.stream(servers).forEach(networks::stop);
-        Arrays.stream(servers)
-                .forEach(
-                        server -> Objects.requireNonNull(running.remove(server)).close());
-    }
+        for (int server : servers) {
+ closing.put(server, CompletableFuture.runAsync(Objects.requireNonNull(running.remove(server))::close, Thread::startVirtualThread));
+}
+}
 
-    /** The server's Raft traffic is lost in both directions, while its heartbeats go on. */
+/** The server's Raft traffic is lost in both directions, while its heartbeats go on. */
     void mute(int server) {
         muted.add(server);
     }
@@ -207,7 +226,9 @@ final class TestCluster implements AutoCloseable {
     @Override
     public void close() {
         stop(running.keySet().stream().mapToInt(server -> server).toArray());
-        networks.close();
+        closing.keySet().forEach(this::disk);
+networks.close();
+relays.close();
         assertThat(everyTally)
                 .extracting(Tally::wrong)
                 .as("entries that came after a gap")

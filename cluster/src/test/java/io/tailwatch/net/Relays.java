@@ -11,14 +11,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Loopback relays between servers that can lose everything in a direction without closing anything. */
-final class Relays implements AutoCloseable {
+public final class Relays implements AutoCloseable {
     private record Direction(int from, int to) {}
 
     private final Set<Direction> cut = ConcurrentHashMap.newKeySet();
     private final List<AutoCloseable> sockets = new CopyOnWriteArrayList<>();
 
     /** The configuration for one server, in which every other is behind a relay. */
-    ClusterConfig seenBy(int server, ClusterConfig config) {
+    public ClusterConfig seenBy(int server, ClusterConfig config) {
         List<Member> members = config.members().stream()
                 .map(member -> member.id() == server ? member : relay(server, member))
                 .toList();
@@ -32,12 +32,12 @@ final class Relays implements AutoCloseable {
                 config.partition());
     }
 
-    void cut(int from, int to) {
+    public void cut(int from, int to) {
         cut.add(new Direction(from, to));
     }
 
     /** Connections that have lost bytes stay dead, so only new ones help. */
-    void heal() {
+    public void heal() {
         cut.clear();
     }
 

@@ -14,7 +14,7 @@ import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class DirectoryTest {
+class LeaderDirectoryTest {
     private static final int GROUP = 1;
 
     private final ClusterConfig config = LocalNetworks.config(3, 1, 6, Schedule.WALL);
@@ -51,17 +51,17 @@ class DirectoryTest {
         }
     }
 
-    private Directory directoryOf(int server) {
-        return new Directory(config, new Healthy(config.members(), server, board));
+    private LeaderDirectory directoryOf(int server) {
+        return new LeaderDirectory(config, new Healthy(config.members(), server, board));
     }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void theTrueLeaderIsKnownAfterAnotherWithdrawsAClaimToItsTerm(int leader) {
-        Directory observer = directoryOf(2);
+        LeaderDirectory observer = directoryOf(2);
         List<Integer> all = List.of(0, 1, 2);
         for (int server = 0; server < 2; server++) {
-            directoryOf(server).refresh(List.of(new Directory.Claim(GROUP, 5, server, all, all, List.of())));
+            directoryOf(server).refresh(List.of(new LeaderDirectory.Claim(GROUP, 5, server, all, all, List.of())));
             observer.refresh(List.of());
         }
         directoryOf(1 - leader).refresh(List.of());

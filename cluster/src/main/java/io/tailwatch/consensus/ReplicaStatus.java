@@ -10,8 +10,9 @@ import org.apache.ratis.server.protocol.TermIndex;
  * @param settledLeader it leads the group, and its voters are committed
  * @param mayStand it could stand for election now
  * @param silentMillis since it last heard from a leader or gave its vote
+ * @param indispensable see {@link IndispensableVoters}
  */
-record Standing(
+record ReplicaStatus(
         Doubt doubt,
         long term,
         long lastTerm,
@@ -20,8 +21,8 @@ record Standing(
         long votersIndex,
         boolean settledLeader,
         boolean mayStand,
-        long silentMillis) {
-    static final Standing ABSENT = new Standing(Doubt.LOST, 0, 0, 0, List.of(), 0, false, false, 0);
+        long silentMillis, List<Integer> indispensable, List<UnprovenRestart> restarts) {
+    static final ReplicaStatus ABSENT = new ReplicaStatus(Doubt.LOST, 0, 0, 0, List.of(), 0, false, false, 0, List.of(), List.of());
 
     TermIndex last() {
         return TermIndex.valueOf(lastTerm, lastIndex);

@@ -1,5 +1,6 @@
 package io.tailwatch.consensus;
 
+import java.util.List;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -13,34 +14,37 @@ import org.slf4j.LoggerFactory;
  * This server's place in one group: it opens the replica if there is one, reopens it when it fails, and replaces or
  * deletes its files. Changes come only from the group's own thread.
  */
-final class Slot {
-    private static final Logger LOG = LoggerFactory.getLogger(Slot.class);
+final class ReplicaKeeper {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaKeeper.class);
     private static final int FAILURES_BEFORE_REBUILD = 3;
     private static final int MAX_BACKOFF_MILLIS = 60_000;
     private static final long MIN_FREE_BYTES = 16 << 20;
 
-    private final Host host;
+    private final LocalServer local;
     private final int group;
     private final ReplicaFolder folder;
     private final IntFunction<Machine> newMachine;
-    private final Gate gate;
+    private final ReplicaGate gate;
+private final IndispensableVoters indispensable;
 
     private volatile @Nullable Replica replica;
     /** It has no files, or none that work. */
-    private volatile boolean needsSeed;
+    private volatile boolean needsSnapshot;
 
     private volatile @Nullable String trouble;
-    private long openAt = Host.millis();
-    private int failures;
+    private long openAt = LocalServer.millis();
+    private long ledAt = Long.MIN_VALUE;
+private int failures;
     private long closedVotersIndex;
     private long failedAtIndex = -1;
 
-    Slot(Host host, int group, ReplicaFolder folder, IntFunction<Machine> newMachine) {
-        this.host = host;
+    ReplicaKeeper(LocalServer local, int group, ReplicaFolder folder, IntFunction<Machine> newMachine) {
+        this.local = local;
         this.group = group;
         this.folder = folder;
         this.newMachine = newMachine;
-        this.gate = new Gate(host, folder);
+        this.gate = new ReplicaGate(local, folder, this::setAsideIfUndone);
+indispensable = new IndispensableVoters(local.liveness(), local.diskRecord().indispensable(group));
     }
 
     @Nullable
@@ -48,16 +52,16 @@ final class Slot {
         return replica;
     }
 
-    Gate gate() {
+    ReplicaGate gate() {
         return gate;
     }
 
-    boolean needsSeed() {
-        return needsSeed;
+    boolean needsSnapshot() {
+        return needsSnapshot;
     }
 
     boolean isEmpty() {
-        return needsSeed && trouble == null;
+        return needsSnapshot && trouble == null;
     }
 
     /** Where the newest change of voters stood in this replica's log, or 0 if it has never been open. */
@@ -71,29 +75,29 @@ final class Slot {
     }
 
     /** Empty while the files are being opened. */
-    Optional<Standing> standing() {
+    Optional<ReplicaStatus> status() {
         Replica open = replica;
         if (open == null || open.failure().isPresent()) {
-            return needsSeed ? Optional.of(Standing.ABSENT) : Optional.empty();
+            return needsSnapshot ? Optional.of(ReplicaStatus.ABSENT) : Optional.empty();
         }
         TermIndex last = open.last();
-        return Optional.of(new Standing(
-                host.ledger().mark(group).doubt(),
+        return Optional.of(new ReplicaStatus(
+                local.diskRecord().mark(group).doubt(),
                 open.info().getCurrentTerm(),
                 last.getTerm(),
                 last.getIndex(),
                 open.voters(),
                 open.votersIndex(),
                 open.leads() && open.votersSettled(),
-                gate.caughtUp(open) && host.liveness().hasMajority(),
-                open.info().isLeader() ? 0 : gate.silentMillis()));
+                gate.caughtUp(open) && local.liveness().hasMajority(),
+                open.info().isLeader() ? 0 : gate.silentMillis(), noteIndispensable(open), local.diskRecord().restarts(group)));
     }
 
-    /** Opens the replica if it is due, closes it if it has failed, and notes its progress for the ledger. */
+    /** Opens the replica if it is due, closes it if it has failed, and notes its progress in the disk record. */
     void tend() throws IOException {
         Replica open = replica;
         if (open == null) {
-            if (!isEmpty() && Host.millis() >= openAt) {
+            if (!isEmpty() && LocalServer.millis() >= openAt) {
                 open();
             }
         } else if (open.failure().isPresent()) {
@@ -102,11 +106,32 @@ final class Slot {
             failedAtIndex = Math.max(index, failedAtIndex);
             failed("stopped", open.failure().get());
             close();
-            needsSeed = failures >= FAILURES_BEFORE_REBUILD;
-        } else {
-            noteProgress();
-        }
-    }
+            needsSnapshot = failures >= FAILURES_BEFORE_REBUILD;
+        } else { noteProgress(); noteIndispensable(open); } }
+
+private List<Integer> noteIndispensable(Replica open) {
+ long now = LocalServer.millis();
+ List<Integer> others = open.voters().stream().filter(voter -> voter != local.self()).toList();
+ if (open.leads() && local.liveness().hasMajority() && others.stream().filter(local.liveness()::isUp).count() >= (others.size() + 1) / 2) { ledAt = now; }
+ List<Integer> voters = indispensable.update(now, Math.max(ledAt, gate.inStepAt()), others);
+ local.diskRecord().setIndispensable(group, voters);
+ return voters;
+}
+
+/** True if the group has gone on without entries that this replica knows were committed. Its files are then kept. */
+boolean setAsideIfUndone(List<UnprovenRestart> restarts) {
+ TermIndex committed = local.diskRecord().mark(group).entry();
+ Optional<UnprovenRestart> undoing = restarts.stream().filter(restart -> restart.undid(committed)).findFirst();
+ if (undoing.isPresent()) {
+  LOG.error("SAVED DATA WAS LOST: {} went on without entry {}, which this server had seen committed. Another server's disk was rolled back, or a loss was accepted", LocalServer.name(group), committed);
+  try {
+   close();
+   if (folder.exists()) { folder.setAside(undoing.get().term()); }
+   delete();
+  } catch (IOException e) { failed("cannot be set aside", e); }
+ }
+ return undoing.isPresent();
+}
 
     /** The applied entry is on disk with its term, which the current term and the last entry may not be yet. */
     void noteProgress() {
@@ -114,37 +139,37 @@ final class Slot {
         if (open == null || open.failure().isPresent()) {
             return;
         }
-        Ledger.Mark mark = host.ledger().mark(group);
+        DiskRecord.Mark mark = local.diskRecord().mark(group);
         TermIndex applied = open.machine().getLastAppliedTermIndex();
         if (mark.doubt() == Doubt.NONE ? applied.getIndex() > mark.committed() : gate.secured(open)) {
-            host.ledger().setMark(group, new Ledger.Mark(Doubt.NONE, applied.getTerm(), applied.getIndex()));
+            local.diskRecord().setMark(group, new DiskRecord.Mark(Doubt.NONE, applied.getTerm(), applied.getIndex()));
         }
     }
 
-    /** Starts afresh from the seed, unless the replica is past it already. False if it cannot now. */
-    boolean plant(Seed seed) throws IOException {
+    /** Starts afresh from the snapshot, unless the replica is past it already. False if it cannot now. */
+    boolean install(Snapshot snapshot) throws IOException {
         Replica open = replica;
         boolean working = open != null && open.failure().isEmpty();
-        if (open != null && working && open.holds(seed.at())) {
+        if (open != null && working && open.holds(snapshot.at())) {
             return true;
         }
-        if ((!working && !needsSeed) || isDiskFull()) {
+        if ((!working && !needsSnapshot) || isDiskFull()) {
             return false;
         }
         if (!isEmpty()) {
             LOG.warn(
                     "Rebuilding the replica of {}, which {}",
-                    Host.name(group),
+                    LocalServer.name(group),
                     working ? "is too far behind" : "does not work");
         }
-        Ledger.Mark before = host.ledger().mark(group);
+        DiskRecord.Mark before = local.diskRecord().mark(group);
         close();
-        needsSeed = true;
+        needsSnapshot = true;
         forget();
         // A working log that lacks a committed entry holds nothing committed after it, so no promise is lost.
-        folder.plant(seed, working);
+        folder.install(snapshot, working);
         if (working) {
-            host.ledger().setMark(group, before);
+            local.diskRecord().setMark(group, before);
         } else {
             gate.setFence(null);
         }
@@ -156,7 +181,7 @@ final class Slot {
     /** The group has gone on without this replica. */
     void delete() throws IOException {
         close();
-        needsSeed = true;
+        needsSnapshot = true;
         trouble = null;
         gate.setFence(null);
         forget();
@@ -173,51 +198,51 @@ final class Slot {
     }
 
     private void forget() throws IOException {
-        host.ledger().setMark(group, Ledger.Mark.LOST);
-        host.ledger().save();
+        local.diskRecord().setMark(group, DiskRecord.Mark.LOST);
+        local.diskRecord().save();
     }
 
     private void open() throws IOException {
         if (!folder.exists()) {
             trouble = null;
-            needsSeed = true;
+            needsSnapshot = true;
             return;
         }
         if (isDiskFull()) {
-            trouble = "the replica of " + Host.name(group) + " waits because the disk is full";
-            openAt = Host.millis() + 500;
+            trouble = "the replica of " + LocalServer.name(group) + " waits because the disk is full";
+            openAt = LocalServer.millis() + 500;
             return;
         }
         try {
-            Seed seed = folder.load();
+            Snapshot snapshot = folder.load();
             for (Path segment : folder.openSegments()) {
                 if (!LogTail.trim(segment)) {
                     doubt(Doubt.UNPROVEN);
                 }
             }
-            Replica opened = new Replica(host, group, folder, seed, newMachine.apply(group), gate::mayAskForVote);
-            Ledger.Mark mark = host.ledger().mark(group);
+            Replica opened = new Replica(local, group, folder, snapshot, newMachine.apply(group), gate::mayAskForVote);
+            DiskRecord.Mark mark = local.diskRecord().mark(group);
             if (opened.last().getIndex() < mark.committed() || opened.info().getCurrentTerm() < mark.term()) {
                 LOG.warn(
                         "The replica of {} ends at {}, but once held entry {}",
-                        Host.name(group),
+                        LocalServer.name(group),
                         opened.last(),
                         mark.committed());
                 doubt(Doubt.LOST);
             }
-            gate.noteHeard();
-            needsSeed = false;
+            gate.reopened();
+needsSnapshot = false;
             trouble = null;
             replica = opened;
         } catch (IOException | RuntimeException e) {
-            // The files stay until a leader sends a seed: the cause may pass, and they may be the last good copy.
+            // The files stay until a leader sends a snapshot: the cause may pass, and they may be the last good copy.
             failed("cannot be loaded", e);
-            needsSeed = true;
+            needsSnapshot = true;
         }
     }
 
     private void doubt(Doubt doubt) {
-        host.ledger().doubt(group, doubt);
+        local.diskRecord().doubt(group, doubt);
         gate.setFence(null);
     }
 
@@ -226,12 +251,12 @@ final class Slot {
         while (cause.getCause() != null) {
             cause = cause.getCause();
         }
-        String message = "the replica of " + Host.name(group) + " " + how + ": " + cause;
+        String message = "the replica of " + LocalServer.name(group) + " " + how + ": " + cause;
         if (failures == 0) {
             LOG.warn("{}", message, cause instanceof IOException ? null : cause);
         }
         trouble = message;
-        openAt = Host.millis() + Math.min(MAX_BACKOFF_MILLIS, 200L << Math.min(failures++, 16));
+        openAt = LocalServer.millis() + Math.min(MAX_BACKOFF_MILLIS, 200L << Math.min(failures++, 16));
     }
 
     private boolean isDiskFull() {

@@ -9,8 +9,8 @@ import java.util.Map;
 import java.util.Set;
 
 /** The {@link Placement} for the servers that are available now. */
-final class Layout {
-    private final Host host;
+final class TargetPlacement {
+    private final LocalServer local;
     private final Map<Integer, Long> upAt = new HashMap<>();
     private List<List<Integer>> placedFor = List.of();
     private volatile Set<Integer> retiring = Set.of();
@@ -18,9 +18,9 @@ final class Layout {
     private volatile Set<Integer> warmingUp = Set.of();
     private volatile List<List<Integer>> groups;
 
-    Layout(Host host) {
-        this.host = host;
-        groups = founding(host.config());
+    TargetPlacement(LocalServer local) {
+        this.local = local;
+        groups = founding(local.config());
     }
 
     static List<List<Integer>> founding(ClusterConfig config) {
@@ -52,17 +52,17 @@ final class Layout {
     }
 
     void refresh() {
-        long now = Host.millis();
+        long now = LocalServer.millis();
         List<Integer> up = new ArrayList<>();
         List<Integer> down = new ArrayList<>();
-        for (int server : host.members()) {
+        for (int server : local.members()) {
             // Without a majority, this server cannot tell who is down.
-            if (host.liveness().isUp(server) || !host.liveness().hasMajority()) {
+            if (local.liveness().isUp(server) || !local.liveness().hasMajority()) {
                 upAt.put(server, now);
             }
             long silent = now - upAt.computeIfAbsent(server, _ -> now);
             if (!retiring.contains(server)) {
-                (silent < host.tuning().replaceAfter().toMillis() ? up : down).add(server);
+                (silent < local.tuning().replaceAfter().toMillis() ? up : down).add(server);
             }
         }
         List<Integer> unwanted = up.stream().filter(avoided::contains).toList();
@@ -72,7 +72,7 @@ final class Layout {
         }
         if (!up.isEmpty() && !placedFor.equals(List.of(up, down))) {
             placedFor = List.of(up, down);
-            groups = Placement.of(host.config().shards(), up, down);
+            groups = Placement.of(local.config().shards(), up, down);
         }
     }
 }

@@ -1,5 +1,10 @@
 package io.tailwatch.consensus;
 
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.apache.ratis.server.protocol.TermIndex;
+import io.tailwatch.disk.DurableFiles;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.wire.Json;
 import java.io.IOException;
@@ -17,17 +22,20 @@ import org.slf4j.LoggerFactory;
  * The one file that says whose disk this is and how far it has got. It is rewritten twice a second with a higher
  * counter, which other servers remember, so that an older copy of it gives itself away.
  */
-final class Ledger {
+final class DiskRecord {
     /** A replica that is behind this term or committed index has lost something. */
     record Mark(Doubt doubt, long term, long committed) {
         static final Mark LOST = new Mark(Doubt.LOST, 0, 0);
         static final Mark FOUNDED = new Mark(Doubt.NONE, 0, 0);
+
+TermIndex entry() { return TermIndex.valueOf(term, committed); }
     }
 
     /**
      * @param birth the identity of the file that this was written to; a copy has another
      * @param founding the founders' disks, or null if this disk has never seen the cluster founded
      * @param seen the highest counter heard from each other server
+     * @param indispensable by group, like the restarts; the first release wrote neither
      */
     private record Page(
             String cluster,
@@ -37,11 +45,13 @@ final class Ledger {
             @Nullable Map<Integer, Long> founding,
             long counter,
             Map<Integer, Long> seen,
-            Map<Integer, Mark> marks) {}
+            Map<Integer, Mark> marks, @Nullable Map<Integer, List<Integer>> indispensable, @Nullable Map<Integer, List<UnprovenRestart>> restarts) {}
 
-    private static final Logger LOG = LoggerFactory.getLogger(Ledger.class);
+    private static final Logger LOG = LoggerFactory.getLogger(DiskRecord.class);
 
-    private final Path file;
+    private static final int RESTARTS_KEPT = 16;
+
+private final Path file;
     private final String cluster;
     private final int server;
     private final long disk;
@@ -49,12 +59,16 @@ final class Ledger {
     private final Map<Integer, Mark> marks = new ConcurrentHashMap<>();
     private volatile @Nullable Map<Integer, Long> founding;
     private volatile long counter;
+private final Map<Integer, List<Integer>> indispensable = new ConcurrentHashMap<>();
+private final Map<Integer, List<UnprovenRestart>> restarts = new ConcurrentHashMap<>();
+private volatile boolean urgent;
 
-    Ledger(Path folder, String cluster, int server) throws IOException {
+    DiskRecord(Path folder, String cluster, int server) throws IOException {
         this.file = folder.resolve("ledger");
         this.cluster = cluster;
         this.server = server;
         DurableFiles.createFolder(folder);
+DurableFiles.sync(folder);
         Page page = read();
         if (page == null) {
             disk = new SecureRandom().nextLong();
@@ -73,6 +87,8 @@ final class Ledger {
             counter = page.counter();
             seen.putAll(page.seen());
             marks.putAll(page.marks());
+indispensable.putAll(Objects.requireNonNullElse(page.indispensable(), Map.of()));
+restarts.putAll(Objects.requireNonNullElse(page.restarts(), Map.of()));
             if (copied) {
                 LOG.warn("{} is a copy, so its replicas wait until other servers vouch for them", folder);
                 doubtAll(Doubt.UNPROVEN);
@@ -117,7 +133,24 @@ final class Ledger {
         marks.put(group, mark);
     }
 
-    void doubt(int group, Doubt doubt) {
+    List<Integer> indispensable(int group) { return indispensable.getOrDefault(group, List.of()); }
+
+void setIndispensable(int group, List<Integer> voters) {
+ if (!voters.equals(indispensable(group))) { indispensable.put(group, voters); urgent = true; }
+}
+
+List<UnprovenRestart> restarts(int group) { return restarts.getOrDefault(group, List.of()); }
+
+void noteRestart(int group, UnprovenRestart restart) {
+ List<UnprovenRestart> all = Stream.concat(restarts(group).stream(), Stream.of(restart)).distinct().toList();
+ restarts.put(group, all.subList(Math.max(0, all.size() - RESTARTS_KEPT), all.size()));
+ urgent = true;
+}
+
+/** Whether something has changed that should not wait for the next turn to be saved. */
+boolean isUrgent() { return urgent; }
+
+void doubt(int group, Doubt doubt) {
         marks.computeIfPresent(group, (_, mark) -> new Mark(mark.doubt().worse(doubt), mark.term(), mark.committed()));
     }
 
@@ -131,11 +164,12 @@ final class Ledger {
 
     /** Saves with a new counter, which {@link #counter()} shows only once it is on disk. */
     synchronized void saveAt(long newCounter) throws IOException {
-        Path draft = DurableFiles.draft(file);
+        urgent = false;
+Path draft = DurableFiles.draft(file);
         Files.deleteIfExists(draft);
         Files.createFile(draft);
         var born = Files.readAttributes(draft, BasicFileAttributes.class).creationTime();
-        Page page = new Page(cluster, server, disk, birth(draft), founding, newCounter, seen, marks);
+        Page page = new Page(cluster, server, disk, birth(draft), founding, newCounter, seen, marks, indispensable, restarts);
         Files.write(draft, DurableFiles.seal(Json.write(page)));
         // A file system without creation times reports the modification time instead.
         Files.setLastModifiedTime(draft, born);

@@ -1,4 +1,4 @@
-package io.tailwatch.consensus;
+package io.tailwatch.disk;
 
 import io.tailwatch.model.BadInputException;
 import java.io.IOException;
@@ -14,21 +14,21 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
-/** Small files that are replaced whole, survive a power cut and show damage. Layout: CRC32C, format, contents. */
-final class DurableFiles {
+/** Small files that are replaced whole, survive a power cut and show damage. TargetPlacement: CRC32C, format, contents. */
+public final class DurableFiles {
     private static final int FORMAT = 1;
     private static final int HEADER = 8;
 
     private DurableFiles() {}
 
-    static byte[] seal(byte[] contents) {
+    public static byte[] seal(byte[] contents) {
         ByteBuffer file = ByteBuffer.allocate(HEADER + contents.length);
         file.putInt(0).putInt(FORMAT).put(contents);
         return file.putInt(0, checksum(file.array())).array();
     }
 
     /** The contents of a sealed file. Fails if it is missing or damaged. */
-    static byte[] read(Path file) throws IOException {
+    public static byte[] read(Path file) throws IOException {
         byte[] bytes = Files.readAllBytes(file);
         ByteBuffer header = ByteBuffer.wrap(bytes);
         if (bytes.length < HEADER || header.getInt() != checksum(bytes)) {
@@ -41,21 +41,21 @@ final class DurableFiles {
         return Arrays.copyOfRange(bytes, HEADER, bytes.length);
     }
 
-    static void replace(Path file, byte[] bytes) throws IOException {
+    public static void replace(Path file, byte[] bytes) throws IOException {
         publish(Files.write(draft(file), bytes), file);
     }
 
-    static Path draft(Path file) {
+    public static Path draft(Path file) {
         return file.resolveSibling(file.getFileName() + ".draft");
     }
 
-    static void publish(Path draft, Path file) throws IOException {
+    public static void publish(Path draft, Path file) throws IOException {
         sync(draft);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
         sync(parent(file));
     }
 
-    static void createFolder(Path folder) throws IOException {
+    public static void createFolder(Path folder) throws IOException {
         if (!Files.isDirectory(folder)) {
             createFolder(parent(folder));
             Files.createDirectories(folder);
@@ -63,7 +63,7 @@ final class DurableFiles {
         }
     }
 
-    static void deleteTree(Path root) throws IOException {
+    public static void deleteTree(Path root) throws IOException {
         if (Files.exists(root)) {
             try (Stream<Path> paths = Files.walk(root)) {
                 for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
@@ -73,7 +73,15 @@ final class DurableFiles {
         }
     }
 
-    static void sync(Path fileOrFolder) throws IOException {
+    /** Syncs all that is in a folder, and the folder's own name. */
+public static void syncTree(Path root) throws IOException {
+ try (Stream<Path> paths = Files.walk(root)) {
+  for (Path path : paths.toList()) { sync(path); }
+ }
+ sync(parent(root));
+}
+
+public static void sync(Path fileOrFolder) throws IOException {
         try (FileChannel channel = FileChannel.open(fileOrFolder, StandardOpenOption.READ)) {
             channel.force(true);
         }

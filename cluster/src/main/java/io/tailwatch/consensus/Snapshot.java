@@ -1,5 +1,6 @@
 package io.tailwatch.consensus;
 
+import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import java.io.IOException;
@@ -14,22 +15,27 @@ import org.apache.ratis.server.protocol.TermIndex;
  * @param voters the log entry that set the voters as of {@code at}
  */
 @SuppressWarnings("ArrayRecordComponent")
-record Seed(TermIndex at, LogEntryProto voters, byte[] state) {
+record Snapshot(TermIndex at, LogEntryProto voters, byte[] state) {
     /** Every group begins with the same made-up entry 0, so no replica is ever without a checkpoint. */
-    static Seed founding(List<Integer> voters) {
+    static Snapshot founding(List<Integer> voters) {
         var conf = RaftConfigurationProto.newBuilder();
         voters.forEach(voter -> conf.addPeers(RatisNames.peer(voter).getRaftPeerProto()));
         var entry = LogEntryProto.newBuilder().setTerm(1).setIndex(0).setConfigurationEntry(conf);
-        return new Seed(TermIndex.valueOf(1, 0), entry.build(), new byte[0]);
+        return new Snapshot(TermIndex.valueOf(1, 0), entry.build(), new byte[0]);
     }
 
-    static Seed decode(byte[] bytes) throws IOException {
+    static Snapshot decode(byte[] bytes) throws IOException {
         ByteReader in = new ByteReader(bytes);
-        return new Seed(
+        return new Snapshot(
                 TermIndex.valueOf(in.unsigned(), in.unsigned()), LogEntryProto.parseFrom(in.block()), in.block());
     }
 
-    byte[] encode() {
+    /** For a follower, which must first see whether the restarts undid anything that it holds. */
+byte[] encodeAfter(List<UnprovenRestart> restarts) {
+ return new ByteWriter(state.length + 512).block(Json.write(restarts)).block(encode()).toArray();
+}
+
+byte[] encode() {
         return new ByteWriter(state.length + 256)
                 .unsigned(at.getTerm())
                 .unsigned(at.getIndex())

@@ -20,24 +20,24 @@ import org.slf4j.LoggerFactory;
  * <p>The cluster is founded only when every founder says that it has never seen it founded. The founding names their
  * disks, so a founder that hears of it late, or after a crash, still knows that its disk is not a replacement.
  */
-final class Admission {
+final class DiskCheck {
     /** @param seen the highest counter heard from the asker */
     record Hello(long disk, @Nullable Map<Integer, Long> founding, long seen) {}
 
-    private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
+    private static final Logger LOG = LoggerFactory.getLogger(DiskCheck.class);
     private static final String SUBJECT = "disk";
     /** Clears any counter of a former disk that only an absent server has seen. */
     private static final long COUNTER_LEAP = 1_000_000;
 
-    private final Host host;
-    private final Ledger ledger;
+    private final LocalServer local;
+    private final DiskRecord diskRecord;
     private final List<ReplicaFolder> folders;
     private volatile boolean admitted;
     private volatile String waitingFor = "the other servers";
 
-    Admission(Host host, List<ReplicaFolder> folders) {
-        this.host = host;
-        this.ledger = host.ledger();
+    DiskCheck(LocalServer local, List<ReplicaFolder> folders) {
+        this.local = local;
+        this.diskRecord = local.diskRecord();
         this.folders = folders;
     }
 
@@ -51,21 +51,21 @@ final class Admission {
 
     Hello hello(int asker) {
         listen();
-        return new Hello(ledger.disk(), ledger.founding(), ledger.seen(asker));
+        return new Hello(diskRecord.disk(), diskRecord.founding(), diskRecord.seen(asker));
     }
 
     void tryToEnter() throws IOException {
-        List<Integer> members = host.members();
-        Map<Integer, Hello> hellos = host.messenger()
+        List<Integer> members = local.members();
+        Map<Integer, Hello> hellos = local.messenger()
                 .survey(members, Messenger.Kind.HELLO, 0, Hello.class)
                 .join();
-        hellos.put(host.self(), new Hello(ledger.disk(), ledger.founding(), 0));
+        hellos.put(local.self(), new Hello(diskRecord.disk(), diskRecord.founding(), 0));
         List<Map<Integer, Long>> foundings = hellos.values().stream()
                 .map(Hello::founding)
                 .filter(Objects::nonNull)
                 .toList();
         List<Integer> founders =
-                host.config().members().stream().map(Member::id).toList();
+                local.config().members().stream().map(Member::id).toList();
         if (foundings.isEmpty() && !hellos.keySet().containsAll(founders)) {
             waitingFor = "servers " + absent(founders, hellos) + ": a new cluster needs all its founders once";
             return;
@@ -75,13 +75,13 @@ final class Admission {
             return;
         }
         long seen = hellos.values().stream().mapToLong(Hello::seen).max().orElseThrow();
-        boolean behind = seen > ledger.counter();
+        boolean behind = seen > diskRecord.counter();
         if (behind) {
             LOG.warn(
                     "This disk is empty or older than the one that this server last ran on; its replicas will be rebuilt");
-            ledger.doubtAll(Doubt.LOST);
+            diskRecord.doubtAll(Doubt.LOST);
         }
-        if (ledger.founding() == null) {
+        if (diskRecord.founding() == null) {
             Map<Integer, Long> founding = foundings.stream()
                     .max(Comparator.comparing(this::namesThisDisk))
                     .orElseGet(() -> founders.stream()
@@ -91,9 +91,9 @@ final class Admission {
             if (namesThisDisk(founding) && !behind) {
                 found();
             }
-            ledger.setFounding(founding);
+            diskRecord.setFounding(founding);
         }
-        ledger.saveAt(behind ? seen + COUNTER_LEAP : ledger.counter() + 1);
+        diskRecord.saveAt(behind ? seen + COUNTER_LEAP : diskRecord.counter() + 1);
         announce();
         admitted = true;
     }
@@ -101,34 +101,34 @@ final class Admission {
     /** Raises this disk's counter, and saves it with the others' and with the replicas' progress. */
     void advance() throws IOException {
         listen();
-        ledger.saveAt(ledger.counter() + 1);
+        diskRecord.saveAt(diskRecord.counter() + 1);
         announce();
     }
 
     private boolean namesThisDisk(Map<Integer, Long> founding) {
-        return Objects.equals(founding.get(host.self()), ledger.disk());
+        return Objects.equals(founding.get(local.self()), diskRecord.disk());
     }
 
     private void found() throws IOException {
-        List<List<Integer>> layout = Layout.founding(host.config());
+        List<List<Integer>> layout = TargetPlacement.founding(local.config());
         for (int group = 0; group < layout.size(); group++) {
-            if (layout.get(group).contains(host.self())) {
-                folders.get(group).plant(Seed.founding(layout.get(group)), false);
-                ledger.setMark(group, Ledger.Mark.FOUNDED);
+            if (layout.get(group).contains(local.self())) {
+                folders.get(group).install(Snapshot.founding(layout.get(group)), false);
+                diskRecord.setMark(group, DiskRecord.Mark.FOUNDED);
             }
         }
     }
 
     private void announce() {
-        host.liveness()
-                .mention(SUBJECT, new ByteWriter(8).unsigned(ledger.counter()).toArray());
+        local.liveness()
+                .mention(SUBJECT, new ByteWriter(8).unsigned(diskRecord.counter()).toArray());
     }
 
     private void listen() {
-        for (int server : host.members()) {
-            host.liveness()
+        for (int server : local.members()) {
+            local.liveness()
                     .announced(server, SUBJECT)
-                    .ifPresent(bytes -> ledger.saw(server, new ByteReader(bytes).unsigned()));
+                    .ifPresent(bytes -> diskRecord.saw(server, new ByteReader(bytes).unsigned()));
         }
     }
 

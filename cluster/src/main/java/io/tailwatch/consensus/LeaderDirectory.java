@@ -19,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Who leads and holds each group, as the leaders say with their heartbeats. */
-final class Directory {
+final class LeaderDirectory {
     /**
      * A leader's word on its group.
      *
@@ -30,7 +30,7 @@ final class Directory {
 
     private record Heard(Claim claim, boolean current) {}
 
-    private static final Logger LOG = LoggerFactory.getLogger(Directory.class);
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderDirectory.class);
     private static final String SUBJECT = "groups";
 
     private final Liveness liveness;
@@ -39,9 +39,9 @@ final class Directory {
     private final List<List<Integer>> founding;
     private @Nullable List<Claim> own;
 
-    Directory(ClusterConfig config, Liveness liveness) {
+    LeaderDirectory(ClusterConfig config, Liveness liveness) {
         this.liveness = liveness;
-        founding = Layout.founding(config);
+        founding = TargetPlacement.founding(config);
     }
 
     OptionalInt leader(int group) {
@@ -114,7 +114,7 @@ final class Directory {
             Claim claim = new Claim(in.unsignedInt(), in.unsigned(), server, list(in), list(in), list(in));
             claimed.add(claim.group());
             if (claim.term() > term(claim.group())) {
-                LOG.debug("Server {} leads {} in term {}", server, Host.name(claim.group()), claim.term());
+                LOG.debug("Server {} leads {} in term {}", server, LocalServer.name(claim.group()), claim.term());
             }
             // A leader that is being deposed can name its successor's term for a moment.
             if (claim.term() > term(claim.group())

@@ -1,0 +1,176 @@
+package io.tailwatch.consensus;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gets a replica its {@link Fence} from the other servers, and finds out when the group has no more use for it. */
+final class FenceFinder {
+    private static final Logger LOG = LoggerFactory.getLogger(FenceFinder.class);
+    private static final int LEADERLESS_MILLIS = 2_000;
+    private static final int DROPPED_MILLIS = 300;
+    private static final int RETRY_MILLIS = 50;
+    private static final int RECHECK_MILLIS = 1_000;
+
+    private final LocalServer local;
+    private final int group;
+    private final ReplicaKeeper keeper;
+    private final LeaderDirectory directory;
+    private final Executor thread;
+    private final Path acceptLoss;
+
+    private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
+    private long askedAt = LocalServer.millis() - RECHECK_MILLIS;
+    private long contentAt = LocalServer.millis();
+    private volatile @Nullable String problem;
+
+    FenceFinder(LocalServer local, int group, ReplicaKeeper keeper, LeaderDirectory directory, Executor thread, Path acceptLoss) {
+        this.local = local;
+        this.group = group;
+        this.keeper = keeper;
+        this.directory = directory;
+        this.thread = thread;
+        this.acceptLoss = acceptLoss;
+    }
+
+    Optional<String> problem() {
+        return Optional.ofNullable(problem);
+    }
+
+    void tend() {
+        long now = LocalServer.millis();
+        Replica replica = keeper.replica();
+        boolean unfenced = replica != null && !keeper.gate().hasFence();
+        int patience = directory.involves(group, local.self()) ? LEADERLESS_MILLIS : DROPPED_MILLIS;
+        boolean content = replica != null
+                ? !unfenced && (replica.info().isLeader() || keeper.gate().silentMillis() < patience)
+                : keeper.isEmpty() && directory.leader(group).isPresent();
+        if (content) {
+            restartWait();
+        } else if (asking.isDone() && now - askedAt >= (unfenced && problem == null ? RETRY_MILLIS : RECHECK_MILLIS)) {
+            askedAt = now;
+            Set<Integer> servers = new HashSet<>(replica == null ? List.of() : replica.voters());
+            local.members().stream().filter(local.liveness()::isUp).forEach(servers::add);
+            asking = local.messenger()
+                    .survey(servers, Messenger.Kind.STATUS, group, ReplicaStatus.class)
+                    .thenComposeAsync(answers -> weigh(replica, answers), thread);
+        }
+    }
+
+    /** The wait for proof starts anew, as when the replica has just been opened. */
+    void restartWait() {
+        contentAt = LocalServer.millis();
+        askedAt = contentAt - RECHECK_MILLIS;
+        problem = null;
+    }
+
+    private CompletableFuture<?> weigh(@Nullable Replica asked, Map<Integer, ReplicaStatus> statuses) {
+        Optional<ReplicaStatus> own = keeper.status();
+        try {
+ if (asked == keeper.replica() && keeper.setAsideIfUndone(statuses.values().stream().flatMap(other -> other.restarts().stream()).toList())) {
+   return CompletableFuture.completedFuture(null);
+ }
+ if (asked == keeper.replica() && !keeper.isEmpty()
+                    && statuses.values().stream().anyMatch(this::dropsUs)) {
+                keeper.delete();
+                return CompletableFuture.completedFuture(null);
+            }
+        } catch (IOException e) {
+            LOG.warn("Cannot delete the replica of {}: {}", LocalServer.name(group), e.toString());
+        }
+        if (asked != keeper.replica() || own.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        statuses.put(local.self(), own.get());
+        List<Integer> voters = Fence.newest(statuses.values()).voters();
+        long waited = LocalServer.millis() - contentAt;
+        Optional<Fence> fence = Fence.from(local.self(), statuses, leeway(waited));
+        if (asked != null && fence.isPresent() && !keeper.gate().caughtUp(asked)) { adopt(asked, fence.get(), statuses); }
+        boolean voter = voters.contains(local.self());
+        if (fence.isEmpty()
+                && voter
+                && waited > LEADERLESS_MILLIS
+                && !keeper.gate().hasFence()) {
+            complain(voters, statuses);
+        }
+        boolean leaderless = statuses.values().stream().noneMatch(ReplicaStatus::settledLeader);
+        return keeper.isEmpty() && voter && fence.isPresent() && leaderless && waited > LEADERLESS_MILLIS
+                ? fetchSnapshot(statuses)
+                : CompletableFuture.completedFuture(null);
+    }
+
+    private void adopt(Replica replica, Fence fence, Map<Integer, ReplicaStatus> statuses) {
+ if (fence.proven() || keeper.gate().hasFence()) { keeper.gate().setFence(fence); return; }
+ try {
+   replica.raiseTerm(fence.leapt().term());
+   keeper.gate().setFence(fence.leapt());
+   LOG.warn("The replica of {} goes on from entry {} without proof from servers {}", LocalServer.name(group), fence.last().getIndex(), unheard(replica.voters(), statuses));
+ } catch (IOException e) {
+   LOG.debug("The replica of {} is no voter yet", LocalServer.name(group), e);
+ }
+}
+
+private List<Integer> unheard(List<Integer> voters, Map<Integer, ReplicaStatus> statuses) {
+ return voters.stream().filter(voter -> voter != local.self())
+   .filter(voter -> statuses.getOrDefault(voter, ReplicaStatus.ABSENT).doubt() != Doubt.NONE).toList();
+}
+
+/** An old leader's word counts for nothing if this replica has since been made a voter again. */
+    private boolean dropsUs(ReplicaStatus other) {
+        return other.settledLeader()
+                && !other.voters().contains(local.self())
+                && !directory.isJoining(group, local.self())
+                && other.votersIndex() >= keeper.votersIndex();
+    }
+
+    private Fence.Leeway leeway(long waited) {
+        if (waited < local.tuning().vouchWait().toMillis()) {
+            return Fence.Leeway.NONE;
+        }
+        return Files.exists(acceptLoss) ? Fence.Leeway.ACCEPT_LOSS : Fence.Leeway.OWN_WORD;
+    }
+
+    /** With no leader to send one, as when the election needs this server's vote. */
+    private CompletableFuture<?> fetchSnapshot(Map<Integer, ReplicaStatus> statuses) {
+        int source = Collections.max(
+                        statuses.entrySet(),
+                        Comparator.comparing(entry -> entry.getValue().last()))
+                .getKey();
+        return local.messenger()
+                .send(source, Messenger.Kind.FETCH_SNAPSHOT, group, new byte[0])
+                .thenAcceptAsync(
+                        bytes -> {
+                            try {
+                                if (bytes.length > 0 && keeper.isEmpty()) {
+                                    keeper.install(Snapshot.decode(bytes));
+                                }
+                            } catch (IOException e) {
+                                LOG.warn("Cannot store a replica of {}: {}", LocalServer.name(group), e.toString());
+                            }
+                        },
+                        thread);
+    }
+
+    private void complain(List<Integer> voters, Map<Integer, ReplicaStatus> statuses) {
+        Doubt doubt = statuses.getOrDefault(local.self(), ReplicaStatus.ABSENT).doubt();
+        String message = ("nothing vouches for the replica of %s: %s. It waits for servers %s with their own disks;"
+                        + " to go on without them, and perhaps lose saved data, create %s")
+                .formatted(LocalServer.name(group), doubt.reason(), unheard(voters, statuses), acceptLoss);
+        if (!message.equals(problem)) {
+            LOG.warn("{}", message);
+        }
+        problem = message;
+    }
+}
