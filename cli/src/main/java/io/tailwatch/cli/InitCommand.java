@@ -1,11 +1,12 @@
 package io.tailwatch.cli;
 
+import io.tailwatch.disk.DurableFiles;
+import io.tailwatch.disk.PrivateFiles;
 import io.tailwatch.harness.ClusterFolder;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.net.ClusterConfig;
 import io.tailwatch.net.Member;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,7 +58,8 @@ final class InitCommand implements Callable<Integer> {
         }
         ClusterConfig config =
                 matching.settings(members.size(), null, clock, ticks).newConfig(members);
-        Files.createDirectories(out);
+        DurableFiles.createFolder(out);
+        PrivateFiles.restrict(out, _ -> false);
         Credentials.create(folder, config);
         folder.create(config);
         members.forEach(member -> System.out.printf("server %d  %s%n", member.id(), folder.url(member)));

@@ -1,9 +1,11 @@
 package io.tailwatch.cli;
 
+import io.tailwatch.disk.PrivateFiles;
 import io.tailwatch.server.Server;
 import io.tailwatch.server.ServerOptions;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,13 +31,23 @@ final class ServerCommand implements Callable<Integer> {
     @Option(names = "--data", paramLabel = "DIR", required = true, description = "This server's own folder.")
     private Path data;
 
+    @Option(
+            names = "--listen",
+            paramLabel = "ADDRESS",
+            description =
+                    "Where to listen (default: this server's host, or every address if callers cannot arrive there).")
+    private @Nullable String listen;
+
     @Mixin
     private ThreadOption threads;
 
     @Override
     public Integer call() throws Exception {
 
-        Server server = Server.start(new ServerOptions(config, id, graph, data, threads.orElse(0)));
+        PrivateFiles.fromNowOn();
+        // Netty unpacks its libraries there for a moment. The temporary folder is often mounted noexec.
+        System.getProperties().putIfAbsent("io.netty.native.workdir", data.toString());
+        Server server = Server.start(new ServerOptions(config, id, graph, data, threads.orElse(0), listen));
         Runtime.getRuntime().addShutdownHook(new Thread(server::close));
         Thread.sleep(Long.MAX_VALUE);
         return 0;

@@ -2,8 +2,6 @@ package io.tailwatch.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tailwatch.client.TailwatchClient;
-import io.tailwatch.harness.ClusterFolder;
 import io.tailwatch.harness.Ports;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -123,7 +121,8 @@ class DeploymentTest {
 
     private static boolean isPrivate(Path path) {
         try {
-            return PosixFilePermissions.toString(Files.getPosixFilePermissions(path)).endsWith("------");
+            return PosixFilePermissions.toString(Files.getPosixFilePermissions(path))
+                    .endsWith("------");
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

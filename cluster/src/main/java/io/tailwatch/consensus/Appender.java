@@ -40,7 +40,7 @@ final class Appender extends LogAppenderBase {
     private static final int SNAPSHOT_RETRY_MILLIS = 500;
 
     private final LocalServer local;
-private final Messenger messenger;
+    private final Messenger messenger;
     private final int group;
     private final int follower;
     private final HostedMachine machine;
@@ -62,11 +62,12 @@ private final Messenger messenger;
             RaftServer.Division division,
             LeaderState state,
             FollowerInfo info,
-            LocalServer local, int group,
+            LocalServer local,
+            int group,
             HostedMachine machine) {
         super(division, state, info);
         this.local = local;
-this.messenger = local.messenger();
+        this.messenger = local.messenger();
         this.group = group;
         this.follower = RatisNames.server(info.getId());
         this.machine = machine;
@@ -80,7 +81,8 @@ this.messenger = local.messenger();
 
     /** The oldest entry that the follower still needs, unless it has gone silent. */
     long oldestNeeded() {
-        boolean alive = sendingSnapshot || getFollower().getLastRpcResponseTime().elapsedTimeMs() < GONE_MILLIS;
+        boolean alive =
+                sendingSnapshot || getFollower().getLastRpcResponseTime().elapsedTimeMs() < GONE_MILLIS;
         return alive && isRunning() ? getFollower().getNextIndex() - 1 : Long.MAX_VALUE;
     }
 
@@ -131,7 +133,8 @@ this.messenger = local.messenger();
             return false;
         }
         if (Arrays.equals(bytes, AppendReply.NEEDS_SNAPSHOT)) {
-            // The snapshot destroys what files the follower has, so the group must first have shown that it works without.
+            // The snapshot destroys what files the follower has, so the group must first have shown that it works
+            // without.
             return getServer().getInfo().isLeaderReady() && snapshot();
         }
         AppendReply reply = AppendReply.decode(bytes);
@@ -179,7 +182,13 @@ this.messenger = local.messenger();
         // Set first, so that what follows the snapshot is not purged while the follower replaces its files.
         resumeAt(snapshot.at().getIndex() + 1);
         sendingSnapshot = true;
-        boolean installed = await(messenger.send(follower, Messenger.Kind.GIVE_SNAPSHOT, group, snapshot.encodeAfter(local.diskRecord().restarts(group)))).length > 0;
+        boolean installed = await(messenger.send(
+                                follower,
+                                Messenger.Kind.GIVE_SNAPSHOT,
+                                group,
+                                snapshot.encodeAfter(local.diskRecord().restarts(group))))
+                        .length
+                > 0;
         if (installed) {
             getFollower().updateLastRpcResponseTime();
         }

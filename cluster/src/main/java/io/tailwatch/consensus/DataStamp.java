@@ -1,6 +1,7 @@
 package io.tailwatch.consensus;
 
 import io.tailwatch.disk.DurableFiles;
+import io.tailwatch.disk.PrivateFiles;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.Json;
@@ -19,11 +20,16 @@ public record DataStamp(String graph, int shards, int window, Schedule schedule)
     private static final Logger LOG = LoggerFactory.getLogger(DataStamp.class);
     private static final String FILE = "stamp";
 
-    /** Refuses a folder that was stamped otherwise, and stamps one that has no readable stamp. */
+    /** Refuses a folder that was stamped otherwise, stamps one that has no readable stamp, and makes it private. */
     public static void require(Path dataDir, ClusterConfig config, String graphFingerprint) {
         DataStamp wanted = of(config, graphFingerprint);
         if (!wanted.isOn(dataDir)) {
             wanted.write(dataDir.resolve(FILE), dataDir);
+        }
+        try {
+            PrivateFiles.restrict(dataDir, name -> name.matches("raft|scratch|(stamp|members\\.json).*"));
+        } catch (IOException e) {
+            throw new BadInputException("cannot make the data folder " + dataDir + " private: " + e, e);
         }
     }
 

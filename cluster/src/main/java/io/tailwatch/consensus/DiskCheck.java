@@ -121,7 +121,9 @@ final class DiskCheck {
 
     private void announce() {
         local.liveness()
-                .mention(SUBJECT, new ByteWriter(8).unsigned(diskRecord.counter()).toArray());
+                .mention(
+                        SUBJECT,
+                        new ByteWriter(8).unsigned(diskRecord.counter()).toArray());
     }
 
     private void listen() {

@@ -1,9 +1,5 @@
 package io.tailwatch.consensus;
 
-import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
-import org.apache.ratis.server.protocol.TermIndex;
 import io.tailwatch.disk.DurableFiles;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.wire.Json;
@@ -12,8 +8,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +28,9 @@ final class DiskRecord {
         static final Mark LOST = new Mark(Doubt.LOST, 0, 0);
         static final Mark FOUNDED = new Mark(Doubt.NONE, 0, 0);
 
-TermIndex entry() { return TermIndex.valueOf(term, committed); }
+        TermIndex entry() {
+            return TermIndex.valueOf(term, committed);
+        }
     }
 
     /**
@@ -45,13 +47,15 @@ TermIndex entry() { return TermIndex.valueOf(term, committed); }
             @Nullable Map<Integer, Long> founding,
             long counter,
             Map<Integer, Long> seen,
-            Map<Integer, Mark> marks, @Nullable Map<Integer, List<Integer>> indispensable, @Nullable Map<Integer, List<UnprovenRestart>> restarts) {}
+            Map<Integer, Mark> marks,
+            @Nullable Map<Integer, List<Integer>> indispensable,
+            @Nullable Map<Integer, List<UnprovenRestart>> restarts) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(DiskRecord.class);
 
     private static final int RESTARTS_KEPT = 16;
 
-private final Path file;
+    private final Path file;
     private final String cluster;
     private final int server;
     private final long disk;
@@ -59,16 +63,16 @@ private final Path file;
     private final Map<Integer, Mark> marks = new ConcurrentHashMap<>();
     private volatile @Nullable Map<Integer, Long> founding;
     private volatile long counter;
-private final Map<Integer, List<Integer>> indispensable = new ConcurrentHashMap<>();
-private final Map<Integer, List<UnprovenRestart>> restarts = new ConcurrentHashMap<>();
-private volatile boolean urgent;
+    private final Map<Integer, List<Integer>> indispensable = new ConcurrentHashMap<>();
+    private final Map<Integer, List<UnprovenRestart>> restarts = new ConcurrentHashMap<>();
+    private volatile boolean urgent;
 
     DiskRecord(Path folder, String cluster, int server) throws IOException {
         this.file = folder.resolve("ledger");
         this.cluster = cluster;
         this.server = server;
         DurableFiles.createFolder(folder);
-DurableFiles.sync(folder);
+        DurableFiles.sync(folder);
         Page page = read();
         if (page == null) {
             disk = new SecureRandom().nextLong();
@@ -87,8 +91,8 @@ DurableFiles.sync(folder);
             counter = page.counter();
             seen.putAll(page.seen());
             marks.putAll(page.marks());
-indispensable.putAll(Objects.requireNonNullElse(page.indispensable(), Map.of()));
-restarts.putAll(Objects.requireNonNullElse(page.restarts(), Map.of()));
+            indispensable.putAll(Objects.requireNonNullElse(page.indispensable(), Map.of()));
+            restarts.putAll(Objects.requireNonNullElse(page.restarts(), Map.of()));
             if (copied) {
                 LOG.warn("{} is a copy, so its replicas wait until other servers vouch for them", folder);
                 doubtAll(Doubt.UNPROVEN);
@@ -133,24 +137,35 @@ restarts.putAll(Objects.requireNonNullElse(page.restarts(), Map.of()));
         marks.put(group, mark);
     }
 
-    List<Integer> indispensable(int group) { return indispensable.getOrDefault(group, List.of()); }
+    List<Integer> indispensable(int group) {
+        return indispensable.getOrDefault(group, List.of());
+    }
 
-void setIndispensable(int group, List<Integer> voters) {
- if (!voters.equals(indispensable(group))) { indispensable.put(group, voters); urgent = true; }
-}
+    void setIndispensable(int group, List<Integer> voters) {
+        if (!voters.equals(indispensable(group))) {
+            indispensable.put(group, voters);
+            urgent = true;
+        }
+    }
 
-List<UnprovenRestart> restarts(int group) { return restarts.getOrDefault(group, List.of()); }
+    List<UnprovenRestart> restarts(int group) {
+        return restarts.getOrDefault(group, List.of());
+    }
 
-void noteRestart(int group, UnprovenRestart restart) {
- List<UnprovenRestart> all = Stream.concat(restarts(group).stream(), Stream.of(restart)).distinct().toList();
- restarts.put(group, all.subList(Math.max(0, all.size() - RESTARTS_KEPT), all.size()));
- urgent = true;
-}
+    void noteRestart(int group, UnprovenRestart restart) {
+        List<UnprovenRestart> all = Stream.concat(restarts(group).stream(), Stream.of(restart))
+                .distinct()
+                .toList();
+        restarts.put(group, all.subList(Math.max(0, all.size() - RESTARTS_KEPT), all.size()));
+        urgent = true;
+    }
 
-/** Whether something has changed that should not wait for the next turn to be saved. */
-boolean isUrgent() { return urgent; }
+    /** Whether something has changed that should not wait for the next turn to be saved. */
+    boolean isUrgent() {
+        return urgent;
+    }
 
-void doubt(int group, Doubt doubt) {
+    void doubt(int group, Doubt doubt) {
         marks.computeIfPresent(group, (_, mark) -> new Mark(mark.doubt().worse(doubt), mark.term(), mark.committed()));
     }
 
@@ -165,11 +180,12 @@ void doubt(int group, Doubt doubt) {
     /** Saves with a new counter, which {@link #counter()} shows only once it is on disk. */
     synchronized void saveAt(long newCounter) throws IOException {
         urgent = false;
-Path draft = DurableFiles.draft(file);
+        Path draft = DurableFiles.draft(file);
         Files.deleteIfExists(draft);
         Files.createFile(draft);
         var born = Files.readAttributes(draft, BasicFileAttributes.class).creationTime();
-        Page page = new Page(cluster, server, disk, birth(draft), founding, newCounter, seen, marks, indispensable, restarts);
+        Page page = new Page(
+                cluster, server, disk, birth(draft), founding, newCounter, seen, marks, indispensable, restarts);
         Files.write(draft, DurableFiles.seal(Json.write(page)));
         // A file system without creation times reports the modification time instead.
         Files.setLastModifiedTime(draft, born);

@@ -46,21 +46,29 @@ record Fence(long term, TermIndex last, boolean proven) {
         boolean allAgree = voters.size() == newest.voters().size()
                 && voters.stream().filter(voter -> voter.doubt() != Doubt.LOST).count() >= needed;
         boolean proven = witnesses >= needed || allAgree;
-// With fewer than n/2 of them away, every majority that this replica was lately part of has another here.
-long missed = voters.stream().flatMap(voter -> voter.indispensable().stream()).distinct()
-   .filter(voter -> newest.voters().contains(voter) && !statuses.containsKey(voter)).count();
-boolean ownWord = leeway == Leeway.OWN_WORD
-   && statuses.getOrDefault(self, ReplicaStatus.ABSENT).doubt() == Doubt.NONE
-   && voters.size() > newest.voters().size() / 2
-   && missed < newest.voters().size() / 2;
-if (!proven && !ownWord && leeway != Leeway.ACCEPT_LOSS) { return Optional.empty(); }
-long term = statuses.values().stream().mapToLong(ReplicaStatus::term).max().orElseThrow();
-return Optional.of(new Fence(term, newest.last(), proven));
-}
+        // With fewer than n/2 of them away, every majority that this replica was lately part of has another here.
+        long missed = voters.stream()
+                .flatMap(voter -> voter.indispensable().stream())
+                .distinct()
+                .filter(voter -> newest.voters().contains(voter) && !statuses.containsKey(voter))
+                .count();
+        boolean ownWord = leeway == Leeway.OWN_WORD
+                && statuses.getOrDefault(self, ReplicaStatus.ABSENT).doubt() == Doubt.NONE
+                && voters.size() > newest.voters().size() / 2
+                && missed < newest.voters().size() / 2;
+        if (!proven && !ownWord && leeway != Leeway.ACCEPT_LOSS) {
+            return Optional.empty();
+        }
+        long term =
+                statuses.values().stream().mapToLong(ReplicaStatus::term).max().orElseThrow();
+        return Optional.of(new Fence(term, newest.last(), proven));
+    }
 
-Fence leapt() { return new Fence(term + UnprovenRestart.TERM_LEAP, last, proven); }
+    Fence leapt() {
+        return new Fence(term + UnprovenRestart.TERM_LEAP, last, proven);
+    }
 
-static ReplicaStatus newest(Collection<ReplicaStatus> statuses) {
+    static ReplicaStatus newest(Collection<ReplicaStatus> statuses) {
         return Collections.max(statuses, Comparator.comparing(ReplicaStatus::last));
     }
 

@@ -36,7 +36,13 @@ final class FenceFinder {
     private long contentAt = LocalServer.millis();
     private volatile @Nullable String problem;
 
-    FenceFinder(LocalServer local, int group, ReplicaKeeper keeper, LeaderDirectory directory, Executor thread, Path acceptLoss) {
+    FenceFinder(
+            LocalServer local,
+            int group,
+            ReplicaKeeper keeper,
+            LeaderDirectory directory,
+            Executor thread,
+            Path acceptLoss) {
         this.local = local;
         this.group = group;
         this.keeper = keeper;
@@ -79,10 +85,14 @@ final class FenceFinder {
     private CompletableFuture<?> weigh(@Nullable Replica asked, Map<Integer, ReplicaStatus> statuses) {
         Optional<ReplicaStatus> own = keeper.status();
         try {
- if (asked == keeper.replica() && keeper.setAsideIfUndone(statuses.values().stream().flatMap(other -> other.restarts().stream()).toList())) {
-   return CompletableFuture.completedFuture(null);
- }
- if (asked == keeper.replica() && !keeper.isEmpty()
+            if (asked == keeper.replica()
+                    && keeper.setAsideIfUndone(statuses.values().stream()
+                            .flatMap(other -> other.restarts().stream())
+                            .toList())) {
+                return CompletableFuture.completedFuture(null);
+            }
+            if (asked == keeper.replica()
+                    && !keeper.isEmpty()
                     && statuses.values().stream().anyMatch(this::dropsUs)) {
                 keeper.delete();
                 return CompletableFuture.completedFuture(null);
@@ -97,7 +107,9 @@ final class FenceFinder {
         List<Integer> voters = Fence.newest(statuses.values()).voters();
         long waited = LocalServer.millis() - contentAt;
         Optional<Fence> fence = Fence.from(local.self(), statuses, leeway(waited));
-        if (asked != null && fence.isPresent() && !keeper.gate().caughtUp(asked)) { adopt(asked, fence.get(), statuses); }
+        if (asked != null && fence.isPresent() && !keeper.gate().caughtUp(asked)) {
+            adopt(asked, fence.get(), statuses);
+        }
         boolean voter = voters.contains(local.self());
         if (fence.isEmpty()
                 && voter
@@ -112,22 +124,32 @@ final class FenceFinder {
     }
 
     private void adopt(Replica replica, Fence fence, Map<Integer, ReplicaStatus> statuses) {
- if (fence.proven() || keeper.gate().hasFence()) { keeper.gate().setFence(fence); return; }
- try {
-   replica.raiseTerm(fence.leapt().term());
-   keeper.gate().setFence(fence.leapt());
-   LOG.warn("The replica of {} goes on from entry {} without proof from servers {}", LocalServer.name(group), fence.last().getIndex(), unheard(replica.voters(), statuses));
- } catch (IOException e) {
-   LOG.debug("The replica of {} is no voter yet", LocalServer.name(group), e);
- }
-}
+        if (fence.proven() || keeper.gate().hasFence()) {
+            keeper.gate().setFence(fence);
+            return;
+        }
+        try {
+            replica.raiseTerm(fence.leapt().term());
+            keeper.gate().setFence(fence.leapt());
+            LOG.warn(
+                    "The replica of {} goes on from entry {} without proof from servers {}",
+                    LocalServer.name(group),
+                    fence.last().getIndex(),
+                    unheard(replica.voters(), statuses));
+        } catch (IOException e) {
+            LOG.debug("The replica of {} is no voter yet", LocalServer.name(group), e);
+        }
+    }
 
-private List<Integer> unheard(List<Integer> voters, Map<Integer, ReplicaStatus> statuses) {
- return voters.stream().filter(voter -> voter != local.self())
-   .filter(voter -> statuses.getOrDefault(voter, ReplicaStatus.ABSENT).doubt() != Doubt.NONE).toList();
-}
+    private List<Integer> unheard(List<Integer> voters, Map<Integer, ReplicaStatus> statuses) {
+        return voters.stream()
+                .filter(voter -> voter != local.self())
+                .filter(voter ->
+                        statuses.getOrDefault(voter, ReplicaStatus.ABSENT).doubt() != Doubt.NONE)
+                .toList();
+    }
 
-/** An old leader's word counts for nothing if this replica has since been made a voter again. */
+    /** An old leader's word counts for nothing if this replica has since been made a voter again. */
     private boolean dropsUs(ReplicaStatus other) {
         return other.settledLeader()
                 && !other.voters().contains(local.self())

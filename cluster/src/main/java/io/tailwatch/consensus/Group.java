@@ -1,11 +1,11 @@
 package io.tailwatch.consensus;
 
 import io.tailwatch.model.wire.ByteReader;
-import java.util.List;
 import io.tailwatch.model.wire.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -156,9 +156,9 @@ final class Group {
                 reply = keeper.status().map(Json::write).orElse(reply);
             } else if (kind == Messenger.Kind.GIVE_SNAPSHOT) {
                 var in = new ByteReader(request, Messenger.HEADER);
-keeper.noteProgress();
-keeper.setAsideIfUndone(List.of(Json.read(in.block(), UnprovenRestart[].class)));
-reply = keeper.install(Snapshot.decode(in.block())) ? new byte[1] : reply;
+                keeper.noteProgress();
+                keeper.setAsideIfUndone(List.of(Json.read(in.block(), UnprovenRestart[].class)));
+                reply = keeper.install(Snapshot.decode(in.block())) ? new byte[1] : reply;
                 tend();
             } else if (replica == null || replica.failure().isPresent()) {
                 reply = kind == Messenger.Kind.APPEND && keeper.needsSnapshot() ? AppendReply.NEEDS_SNAPSHOT : reply;

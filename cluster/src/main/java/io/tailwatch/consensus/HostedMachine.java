@@ -1,6 +1,5 @@
 package io.tailwatch.consensus;
 
-import java.util.function.Consumer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
@@ -62,15 +62,16 @@ final class HostedMachine extends BaseStateMachine {
     static final Message SKIPPED = Message.valueOf("skipped");
 
     private final ReplicaFolder folder;
-private final Consumer<UnprovenRestart> onRestart;
+    private final Consumer<UnprovenRestart> onRestart;
     private final Object machineLock = new Object();
     private final NavigableMap<Long, LogEntryProto> voterChanges = new ConcurrentSkipListMap<>();
     private @Nullable Machine machine;
     private volatile Snapshot snapshot;
     private volatile @Nullable Throwable failure;
 
-    HostedMachine(ReplicaFolder folder, Snapshot snapshot, Machine machine, Consumer<UnprovenRestart> onRestart) { this.folder = folder;
-this.onRestart = onRestart;
+    HostedMachine(ReplicaFolder folder, Snapshot snapshot, Machine machine, Consumer<UnprovenRestart> onRestart) {
+        this.folder = folder;
+        this.onRestart = onRestart;
         this.snapshot = snapshot;
         this.machine = machine;
         voterChanges.put(snapshot.voters().getIndex(), snapshot.voters());
@@ -105,7 +106,8 @@ this.onRestart = onRestart;
     void checkpoint(RaftLog log) throws IOException {
         Optional<Machine.Checkpoint> offered;
         synchronized (machineLock) {
-            boolean changed = getLastAppliedTermIndex().getIndex() > snapshot.at().getIndex();
+            boolean changed =
+                    getLastAppliedTermIndex().getIndex() > snapshot.at().getIndex();
             offered = machine != null && failure == null && changed ? machine.checkpoint() : Optional.empty();
         }
         if (offered.isEmpty() || offered.get().index() <= snapshot.at().getIndex()) {
@@ -150,10 +152,10 @@ this.onRestart = onRestart;
     @Override
     public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto voters) {
         // Every term begins with such an entry.
-if (term - voterChanges.lastEntry().getValue().getTerm() >= UnprovenRestart.TERM_LEAP) {
- onRestart.accept(new UnprovenRestart(term, index));
-}
-var entry = LogEntryProto.newBuilder().setTerm(term).setIndex(index).setConfigurationEntry(voters);
+        if (term - voterChanges.lastEntry().getValue().getTerm() >= UnprovenRestart.TERM_LEAP) {
+            onRestart.accept(new UnprovenRestart(term, index));
+        }
+        var entry = LogEntryProto.newBuilder().setTerm(term).setIndex(index).setConfigurationEntry(voters);
         voterChanges.put(index, entry.build());
     }
 
@@ -169,13 +171,13 @@ var entry = LogEntryProto.newBuilder().setTerm(term).setIndex(index).setConfigur
     }
 
     @Override
-public CompletableFuture<Void> truncate(long index) {
- folder.forgetSegment();
- return CompletableFuture.completedFuture(null);
-}
+    public CompletableFuture<Void> truncate(long index) {
+        folder.forgetSegment();
+        return CompletableFuture.completedFuture(null);
+    }
 
-@Override
-public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+    @Override
+    public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
         fail(cause);
     }
 

@@ -6,7 +6,8 @@ import io.tailwatch.net.Member;
 import java.util.List;
 
 /** What every part of this server's consensus shares. */
-record LocalServer(ClusterConfig config, int self, Liveness liveness, Messenger messenger, DiskRecord diskRecord, Tuning tuning) {
+record LocalServer(
+        ClusterConfig config, int self, Liveness liveness, Messenger messenger, DiskRecord diskRecord, Tuning tuning) {
     static String name(int group) {
         return group == Groups.CONTROL ? "the control group" : "shard " + (group - 1);
     }

@@ -1,13 +1,11 @@
 package io.tailwatch.consensus;
 
 import io.tailwatch.disk.DurableFiles;
-import java.util.Arrays;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
@@ -33,19 +31,21 @@ final class LogTail {
         }
         int start = SegmentedRaftLogFormat.getHeaderLength();
         long checksumAt = checksumAt(bytes, start);
-while (start < written && isWhole(bytes, start, checksumAt)) {
- start = (int) checksumAt + Integer.BYTES;
- checksumAt = checksumAt(bytes, start);
-}
-// After a failed fsync the kernel still shows the bytes but never writes them, so they go to a new file.
-Path draft = segment.resolveSibling("segment.draft");
-DurableFiles.publish(Files.write(draft, Arrays.copyOf(bytes, Math.min(start, bytes.length))), segment);
-return start >= written || checksumAt >= written;
-}
+        while (start < written && isWhole(bytes, start, checksumAt)) {
+            start = (int) checksumAt + Integer.BYTES;
+            checksumAt = checksumAt(bytes, start);
+        }
+        // After a failed fsync the kernel still shows the bytes but never writes them, so they go to a new file.
+        Path draft = segment.resolveSibling("segment.draft");
+        DurableFiles.publish(Files.write(draft, Arrays.copyOf(bytes, Math.min(start, bytes.length))), segment);
+        return start >= written || checksumAt >= written;
+    }
 
-private static long checksumAt(byte[] bytes, int start) {
-        if (start >= bytes.length) { return bytes.length; }
-CodedInputStream in = CodedInputStream.newInstance(bytes, start, bytes.length - start);
+    private static long checksumAt(byte[] bytes, int start) {
+        if (start >= bytes.length) {
+            return bytes.length;
+        }
+        CodedInputStream in = CodedInputStream.newInstance(bytes, start, bytes.length - start);
         try {
             int length = in.readRawVarint32();
             boolean plausible = length > 0 && length <= RatisSettings.MAX_RECORD_BYTES;

@@ -75,7 +75,9 @@ final class PeerRpc implements ServerFactory, RaftServerRpc {
         if (!mayAskForVote.test(request)) {
             throw new IOException("this replica may not stand for election now");
         }
-        if (!request.getPreVote()) { folder.syncVote(); }
+        if (!request.getPreVote()) {
+            folder.syncVote();
+        }
         return RequestVoteReplyProto.parseFrom(call(Messenger.Kind.VOTE, request.getServerRequest(), request));
     }
 

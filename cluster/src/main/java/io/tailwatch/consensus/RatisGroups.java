@@ -60,8 +60,8 @@ public final class RatisGroups implements Groups, AutoCloseable {
     private List<Group> led = List.of();
     private List<LeaderDirectory.Claim> claims = List.of();
     private volatile List<Path> lost;
-private long recordedAt = LocalServer.millis();
-private long pokes;
+    private long recordedAt = LocalServer.millis();
+    private long pokes;
     private long complainAt = LocalServer.millis() + COMPLAIN_MILLIS;
 
     /**
@@ -79,7 +79,7 @@ private long pokes;
         try {
             DiskRecord diskRecord = new DiskRecord(folder, config.clusterId(), self.id());
             local = new LocalServer(config, self.id(), liveness, new Messenger(peers, liveness), diskRecord, tuning);
-lost = ReplicaFolder.setAsideIn(folder);
+            lost = ReplicaFolder.setAsideIn(folder);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot use " + folder + ": " + e, e);
         }
@@ -178,8 +178,9 @@ lost = ReplicaFolder.setAsideIn(folder);
         if (!diskCheck.admitted()) {
             problems.add("waiting for " + diskCheck.waitingFor());
         }
-        lost.forEach(files -> problems.add("saved data was lost: its group went on without entries that are in " + files + ". Results since then may be wrong; move the folder away to end this report"));
-groups.forEach(group -> group.problem().ifPresent(problems::add));
+        lost.forEach(files -> problems.add("saved data was lost: its group went on without entries that are in " + files
+                + ". Results since then may be wrong; move the folder away to end this report"));
+        groups.forEach(group -> group.problem().ifPresent(problems::add));
         return problems;
     }
 
@@ -241,17 +242,19 @@ groups.forEach(group -> group.problem().ifPresent(problems::add));
     }
 
     private void record() throws IOException {
- if (local.diskRecord().isUrgent() || LocalServer.millis() - recordedAt >= RECORD_MILLIS) {
-  recordedAt = LocalServer.millis();
-  diskCheck.advance();
-  lost = ReplicaFolder.setAsideIn(folder);
- }
-}
+        if (local.diskRecord().isUrgent() || LocalServer.millis() - recordedAt >= RECORD_MILLIS) {
+            recordedAt = LocalServer.millis();
+            diskCheck.advance();
+            lost = ReplicaFolder.setAsideIn(folder);
+        }
+    }
 
-private void checkpoint() {
+    private void checkpoint() {
         for (int group = 0; group < groups.size(); group++) {
             Replica replica = replica(group);
-            attempt("save a checkpoint of " + LocalServer.name(group), replica == null ? () -> {} : replica::checkpoint);
+            attempt(
+                    "save a checkpoint of " + LocalServer.name(group),
+                    replica == null ? () -> {} : replica::checkpoint);
         }
     }
 

@@ -64,7 +64,8 @@ final class Replica implements AutoCloseable {
             throws IOException {
         this.group = group;
         groupId = RatisNames.groupId(local.config().clusterId(), group);
-        machine = new HostedMachine(folder, snapshot, state, restart -> local.diskRecord().noteRestart(group, restart));
+        machine = new HostedMachine(
+                folder, snapshot, state, restart -> local.diskRecord().noteRestart(group, restart));
         rpc = new PeerRpc(local, group, folder, machine, mayAskForVote);
         Parameters parameters = new Parameters();
         parameters.put(PeerRpcType.KEY, rpc, PeerRpc.class);
@@ -113,9 +114,11 @@ final class Replica implements AutoCloseable {
         return last == null || last.getIndex() < checkpoint.getIndex() ? checkpoint : last;
     }
 
-    boolean isFlushed() { return log().getFlushIndex() >= last().getIndex(); }
+    boolean isFlushed() {
+        return log().getFlushIndex() >= last().getIndex();
+    }
 
-boolean holds(TermIndex committed) {
+    boolean holds(TermIndex committed) {
         return machine.snapshot().at().getIndex() >= committed.getIndex() || log().contains(committed);
     }
 
@@ -182,7 +185,9 @@ boolean holds(TermIndex committed) {
             }
             Throwable cause = thrown != null ? thrown : reply.getException();
             throw new CompletionException(
-                    proposal.appended() ? cause : new Groups.NotProposedException(LocalServer.name(group) + ": " + cause));
+                    proposal.appended()
+                            ? cause
+                            : new Groups.NotProposedException(LocalServer.name(group) + ": " + cause));
         });
     }
 
@@ -222,13 +227,15 @@ boolean holds(TermIndex committed) {
     }
 
     /** Moves on to a later term, by a request for its vote that it cannot grant. */
-void raiseTerm(long term) throws IOException {
- server.requestVote(RequestVoteRequestProto.newBuilder()
-   .setServerRequest(fromLeaderOr(server.getId()).setRequestorId(server.getId().toByteString()))
-   .setCandidateTerm(term).build());
-}
+    void raiseTerm(long term) throws IOException {
+        server.requestVote(RequestVoteRequestProto.newBuilder()
+                .setServerRequest(fromLeaderOr(server.getId())
+                        .setRequestorId(server.getId().toByteString()))
+                .setCandidateTerm(term)
+                .build());
+    }
 
-private RaftRpcRequestProto.Builder fromLeaderOr(RaftPeerId otherwise) {
+    private RaftRpcRequestProto.Builder fromLeaderOr(RaftPeerId otherwise) {
         return RaftRpcRequestProto.newBuilder()
                 .setRequestorId(Objects.requireNonNullElse(info().getLeaderId(), otherwise)
                         .toByteString())

@@ -6,7 +6,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +15,7 @@ final class ReplicaFolder {
     private static final String PREFIX = "group-";
     private static final String LOST_PREFIX = "lost-";
 
-private final Path root;
+    private final Path root;
     private final Path checkpoint;
     private final Path log;
     private volatile @Nullable Path syncedSegment;
@@ -33,9 +32,11 @@ private final Path root;
     }
 
     /** The folders of {@link #setAside}. */
-static List<Path> setAsideIn(Path parent) throws IOException { return list(parent, LOST_PREFIX + "*"); }
+    static List<Path> setAsideIn(Path parent) throws IOException {
+        return list(parent, LOST_PREFIX + "*");
+    }
 
-Path root() {
+    Path root() {
         return root;
     }
 
@@ -71,9 +72,9 @@ Path root() {
         }
         // Ratis's copy of the voters has no checksum. Ours has, and the log holds every later change.
         Files.write(log.resolve("raft-meta.conf"), snapshot.voters().toByteArray());
-// What a killed process wrote, or an operator copied, may be in memory only, and Ratis counts it as on disk.
-DurableFiles.syncTree(root);
-forgetSegment();
+        // What a killed process wrote, or an operator copied, may be in memory only, and Ratis counts it as on disk.
+        DurableFiles.syncTree(root);
+        forgetSegment();
         return snapshot;
     }
 
@@ -82,26 +83,30 @@ forgetSegment();
     }
 
     /** Ratis renames a new term and vote into place, and leaves the name unsynced. */
-void syncVote() throws IOException { DurableFiles.sync(log); }
+    void syncVote() throws IOException {
+        DurableFiles.sync(log);
+    }
 
-/** Nor does it sync a new segment's name. Any new one takes away the name of the last, so one stat tells. */
-void syncSegmentNames() throws IOException {
- Path synced = syncedSegment;
- if (synced == null || !Files.exists(synced)) {
-  DurableFiles.sync(log);
-  syncedSegment = openSegments().stream().findAny().orElse(null);
- }
-}
+    /** Nor does it sync a new segment's name. Any new one takes away the name of the last, so one stat tells. */
+    void syncSegmentNames() throws IOException {
+        Path synced = syncedSegment;
+        if (synced == null || !Files.exists(synced)) {
+            DurableFiles.sync(log);
+            syncedSegment = openSegments().stream().findAny().orElse(null);
+        }
+    }
 
-/** After a truncation, a new segment may have the name of the last. */
-void forgetSegment() { syncedSegment = null; }
+    /** After a truncation, a new segment may have the name of the last. */
+    void forgetSegment() {
+        syncedSegment = null;
+    }
 
-/** Keeps the files for the operator, out of the replica's way. */
-void setAside(long term) throws IOException {
- DurableFiles.publish(root, root.resolveSibling(LOST_PREFIX + root.getFileName() + "-term-" + term));
-}
+    /** Keeps the files for the operator, out of the replica's way. */
+    void setAside(long term) throws IOException {
+        DurableFiles.publish(root, root.resolveSibling(LOST_PREFIX + root.getFileName() + "-term-" + term));
+    }
 
-void delete() throws IOException {
+    void delete() throws IOException {
         Files.deleteIfExists(checkpoint);
         DurableFiles.deleteTree(root);
     }

@@ -1,14 +1,13 @@
 package io.tailwatch.consensus;
 
-import java.util.stream.Stream;
-import java.util.List;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import java.util.function.Predicate;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
@@ -20,17 +19,17 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaGate {
     private static final CompletableFuture<byte[]> REFUSED = CompletableFuture.completedFuture(Messenger.REFUSED);
 
-private final LocalServer local;
+    private final LocalServer local;
     private final ReplicaFolder folder;
-private final Predicate<List<UnprovenRestart>> undone;
+    private final Predicate<List<UnprovenRestart>> undone;
     private volatile @Nullable Fence fence;
     private volatile long heardAt = LocalServer.millis();
-private volatile long inStepAt = Long.MIN_VALUE;
-private volatile CompletableFuture<?> writing = CompletableFuture.completedFuture(null);
+    private volatile long inStepAt = Long.MIN_VALUE;
+    private volatile CompletableFuture<?> writing = CompletableFuture.completedFuture(null);
 
     /** {@code undone} is asked before a leader's entries replace any here, and true refuses them. */
-ReplicaGate(LocalServer local, ReplicaFolder folder, Predicate<List<UnprovenRestart>> undone) {
-this.undone = undone;
+    ReplicaGate(LocalServer local, ReplicaFolder folder, Predicate<List<UnprovenRestart>> undone) {
+        this.undone = undone;
         this.local = local;
         this.folder = folder;
     }
@@ -60,12 +59,17 @@ this.undone = undone;
     }
 
     /** A write that was under way when the last replica closed never ends. */
-void reopened() { writing = CompletableFuture.completedFuture(null); noteHeard(); }
+    void reopened() {
+        writing = CompletableFuture.completedFuture(null);
+        noteHeard();
+    }
 
-/** When this follower last had on disk all that its leader had committed. */
-long inStepAt() { return inStepAt; }
+    /** When this follower last had on disk all that its leader had committed. */
+    long inStepAt() {
+        return inStepAt;
+    }
 
-long silentMillis() {
+    long silentMillis() {
         return LocalServer.millis() - heardAt;
     }
 
@@ -77,7 +81,9 @@ long silentMillis() {
     boolean mayAskForVote(RequestVoteRequestProto request) {
         int voter =
                 RatisNames.server(RaftPeerId.valueOf(request.getServerRequest().getReplyId()));
-        return admits(request) && writing.isDone() && (local.liveness().hasMajority() || local.liveness().isUp(voter));
+        return admits(request)
+                && writing.isDone()
+                && (local.liveness().hasMajority() || local.liveness().isUp(voter));
     }
 
     byte[] vote(Replica replica, byte[] bytes) throws IOException {
@@ -96,57 +102,87 @@ long silentMillis() {
 
     byte[] campaign(Replica replica, byte[] bytes) throws IOException {
         var request = Messenger.parse(StartLeaderElectionRequestProto.parser(), bytes, Messenger.HEADER);
-        return caughtUp(replica) && writing.isDone() ? replica.server().startLeaderElection(request).toByteArray() : Messenger.REFUSED;
+        return caughtUp(replica) && writing.isDone()
+                ? replica.server().startLeaderElection(request).toByteArray()
+                : Messenger.REFUSED;
     }
 
     /**
- * Ratis answers from its log in memory, and its flush index stays too high until a truncation has run. So all but
- * bare heartbeats are refused while a write is under way, and memory and disk are equal whenever it is asked.
- */
-CompletableFuture<byte[]> append(Replica replica, byte[] bytes) throws IOException {
- var request = Messenger.parse(AppendEntriesRequestProto.parser(), bytes, Messenger.HEADER);
- Fence now = fence;
- boolean current = request.getLeaderTerm() >= replica.info().getCurrentTerm();
- if (now == null || (current && !now.admitsLeader(request.getLeaderTerm()))) { return REFUSED; }
- if (current) {
-  noteHeard();
-  if (request.hasPreviousLog() && (!writing.isDone() || !replica.isFlushed() || undone.test(termsIn(request)))) { return REFUSED; }
- }
- long through = request.getPreviousLog().getIndex() + request.getEntriesCount();
- // Appends that lay in a socket during a pause say nothing of the present, and the majority has lapsed by then.
- boolean whole = request.hasPreviousLog() && through >= request.getLeaderCommit() && local.liveness().hasMajority();
- long arrivedAt = heardAt;
- var written = new CompletableFuture<Void>();
- if (current && request.getEntriesCount() > 0) { writing = written; }
- try {
-  return replica.server().appendEntriesAsync(withoutRepeats(replica, request)).handle((reply, thrown) -> {
-   if (thrown != null) { replica.machine().fail(thrown); return Messenger.REFUSED; }
-   written.complete(null);
-   if (whole && reply.getResult() == AppendResult.SUCCESS) { inStepAt = arrivedAt; }
-   return new AppendReply(caughtUp(replica) ? replica.info().getLastAppliedIndex() : -1, reply).encode();
-  });
- } catch (IOException notRunning) {
-  written.complete(null);
-  throw notRunning;
- }
-}
+     * Ratis answers from its log in memory, and its flush index stays too high until a truncation has run. So all but
+     * bare heartbeats are refused while a write is under way, and memory and disk are equal whenever it is asked.
+     */
+    CompletableFuture<byte[]> append(Replica replica, byte[] bytes) throws IOException {
+        var request = Messenger.parse(AppendEntriesRequestProto.parser(), bytes, Messenger.HEADER);
+        Fence now = fence;
+        boolean current = request.getLeaderTerm() >= replica.info().getCurrentTerm();
+        if (now == null || (current && !now.admitsLeader(request.getLeaderTerm()))) {
+            return REFUSED;
+        }
+        if (current) {
+            noteHeard();
+            if (request.hasPreviousLog()
+                    && (!writing.isDone() || !replica.isFlushed() || undone.test(termsIn(request)))) {
+                return REFUSED;
+            }
+        }
+        long through = request.getPreviousLog().getIndex() + request.getEntriesCount();
+        // Appends that lay in a socket during a pause say nothing of the present, and the majority has lapsed by then.
+        boolean whole = request.hasPreviousLog()
+                && through >= request.getLeaderCommit()
+                && local.liveness().hasMajority();
+        long arrivedAt = heardAt;
+        var written = new CompletableFuture<Void>();
+        if (current && request.getEntriesCount() > 0) {
+            writing = written;
+        }
+        try {
+            return replica.server()
+                    .appendEntriesAsync(withoutRepeats(replica, request))
+                    .handle((reply, thrown) -> {
+                        if (thrown != null) {
+                            replica.machine().fail(thrown);
+                            return Messenger.REFUSED;
+                        }
+                        written.complete(null);
+                        if (whole && reply.getResult() == AppendResult.SUCCESS) {
+                            inStepAt = arrivedAt;
+                        }
+                        return new AppendReply(
+                                        caughtUp(replica) ? replica.info().getLastAppliedIndex() : -1, reply)
+                                .encode();
+                    });
+        } catch (IOException notRunning) {
+            written.complete(null);
+            throw notRunning;
+        }
+    }
 
-/** Any entry of the leader's marks a place by which its term had begun. */
-private static List<UnprovenRestart> termsIn(AppendEntriesRequestProto request) {
- return Stream.concat(Stream.of(TermIndex.valueOf(request.getPreviousLog())), request.getEntriesList().stream().map(TermIndex::valueOf))
-   .map(entry -> new UnprovenRestart(entry.getTerm(), entry.getIndex())).toList();
-}
+    /** Any entry of the leader's marks a place by which its term had begun. */
+    private static List<UnprovenRestart> termsIn(AppendEntriesRequestProto request) {
+        return Stream.concat(
+                        Stream.of(TermIndex.valueOf(request.getPreviousLog())),
+                        request.getEntriesList().stream().map(TermIndex::valueOf))
+                .map(entry -> new UnprovenRestart(entry.getTerm(), entry.getIndex()))
+                .toList();
+    }
 
-/** Ratis forgets every change of voters from an append's first entry on, even if it keeps the entries. */
-private static AppendEntriesRequestProto withoutRepeats(Replica replica, AppendEntriesRequestProto request) {
- List<LogEntryProto> entries = request.getEntriesList();
- int held = 0;
- while (held < entries.size() && replica.log().contains(TermIndex.valueOf(entries.get(held)))) { held++; }
- return held == 0 ? request : request.toBuilder().setPreviousLog(TermIndex.valueOf(entries.get(held - 1)).toProto())
-   .clearEntries().addAllEntries(entries.subList(held, entries.size())).build();
-}
+    /** Ratis forgets every change of voters from an append's first entry on, even if it keeps the entries. */
+    private static AppendEntriesRequestProto withoutRepeats(Replica replica, AppendEntriesRequestProto request) {
+        List<LogEntryProto> entries = request.getEntriesList();
+        int held = 0;
+        while (held < entries.size() && replica.log().contains(TermIndex.valueOf(entries.get(held)))) {
+            held++;
+        }
+        return held == 0
+                ? request
+                : request.toBuilder()
+                        .setPreviousLog(TermIndex.valueOf(entries.get(held - 1)).toProto())
+                        .clearEntries()
+                        .addAllEntries(entries.subList(held, entries.size()))
+                        .build();
+    }
 
-private boolean admits(RequestVoteRequestProto request) {
+    private boolean admits(RequestVoteRequestProto request) {
         Fence now = fence;
         TermIndex last = TermIndex.valueOf(request.getCandidateLastEntry());
         return now != null && now.admitsCandidate(request.getCandidateTerm(), last, request.getPreVote());

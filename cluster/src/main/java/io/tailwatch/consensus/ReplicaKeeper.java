@@ -1,8 +1,8 @@
 package io.tailwatch.consensus;
 
-import java.util.List;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -25,7 +25,7 @@ final class ReplicaKeeper {
     private final ReplicaFolder folder;
     private final IntFunction<Machine> newMachine;
     private final ReplicaGate gate;
-private final IndispensableVoters indispensable;
+    private final IndispensableVoters indispensable;
 
     private volatile @Nullable Replica replica;
     /** It has no files, or none that work. */
@@ -34,7 +34,7 @@ private final IndispensableVoters indispensable;
     private volatile @Nullable String trouble;
     private long openAt = LocalServer.millis();
     private long ledAt = Long.MIN_VALUE;
-private int failures;
+    private int failures;
     private long closedVotersIndex;
     private long failedAtIndex = -1;
 
@@ -44,7 +44,8 @@ private int failures;
         this.folder = folder;
         this.newMachine = newMachine;
         this.gate = new ReplicaGate(local, folder, this::setAsideIfUndone);
-indispensable = new IndispensableVoters(local.liveness(), local.diskRecord().indispensable(group));
+        indispensable =
+                new IndispensableVoters(local.liveness(), local.diskRecord().indispensable(group));
     }
 
     @Nullable
@@ -90,7 +91,9 @@ indispensable = new IndispensableVoters(local.liveness(), local.diskRecord().ind
                 open.votersIndex(),
                 open.leads() && open.votersSettled(),
                 gate.caughtUp(open) && local.liveness().hasMajority(),
-                open.info().isLeader() ? 0 : gate.silentMillis(), noteIndispensable(open), local.diskRecord().restarts(group)));
+                open.info().isLeader() ? 0 : gate.silentMillis(),
+                noteIndispensable(open),
+                local.diskRecord().restarts(group)));
     }
 
     /** Opens the replica if it is due, closes it if it has failed, and notes its progress in the disk record. */
@@ -107,31 +110,48 @@ indispensable = new IndispensableVoters(local.liveness(), local.diskRecord().ind
             failed("stopped", open.failure().get());
             close();
             needsSnapshot = failures >= FAILURES_BEFORE_REBUILD;
-        } else { noteProgress(); noteIndispensable(open); } }
+        } else {
+            noteProgress();
+            noteIndispensable(open);
+        }
+    }
 
-private List<Integer> noteIndispensable(Replica open) {
- long now = LocalServer.millis();
- List<Integer> others = open.voters().stream().filter(voter -> voter != local.self()).toList();
- if (open.leads() && local.liveness().hasMajority() && others.stream().filter(local.liveness()::isUp).count() >= (others.size() + 1) / 2) { ledAt = now; }
- List<Integer> voters = indispensable.update(now, Math.max(ledAt, gate.inStepAt()), others);
- local.diskRecord().setIndispensable(group, voters);
- return voters;
-}
+    private List<Integer> noteIndispensable(Replica open) {
+        long now = LocalServer.millis();
+        List<Integer> others =
+                open.voters().stream().filter(voter -> voter != local.self()).toList();
+        if (open.leads()
+                && local.liveness().hasMajority()
+                && others.stream().filter(local.liveness()::isUp).count() >= (others.size() + 1) / 2) {
+            ledAt = now;
+        }
+        List<Integer> voters = indispensable.update(now, Math.max(ledAt, gate.inStepAt()), others);
+        local.diskRecord().setIndispensable(group, voters);
+        return voters;
+    }
 
-/** True if the group has gone on without entries that this replica knows were committed. Its files are then kept. */
-boolean setAsideIfUndone(List<UnprovenRestart> restarts) {
- TermIndex committed = local.diskRecord().mark(group).entry();
- Optional<UnprovenRestart> undoing = restarts.stream().filter(restart -> restart.undid(committed)).findFirst();
- if (undoing.isPresent()) {
-  LOG.error("SAVED DATA WAS LOST: {} went on without entry {}, which this server had seen committed. Another server's disk was rolled back, or a loss was accepted", LocalServer.name(group), committed);
-  try {
-   close();
-   if (folder.exists()) { folder.setAside(undoing.get().term()); }
-   delete();
-  } catch (IOException e) { failed("cannot be set aside", e); }
- }
- return undoing.isPresent();
-}
+    /** True if the group has gone on without entries that this replica knows were committed. Its files are then kept. */
+    boolean setAsideIfUndone(List<UnprovenRestart> restarts) {
+        TermIndex committed = local.diskRecord().mark(group).entry();
+        Optional<UnprovenRestart> undoing =
+                restarts.stream().filter(restart -> restart.undid(committed)).findFirst();
+        if (undoing.isPresent()) {
+            LOG.error(
+                    "SAVED DATA WAS LOST: {} went on without entry {}, which this server had seen committed. Another server's disk was rolled back, or a loss was accepted",
+                    LocalServer.name(group),
+                    committed);
+            try {
+                close();
+                if (folder.exists()) {
+                    folder.setAside(undoing.get().term());
+                }
+                delete();
+            } catch (IOException e) {
+                failed("cannot be set aside", e);
+            }
+        }
+        return undoing.isPresent();
+    }
 
     /** The applied entry is on disk with its term, which the current term and the last entry may not be yet. */
     void noteProgress() {
@@ -231,7 +251,7 @@ boolean setAsideIfUndone(List<UnprovenRestart> restarts) {
                 doubt(Doubt.LOST);
             }
             gate.reopened();
-needsSnapshot = false;
+            needsSnapshot = false;
             trouble = null;
             replica = opened;
         } catch (IOException | RuntimeException e) {

@@ -32,7 +32,8 @@ final class ReplicaMover {
     private volatile long retryAt = LocalServer.millis();
     private long majorityAt = LocalServer.millis();
 
-    ReplicaMover(LocalServer local, int group, TargetPlacement layout, LeaderDirectory directory, AtomicBoolean feeding) {
+    ReplicaMover(
+            LocalServer local, int group, TargetPlacement layout, LeaderDirectory directory, AtomicBoolean feeding) {
         this.local = local;
         this.group = group;
         this.layout = layout;
@@ -122,7 +123,10 @@ final class ReplicaMover {
     private void begin(CompletableFuture<RaftClientReply> change) {
         step = change.whenComplete((reply, thrown) -> {
             if (thrown != null || !reply.isSuccess()) {
-                LOG.debug("A change to {} failed", LocalServer.name(group), thrown != null ? thrown : reply.getException());
+                LOG.debug(
+                        "A change to {} failed",
+                        LocalServer.name(group),
+                        thrown != null ? thrown : reply.getException());
                 retryAt = LocalServer.millis() + RETRY_MILLIS;
             }
         });

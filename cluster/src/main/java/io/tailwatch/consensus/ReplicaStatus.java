@@ -21,8 +21,11 @@ record ReplicaStatus(
         long votersIndex,
         boolean settledLeader,
         boolean mayStand,
-        long silentMillis, List<Integer> indispensable, List<UnprovenRestart> restarts) {
-    static final ReplicaStatus ABSENT = new ReplicaStatus(Doubt.LOST, 0, 0, 0, List.of(), 0, false, false, 0, List.of(), List.of());
+        long silentMillis,
+        List<Integer> indispensable,
+        List<UnprovenRestart> restarts) {
+    static final ReplicaStatus ABSENT =
+            new ReplicaStatus(Doubt.LOST, 0, 0, 0, List.of(), 0, false, false, 0, List.of(), List.of());
 
     TermIndex last() {
         return TermIndex.valueOf(lastTerm, lastIndex);

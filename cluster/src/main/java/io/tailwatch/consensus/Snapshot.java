@@ -1,8 +1,8 @@
 package io.tailwatch.consensus;
 
-import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.model.wire.Json;
 import java.io.IOException;
 import java.util.List;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -31,11 +31,14 @@ record Snapshot(TermIndex at, LogEntryProto voters, byte[] state) {
     }
 
     /** For a follower, which must first see whether the restarts undid anything that it holds. */
-byte[] encodeAfter(List<UnprovenRestart> restarts) {
- return new ByteWriter(state.length + 512).block(Json.write(restarts)).block(encode()).toArray();
-}
+    byte[] encodeAfter(List<UnprovenRestart> restarts) {
+        return new ByteWriter(state.length + 512)
+                .block(Json.write(restarts))
+                .block(encode())
+                .toArray();
+    }
 
-byte[] encode() {
+    byte[] encode() {
         return new ByteWriter(state.length + 256)
                 .unsigned(at.getTerm())
                 .unsigned(at.getIndex())

@@ -88,8 +88,9 @@ final class Succession {
         }
         TermIndex longest = Fence.newest(statuses.values()).last();
         Optional<Integer> chosen = Stream.concat(preferred.get().stream(), voters.stream())
-                .filter(voter ->
-                        statuses.getOrDefault(voter, ReplicaStatus.ABSENT).last().equals(longest))
+                .filter(voter -> statuses.getOrDefault(voter, ReplicaStatus.ABSENT)
+                        .last()
+                        .equals(longest))
                 .findFirst();
         if (chosen.equals(Optional.of(local.self()))) {
             try {

@@ -8,13 +8,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
-/** Small files that are replaced whole, survive a power cut and show damage. TargetPlacement: CRC32C, format, contents. */
+/** Small private files that are written whole and survive a power cut. A sealed one is CRC32C, format, contents. */
 public final class DurableFiles {
     private static final int FORMAT = 1;
     private static final int HEADER = 8;
@@ -42,7 +43,24 @@ public final class DurableFiles {
     }
 
     public static void replace(Path file, byte[] bytes) throws IOException {
-        publish(Files.write(draft(file), bytes), file);
+        Path draft = draft(file);
+        Files.deleteIfExists(draft);
+        create(draft, bytes);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        sync(parent(file));
+    }
+
+    /** Fails if the file exists. Its name is durable only once its folder is synced. */
+    private static void create(Path file, byte[] bytes) throws IOException {
+        Files.createFile(file, PosixFilePermissions.asFileAttribute(PrivateFiles.FILE));
+        sync(Files.write(file, bytes));
+    }
+
+    /** Never replaces a file. */
+    public static void writeNew(Path file, byte[] bytes) throws IOException {
+        createFolder(parent(file));
+        create(file, bytes);
+        sync(parent(file));
     }
 
     public static Path draft(Path file) {
@@ -58,7 +76,7 @@ public final class DurableFiles {
     public static void createFolder(Path folder) throws IOException {
         if (!Files.isDirectory(folder)) {
             createFolder(parent(folder));
-            Files.createDirectories(folder);
+            Files.createDirectories(folder, PosixFilePermissions.asFileAttribute(PrivateFiles.FOLDER));
             sync(parent(folder));
         }
     }
@@ -74,14 +92,16 @@ public final class DurableFiles {
     }
 
     /** Syncs all that is in a folder, and the folder's own name. */
-public static void syncTree(Path root) throws IOException {
- try (Stream<Path> paths = Files.walk(root)) {
-  for (Path path : paths.toList()) { sync(path); }
- }
- sync(parent(root));
-}
+    public static void syncTree(Path root) throws IOException {
+        try (Stream<Path> paths = Files.walk(root)) {
+            for (Path path : paths.toList()) {
+                sync(path);
+            }
+        }
+        sync(parent(root));
+    }
 
-public static void sync(Path fileOrFolder) throws IOException {
+    public static void sync(Path fileOrFolder) throws IOException {
         try (FileChannel channel = FileChannel.open(fileOrFolder, StandardOpenOption.READ)) {
             channel.force(true);
         }

@@ -1,12 +1,13 @@
 package io.tailwatch.net;
 
+import io.tailwatch.disk.DurableFiles;
 import io.tailwatch.model.BadInputException;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -155,9 +156,7 @@ public final class CertificateAuthority {
         try (var pem = new JcaPEMWriter(text)) {
             pem.writeObject(content);
         }
-        Files.createDirectories(file.toAbsolutePath().getParent());
-        Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        Files.writeString(file, text.toString());
+        DurableFiles.writeNew(file, text.toString().getBytes(StandardCharsets.US_ASCII));
     }
 
     private static <T> T readPem(Path file, Class<T> type) throws IOException {

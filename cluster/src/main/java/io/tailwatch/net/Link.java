@@ -3,6 +3,7 @@ package io.tailwatch.net;
 import io.netty.channel.ConnectTimeoutException;
 import io.vertx.core.Vertx;
 import io.vertx.core.net.NetClient;
+import io.vertx.core.net.SocketAddress;
 import java.net.ConnectException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -38,6 +39,7 @@ final class Link {
 
     private final Dialler dialler;
     private final Member peer;
+    private final PeerAddress address;
     private final boolean bulk;
     /** All sent if the link is open, and none sent otherwise. */
     private final Map<Integer, Call> calls = new LinkedHashMap<>();
@@ -52,7 +54,8 @@ final class Link {
     private int nextCall;
     private String lastObjection = "";
 
-    Link(Dialler dialler, Member peer, boolean bulk) {
+    Link(Dialler dialler, Member peer, PeerAddress address, boolean bulk) {
+        this.address = address;
         this.dialler = dialler;
         this.peer = peer;
         this.bulk = bulk;
@@ -73,10 +76,11 @@ final class Link {
 
     void keepOpen() {
         if (connection == null && !dialling && !retired && System.nanoTime() - nextDialNanos >= 0) {
-            dialling = true;
-            dialler.client()
-                    .connect(peer.peerPort(), peer.host())
-                    .onComplete(socket -> greet(new Connection(socket)), this::dialFailed);
+            SocketAddress target = address.forDialling();
+            if (target != null) {
+                dialling = true;
+                dialler.client().connect(target).onComplete(socket -> greet(new Connection(socket)), this::dialFailed);
+            }
         }
     }
 

@@ -70,11 +70,12 @@ final class Links {
         byServer.values().removeAll(gone);
         for (Member member : current) {
             if (member.id() != dialler.hello().server()) {
+                var address = new PeerAddress(member);
                 byServer.computeIfAbsent(
                         member.id(),
                         _ -> new Pair(
-                                new Link(dialler, member, false),
-                                new Link(dialler, member, true),
+                                new Link(dialler, member, address, false),
+                                new Link(dialler, member, address, true),
                                 new Detour(dialler.vertx(), member.id(), this::to, this::anyResponsive)));
             }
         }

@@ -23,11 +23,7 @@ public final class ListenAddress {
      */
     public static Member of(Member self, List<Member> members, @Nullable String chosen, boolean secured) {
         String host = chosen != null ? chosen : secured && isElsewhere(self, members) ? EVERYWHERE : self.host();
-        InetAddress address = find(host);
-        if (address == null) {
-            throw new BadInputException("cannot resolve the address to listen on, " + host);
-        }
-        if (!secured && !address.isLoopbackAddress()) {
+        if (!resolve(host).isLoopbackAddress() && !secured) {
             throw new BadInputException("to listen on " + host + ", beyond loopback, a server needs keys and tokens");
         }
         return new Member(self.id(), host, self.httpPort(), self.peerPort());
@@ -43,7 +39,8 @@ public final class ListenAddress {
     }
 
     private static boolean sharesLoopbackPort(Member self, Member other) {
-        InetAddress address = other.id() != self.id() && other.httpPort() == self.httpPort() ? find(other.host()) : null;
+        InetAddress address =
+                other.id() != self.id() && other.httpPort() == self.httpPort() ? find(other.host()) : null;
         return address != null && address.isLoopbackAddress();
     }
 
@@ -53,6 +50,14 @@ public final class ListenAddress {
         } catch (IOException unknown) {
             return false;
         }
+    }
+
+    static InetAddress resolve(String host) {
+        InetAddress address = find(host);
+        if (address == null) {
+            throw new BadInputException("cannot resolve the address to listen on, " + host);
+        }
+        return address;
     }
 
     /** Blocks. */

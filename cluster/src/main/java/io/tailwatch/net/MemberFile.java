@@ -1,13 +1,12 @@
 package io.tailwatch.net;
 
+import io.tailwatch.disk.DurableFiles;
 import io.tailwatch.model.wire.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,12 +18,14 @@ final class MemberFile {
     private static final Logger LOG = LoggerFactory.getLogger(MemberFile.class);
     private static final int FORMAT = 1;
 
+    private final Path dataDir;
     private final Path file;
     private final ClusterConfig config;
     private long savedVersion;
 
     MemberFile(Path dataDir, ClusterConfig config) {
         this.file = dataDir.resolve("members.json");
+        this.dataDir = dataDir;
         this.config = config;
     }
 
@@ -47,16 +48,9 @@ final class MemberFile {
         if (list.version() <= savedVersion) {
             return;
         }
-        Path draft = file.resolveSibling("members.json.new");
         try {
-            Files.createDirectories(file.getParent());
-            Files.write(
-                    draft,
-                    Json.write(stored(list)),
-                    StandardOpenOption.CREATE,
-                    StandardOpenOption.TRUNCATE_EXISTING,
-                    StandardOpenOption.SYNC);
-            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.createFolder(dataDir);
+            DurableFiles.replace(file, Json.write(stored(list)));
             savedVersion = list.version();
         } catch (IOException e) {
             LOG.warn("Could not write {}: {}", file, e.toString());

@@ -9,6 +9,7 @@ import io.vertx.core.internal.VertxInternal;
 import io.vertx.core.net.NetClient;
 import io.vertx.core.net.NetServer;
 import java.net.BindException;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -52,8 +53,10 @@ public final class Network implements AutoCloseable {
         handlers = new Handlers(self.id());
         heartbeats = new Heartbeats(
                 config, self.id(), dataDir, wall, task -> loop.executeBlocking(Executors.callable(task)));
-        server = vertx.createNetServer(SocketOptions.listening(self, keys));
-        client = vertx.createNetClient(SocketOptions.dialling(self, keys));
+        // Vert.x would look a name up again at every dial, on the network thread.
+        InetAddress own = ListenAddress.resolve(self.host());
+        server = vertx.createNetServer(SocketOptions.listening(own, self.peerPort(), keys));
+        client = vertx.createNetClient(SocketOptions.dialling(own, keys));
         links = new Links(new Link.Dialler(vertx, client, hello, heartbeats, deadlines), heartbeats::isUp);
         callers = new Callers(vertx, task -> loop.runOnContext(_ -> task.run()), hello, handlers, heartbeats);
     }
@@ -66,7 +69,7 @@ public final class Network implements AutoCloseable {
     /**
      * Listens, and starts calling the other members. Blocks, so not for an event loop.
      *
-     * @param self need not be a founding member: it gains a majority once the others' lists hold it
+     * @param self with the {@link ListenAddress} as its host. It need not be a founding member: it gains a majority once the others' lists hold it
      * @param keys mutual TLS, or null for none
      */
     public static Network start(

@@ -1,11 +1,10 @@
 package io.tailwatch.net;
 
-import io.vertx.core.net.ConnectOptions;
 import io.vertx.core.net.SocketAddress;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.bouncycastle.util.IPAddress;
 import org.jspecify.annotations.Nullable;
@@ -25,17 +24,14 @@ final class PeerAddress {
 
     /** Null until the name has been found once. Also looks it up again, for the next time. */
     @Nullable
-    ConnectOptions forDialling() {
+    SocketAddress forDialling() {
         if (named && lookingUp.compareAndSet(false, true)) {
             Thread.ofPlatform().daemon().name("lookup").start(this::lookUp);
         }
         InetAddress address = known;
         return address == null
                 ? null
-                : new ConnectOptions()
-                        .setHost(peer.host())
-                        .setPort(peer.peerPort())
-                        .setRemoteAddress(SocketAddress.inetSocketAddress(new InetSocketAddress(address, peer.peerPort())));
+                : SocketAddress.inetSocketAddress(new InetSocketAddress(address, peer.peerPort()));
     }
 
     private void lookUp() {

@@ -3,10 +3,10 @@ package io.tailwatch.net;
 import io.vertx.core.http.ClientAuth;
 import io.vertx.core.net.NetClientOptions;
 import io.vertx.core.net.NetServerOptions;
-import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.core.net.PemTrustOptions;
 import io.vertx.core.net.TCPSSLOptions;
+import java.net.InetAddress;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -22,14 +22,16 @@ final class SocketOptions {
 
     private SocketOptions() {}
 
-    static NetServerOptions listening(Member self, @Nullable Keys keys) {
-        var options = new NetServerOptions().setHost(self.host()).setPort(self.peerPort());
+    static NetServerOptions listening(InetAddress own, int port, @Nullable Keys keys) {
+        var options = new NetServerOptions().setHost(own.getHostAddress()).setPort(port);
         configure(options, keys);
         return keys == null ? options : options.setClientAuth(ClientAuth.REQUIRED);
     }
 
-    static NetClientOptions dialling(Member self, @Nullable Keys keys) {
-        var options = new NetClientOptions().setLocalAddress(self.host()).setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
+    static NetClientOptions dialling(InetAddress own, @Nullable Keys keys) {
+        var options = new NetClientOptions()
+                .setLocalAddress(own.isAnyLocalAddress() ? null : own.getHostAddress())
+                .setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
         configure(options, keys);
         return keys == null ? options : options.setHostnameVerificationAlgorithm("HTTPS");
     }
@@ -39,7 +41,7 @@ final class SocketOptions {
         options.setTcpNoDelay(true).setSoLinger(0).setTcpUserTimeout(UNACKNOWLEDGED_TIMEOUT_MILLIS);
         if (keys != null) {
             options.setSsl(true)
-                    .setSslEngineOptions(new OpenSSLEngineOptions())
+                    .setSslEngineOptions(keys.engine())
                     .setEnabledSecureTransportProtocols(Set.of("TLSv1.3"))
                     .setSslHandshakeTimeout(TLS_TIMEOUT_MILLIS)
                     .setSslHandshakeTimeoutUnit(TimeUnit.MILLISECONDS)

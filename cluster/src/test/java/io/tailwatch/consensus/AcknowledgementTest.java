@@ -41,8 +41,8 @@ class AcknowledgementTest {
 
     AcknowledgementTest(@TempDir Path disk) throws IOException {
         cluster = disk.toString();
-        var allUp = (Liveness) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {Liveness.class}, (_, _, _) -> true);
+        var allUp = (Liveness)
+                Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Liveness.class}, (_, _, _) -> true);
         var config = new ClusterConfig(ClusterConfig.FORMAT, cluster, List.of(), 1, 60, Schedule.WALL, "cost");
         var tuning = TestCluster.tuning(Duration.ofHours(1), Duration.ofHours(1));
         var record = new DiskRecord(disk, cluster, SELF);
@@ -50,7 +50,7 @@ class AcknowledgementTest {
         folder = new ReplicaFolder(disk, cluster, 1);
         folder.install(Snapshot.founding(List.of(1, 2, SELF)), false);
         keeper = new ReplicaKeeper(local, 1, folder, _ -> new Tally());
-open();
+        open();
     }
 
     @AfterEach
@@ -62,7 +62,8 @@ open();
 
     @Test
     void entriesThatReplaceOthersCountOnlyOnceTheyAreOnDisk() throws IOException {
-        assertThat(succeeds(append(2, TermIndex.valueOf(1, 0), entries(2, 1, 10)))).isTrue();
+        assertThat(succeeds(append(2, TermIndex.valueOf(1, 0), entries(2, 1, 10))))
+                .isTrue();
         keeper.close();
         CodeInjectionForTesting.put(
                 WRITER_STARTS, (server, _, _) -> RatisNames.peerId(SELF).equals(server) && diskWakes.join());
@@ -71,7 +72,9 @@ open();
         TermIndex common = TermIndex.valueOf(2, 4);
         var first = append(3, common, entries(3, 5, 6));
         assertThat(succeeds(append(3, common, entries(3, 5, 6)))).as("a repeat").isFalse();
-        assertThat(succeeds(append(3, TermIndex.valueOf(3, 6), List.of()))).as("a probe").isFalse();
+        assertThat(succeeds(append(3, TermIndex.valueOf(3, 6), List.of())))
+                .as("a probe")
+                .isFalse();
         var candidacy = RequestVoteRequestProto.newBuilder()
                 .setServerRequest(address(SELF, 1))
                 .setCandidateTerm(4)
@@ -115,11 +118,14 @@ open();
 
     @Test
     void aRepeatedEntryDoesNotUndoALaterChangeOfVoters() throws IOException {
-        var grown = Snapshot.founding(List.of(1, 2, 3, SELF)).voters().toBuilder().setTerm(2).setIndex(3);
+        var grown = Snapshot.founding(List.of(1, 2, 3, SELF)).voters().toBuilder()
+                .setTerm(2)
+                .setIndex(3);
         append(2, TermIndex.valueOf(1, 0), entries(2, 1, 2)).join();
         append(2, TermIndex.valueOf(2, 2), List.of(grown.build())).join();
 
-        assertThat(succeeds(append(2, TermIndex.valueOf(1, 0), entries(2, 1, 2)))).isTrue();
+        assertThat(succeeds(append(2, TermIndex.valueOf(1, 0), entries(2, 1, 2))))
+                .isTrue();
         assertThat(replica().voters()).containsExactly(1, 2, 3, SELF);
     }
 

@@ -1,12 +1,12 @@
 package io.tailwatch.consensus;
 
-import io.tailwatch.disk.DurableFiles;
 import static io.tailwatch.consensus.TestCluster.SHARD;
 import static io.tailwatch.consensus.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import io.tailwatch.disk.DurableFiles;
 import io.tailwatch.model.BadInputException;
 import java.io.IOException;
 import java.nio.ByteBuffer;

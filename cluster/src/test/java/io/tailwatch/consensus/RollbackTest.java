@@ -79,7 +79,9 @@ class RollbackTest {
         try (var cluster = new TestCluster(folder, 3, 1, tuning)) {
             begin(cluster);
             if (purged) {
-                await("a checkpoint", () -> cluster.get(1).replica(SHARD).machine().snapshot().state().length > 0);
+                await(
+                        "a checkpoint",
+                        () -> cluster.get(1).replica(SHARD).machine().snapshot().state().length > 0);
             }
             cluster.stop(2);
             takeSnapshot(cluster);
@@ -90,7 +92,12 @@ class RollbackTest {
             cluster.forgetAfter(SHARD, kept);
             await("new entries", () -> {
                 cluster.commit(SHARD, 10, 4_000);
-                return !purged || cluster.get(cluster.leader(SHARD)).replica(SHARD).log().getStartIndex() > 200;
+                return !purged
+                        || cluster.get(cluster.leader(SHARD))
+                                        .replica(SHARD)
+                                        .log()
+                                        .getStartIndex()
+                                > 200;
             });
 
             cluster.start(0);

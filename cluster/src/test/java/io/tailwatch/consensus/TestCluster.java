@@ -1,6 +1,5 @@
 package io.tailwatch.consensus;
 
-import io.tailwatch.net.Relays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.model.Schedule;
@@ -9,6 +8,7 @@ import io.tailwatch.net.LocalNetworks;
 import io.tailwatch.net.Member;
 import io.tailwatch.net.Network;
 import io.tailwatch.net.Peers;
+import io.tailwatch.net.Relays;
 import io.tailwatch.net.Topic;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -54,9 +54,9 @@ final class TestCluster implements AutoCloseable {
     private final Map<Integer, Long> acknowledged = new ConcurrentHashMap<>();
 
     private final Map<Integer, CompletableFuture<Void>> closing = new ConcurrentHashMap<>();
-private final Relays relays = new Relays();
-private boolean relayed;
-private volatile Set<Integer> deaf = Set.of();
+    private final Relays relays = new Relays();
+    private boolean relayed;
+    private volatile Set<Integer> deaf = Set.of();
     private volatile BiPredicate<Integer, byte[]> lost = (_, _) -> false;
 
     TestCluster(Path folder, int servers, int shards, Tuning tuning) {
@@ -94,8 +94,8 @@ private volatile Set<Integer> deaf = Set.of();
     }
 
     /** Waits until a server that was stopped has let go of it. */
-Path disk(int server) {
-closing.getOrDefault(server, CompletableFuture.completedFuture(null)).join();
+    Path disk(int server) {
+        closing.getOrDefault(server, CompletableFuture.completedFuture(null)).join();
         return networks.dataDir(server).resolve("raft");
     }
 
@@ -104,23 +104,33 @@ closing.getOrDefault(server, CompletableFuture.completedFuture(null)).join();
     }
 
     /** Lets links be cut. A stopped server is then silent, like a machine without power, and refuses nothing. */
-TestCluster behindRelays() { relayed = true; return this; }
+    TestCluster behindRelays() {
+        relayed = true;
+        return this;
+    }
 
-void cutOff(int server) {
- for (Member other : members) { relays.cut(server, other.id()); relays.cut(other.id(), server); }
-}
+    void cutOff(int server) {
+        for (Member other : members) {
+            relays.cut(server, other.id());
+            relays.cut(other.id(), server);
+        }
+    }
 
-void heal() { relays.heal(); }
+    void heal() {
+        relays.heal();
+    }
 
-/** Goes on numbering from that entry. */
-void forgetAfter(int group, long entry) { acknowledged.put(group, entry); }
+    /** Goes on numbering from that entry. */
+    void forgetAfter(int group, long entry) {
+        acknowledged.put(group, entry);
+    }
 
-void startAll() {
+    void startAll() {
         start(members.stream().mapToInt(Member::id).toArray());
     }
 
     void start(int... servers) {
-Arrays.stream(servers).forEach(this::disk);
+        Arrays.stream(servers).forEach(this::disk);
         for (int server : servers) {
             Member member = members.get(server);
             Network network = networks.start(relayed ? relays.seenBy(server, config) : config, member);
@@ -151,11 +161,14 @@ Arrays.stream(servers).forEach(this::disk);
     void stop(int... servers) {
         Arrays.stream(servers).forEach(networks::stop);
         for (int server : servers) {
- closing.put(server, CompletableFuture.runAsync(Objects.requireNonNull(running.remove(server))::close, Thread::startVirtualThread));
-}
-}
+            closing.put(
+                    server,
+                    CompletableFuture.runAsync(
+                            Objects.requireNonNull(running.remove(server))::close, Thread::startVirtualThread));
+        }
+    }
 
-/** The server's Raft traffic is lost in both directions, while its heartbeats go on. */
+    /** The server's Raft traffic is lost in both directions, while its heartbeats go on. */
     void mute(int server) {
         muted.add(server);
     }
@@ -227,8 +240,8 @@ Arrays.stream(servers).forEach(this::disk);
     public void close() {
         stop(running.keySet().stream().mapToInt(server -> server).toArray());
         closing.keySet().forEach(this::disk);
-networks.close();
-relays.close();
+        networks.close();
+        relays.close();
         assertThat(everyTally)
                 .extracting(Tally::wrong)
                 .as("entries that came after a gap")

@@ -16,13 +16,16 @@ class AddressesTest {
     @Test
     void noNameIsLookedUpOnTheNetworkThread(@TempDir Path folder) {
         List<String> names = List.of("Localhost", "lOcalhost", "loCalhost");
-names.forEach(name -> TestNames.ADDRESSES.put(name, "127.0.0.1"));
-List<Member> members = names.stream().map(name -> new Member(names.indexOf(name), name, 0, LocalNetworks.freePort())).toList();
-var config = new ClusterConfig(ClusterConfig.FORMAT, "test", members, 1, 6, Schedule.WALL, "cost");
+        names.forEach(name -> TestNames.ADDRESSES.put(name, "127.0.0.1"));
+        List<Member> members = names.stream()
+                .map(name -> new Member(names.indexOf(name), name, 0, LocalNetworks.freePort()))
+                .toList();
+        var config = new ClusterConfig(ClusterConfig.FORMAT, "test", members, 1, 6, Schedule.WALL, "cost");
         var authority = CertificateAuthority.create(folder, "test");
         try (var networks = new LocalNetworks(folder)) {
             for (Member member : members) {
-                Keys keys = authority.issue(member, folder.resolve(member.id() + ".pem"), folder.resolve(member.id() + ".key"));
+                Keys keys = authority.issue(
+                        member, folder.resolve(member.id() + ".pem"), folder.resolve(member.id() + ".key"));
                 networks.start(config, member, "graph", keys, InstantSource.system());
             }
             networks.awaitAllUp();
@@ -51,7 +54,8 @@ var config = new ClusterConfig(ClusterConfig.FORMAT, "test", members, 1, 6, Sche
         var self = new Member(0, "debian.test", 7400, 7401);
 
         assertThat(ListenAddress.of(self, List.of(self), null, false)).isEqualTo(self);
-        assertThat(ListenAddress.of(self, List.of(self), "127.0.0.9", true).host()).isEqualTo("127.0.0.9");
+        assertThat(ListenAddress.of(self, List.of(self), "127.0.0.9", true).host())
+                .isEqualTo("127.0.0.9");
         assertThatThrownBy(() -> ListenAddress.of(self, List.of(self), "0.0.0.0", false))
                 .hasMessageContaining("needs keys and tokens");
     }

@@ -82,7 +82,8 @@ class PeersTest {
         Member self = config.members().get(0);
         Member other = config.members().get(1);
         Keys ours = issue(CertificateAuthority.create(folder.resolve("ours"), "test"), self);
-        NetClient client = networks.vertx(0).createNetClient(SocketOptions.dialling(self, ours));
+        NetClient client =
+                networks.vertx(0).createNetClient(SocketOptions.dialling(InetAddress.getLoopbackAddress(), ours));
         Supplier<Throwable> dial = () -> client.connect(other.peerPort(), other.host())
                 .toCompletionStage()
                 .toCompletableFuture()

@@ -22,7 +22,8 @@ public final class TestNames extends InetAddressResolverProvider {
                 String address = ADDRESSES.get(host);
                 if (address != null) {
                     ASKING_THREADS.add(Thread.currentThread().getName());
-                    return Stream.of(InetAddress.getByAddress(host, InetAddress.ofLiteral(address).getAddress()));
+                    return Stream.of(InetAddress.getByAddress(
+                            host, InetAddress.ofLiteral(address).getAddress()));
                 }
                 if (host.endsWith(".test")) {
                     throw new UnknownHostException(host);

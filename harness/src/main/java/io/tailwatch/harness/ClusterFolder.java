@@ -1,6 +1,7 @@
 package io.tailwatch.harness;
 
 import com.fasterxml.jackson.core.JacksonException;
+import io.tailwatch.disk.DurableFiles;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.net.ClusterConfig;
@@ -10,8 +11,6 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -51,7 +50,7 @@ public record ClusterFolder(Path path) {
     }
 
     public void create(ClusterConfig config) throws IOException {
-        Files.createDirectories(path);
+        DurableFiles.createFolder(path);
         writeJson(configFile(), config);
     }
 
@@ -87,7 +86,7 @@ public record ClusterFolder(Path path) {
     }
 
     public void retire(int id) throws IOException {
-        Files.writeString(retiredMark(id), "");
+        DurableFiles.replace(retiredMark(id), new byte[0]);
     }
 
     public URI url(Member member) {
@@ -112,13 +111,6 @@ public record ClusterFolder(Path path) {
 
     /** A reader sees the whole file or none, even after a power cut. */
     static void writeJson(Path file, Object value) throws IOException {
-        Path draft = file.resolveSibling(file.getFileName() + ".tmp");
-        Files.write(
-                draft,
-                Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(value),
-                StandardOpenOption.CREATE,
-                StandardOpenOption.TRUNCATE_EXISTING,
-                StandardOpenOption.SYNC);
-        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.replace(file, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(value));
     }
 }

@@ -3,6 +3,8 @@ package io.tailwatch.harness;
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.consensus.DataStamp;
+import io.tailwatch.disk.DurableFiles;
+import io.tailwatch.disk.PrivateFiles;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.net.Member;
 import io.tailwatch.roads.GraphFolder;
@@ -119,7 +121,8 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private synchronized void lockFolder() throws IOException {
-        Files.createDirectories(folder.path());
+        DurableFiles.createFolder(folder.path());
+        PrivateFiles.restrict(folder.path(), name -> name.matches("server-\\d+.*|lock|config.json|cluster.json"));
         lock = FileChannel.open(folder.path().resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (lock.tryLock() == null) {
             throw new BadInputException("a cluster is already running from " + folder.path());

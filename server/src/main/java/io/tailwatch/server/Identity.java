@@ -4,6 +4,7 @@ import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.net.ClusterConfig;
 import io.tailwatch.net.Keys;
+import io.tailwatch.net.ListenAddress;
 import io.tailwatch.net.Member;
 import io.tailwatch.server.http.Tokens;
 import java.io.IOException;
@@ -11,13 +12,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
-/** Who a server is, from its configuration file and the files beside it. */
+/** Who a server is, from its configuration file and the files beside it. The host of {@code self} is where it listens. */
 record Identity(
         ClusterConfig config,
         Member self,
         @Nullable Keys keys,
         @Nullable Tokens tokens) {
     static Identity read(Path configFile, int id) {
+        return read(new ServerOptions(configFile, id, configFile, configFile, 0));
+    }
+
+    static Identity read(ServerOptions options) {
+        Path configFile = options.configFile();
+        int id = options.id();
         ClusterConfig config = read(configFile, ClusterConfig.class);
         if (config.format() != ClusterConfig.FORMAT) {
             throw new BadInputException(
@@ -38,7 +45,8 @@ record Identity(
                 });
         return new Identity(
                 config,
-                self,
+                ListenAddress.of(
+                        self, config.members(), options.listen(), Files.exists(caCert) && Files.exists(tokens)),
                 Files.exists(caCert)
                         ? new Keys(
                                 caCert,

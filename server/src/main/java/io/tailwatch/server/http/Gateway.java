@@ -18,7 +18,6 @@ import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpServerOptions;
-import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -133,7 +132,7 @@ public final class Gateway implements AutoCloseable {
         Keys keys = parts.keys();
         if (keys != null) {
             options.setSsl(true)
-                    .setSslEngineOptions(new OpenSSLEngineOptions())
+                    .setSslEngineOptions(keys.engine())
                     .setKeyCertOptions(new PemKeyCertOptions()
                             .setCertPath(keys.cert().toString())
                             .setKeyPath(keys.key().toString()));

@@ -3,12 +3,11 @@ package io.tailwatch.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import io.tailwatch.disk.DurableFiles;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.wire.Json;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -57,8 +56,8 @@ public record Tokens(int format, List<Token> tokens) {
         tokens.add(new Token("all", newSecret(), List.of(Right.values())));
         Tokens created = new Tokens(FORMAT, List.copyOf(tokens));
         try {
-            Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-            Files.write(file, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(created));
+            DurableFiles.writeNew(
+                    file, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(created));
         } catch (IOException e) {
             throw new BadInputException("cannot create " + file + ": " + e, e);
         }
