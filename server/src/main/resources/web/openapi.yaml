@@ -31,6 +31,7 @@ paths:
     post:
       operationId: addQueries
       summary: Add all of these queries, or none.
+      parameters: [$ref: '#/components/parameters/unchangedSince']
       security: [{}, token: [query]]
       requestBody:
         required: true
@@ -45,11 +46,22 @@ paths:
           description: One entry for each query, in the same order.
           content: {application/json: {schema: {type: array, items: {$ref: '#/components/schemas/Added'}}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/queries/version:
+    get:
+      operationId: getQueriesVersion
+      summary: The version to give as unchanged_since in every copy of the next change.
+      security: [{}, token: [query]]
+      responses:
+        '200':
+          description: It is no older than any change that has been acknowledged.
+          content: {application/json: {schema: {type: object, required: [version], properties: {version: {type: integer, format: int64}}}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/queries/{id}:
     parameters: [$ref: '#/components/parameters/id']
     put:
       operationId: addQuery
       summary: Add a query. The same body again is harmless; a different one is 409.
+      parameters: [$ref: '#/components/parameters/unchangedSince']
       security: [{}, token: [query]]
       requestBody:
         required: true
@@ -69,6 +81,7 @@ paths:
     delete:
       operationId: endQuery
       summary: End a query. The reply has its last_tick.
+      parameters: [$ref: '#/components/parameters/unchangedSince']
       security: [{}, token: [query]]
       responses:
         '200': {$ref: '#/components/responses/Query'}
@@ -122,6 +135,21 @@ paths:
         '200':
           description: The queries.
           content: {application/json: {schema: {type: array, items: {$ref: '#/components/schemas/Query'}}}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      operationId: endFeed
+      summary: End all of a feed's queries. Those added after unchanged_since are left.
+      security: [{}, token: [query]]
+      parameters: [$ref: '#/components/parameters/feed', $ref: '#/components/parameters/unchangedSince']
+      responses:
+        '200':
+          description: How many this request ended, and a tick after which none of them has a result.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [ended, last_tick]
+                properties: {ended: {type: integer}, last_tick: {type: integer, format: int64}}
         default: {$ref: '#/components/responses/Error'}
   /v1/vehicles/{id}/path:
     get:
@@ -254,6 +282,11 @@ components:
   parameters:
     id: {name: id, in: path, required: true, schema: {$ref: '#/components/schemas/Whole'}}
     feed: {name: feed, in: path, required: true, schema: {type: string, minLength: 1, maxLength: 128}}
+    unchangedSince:
+      name: unchanged_since
+      in: query
+      description: From /v1/queries/version. If the query has been changed since, nothing is done, and the reply is 412.
+      schema: {type: integer, format: int64, minimum: 0}
     lastEventId:
       {name: Last-Event-ID, in: header, description: Start after this tick., schema: {type: integer, format: int64}}
     from:

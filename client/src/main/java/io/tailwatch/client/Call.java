@@ -13,4 +13,8 @@ record Call(String method, String path, String contentType, byte[] body) {
     static Call json(String method, String path, Object body) {
         return new Call(method, path, JSON, Json.write(body));
     }
+
+    Call unchangedSince(long version) {
+        return new Call(method, path + "?unchanged_since=" + version, contentType, body);
+    }
 }

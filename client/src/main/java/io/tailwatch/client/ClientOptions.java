@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * How to reach a cluster.
  *
  * @param servers any of the cluster's servers; requests are spread over them
- * @param caCert the PEM certificate that signed the servers' own, or null for the JDK's trusted ones
+ * @param caCert a PEM file with the certificates to trust, or null for the JDK's trusted ones
  * @param patience how long a server may say nothing before its requests also go to another
  * @param giveUpAfter how long a request is repeated while no server can settle it
  * @param json whether positions and results travel as JSON instead of the compact binary forms

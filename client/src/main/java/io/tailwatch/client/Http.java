@@ -1,5 +1,8 @@
 package io.tailwatch.client;
 
+import java.util.OptionalLong;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
 import io.tailwatch.model.BadInputException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -48,8 +51,12 @@ final class Http implements AutoCloseable {
         try (InputStream pem = Files.newInputStream(caCert)) {
             KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
             trusted.load(null, null);
-            trusted.setCertificateEntry(
-                    "ca", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+            for (Certificate authority : CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
+                trusted.setCertificateEntry("ca-" + trusted.size(), authority);
+            }
+            if (trusted.size() == 0) {
+                throw new CertificateException("it holds none");
+            }
             TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
             trust.init(trusted);
             SSLContext context = SSLContext.getInstance("TLS");
@@ -74,8 +81,8 @@ final class Http implements AutoCloseable {
         }
     }
 
-    StreamConnection open(URI target, String accept) throws IOException {
-        return new StreamConnection(target, accept, token, streamSockets);
+    StreamConnection open(URI target, String accept, OptionalLong lastEventId) throws IOException {
+        return new StreamConnection(target, accept, lastEventId, token, streamSockets);
     }
 
     private HttpRequest.Builder request(URI server, String path) {

@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class Outbox {
     /** About what the city keeps busy. With more, a slow moment costs TLS handshakes that make the next one slower. */
-    static final int LANES = 64;
+    static final int LANES = 128;
 
     /** About 400 MB, or seven seconds of a city. */
     private static final int MAX_POSITIONS = 1 << 24;

@@ -58,6 +58,10 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome) {
         return blamesServer() || status == COME_AGAIN || isOverload();
     }
 
+    boolean isOvertaken() {
+        return status == 412;
+    }
+
     boolean isOverload() {
         return status == 429;
     }

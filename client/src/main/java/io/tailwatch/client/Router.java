@@ -1,5 +1,6 @@
 package io.tailwatch.client;
 
+import io.tailwatch.model.wire.Json;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -20,7 +21,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  *
  * <p>A slow reply is no reason to move: sending everything twice would deepen an overload. A server is suspect only
  * when it fails a request, or has answered none at all for a while. The attempt it holds is not cancelled, so a wrong
- * suspicion loses nothing. Every request in the API is safe to repeat.
+ * suspicion loses nothing. Every request is safe to repeat, and to arrive late.
  */
 final class Router implements AutoCloseable {
     private static final Duration MIN_ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
@@ -28,6 +29,8 @@ final class Router implements AutoCloseable {
 
     /** A cut-off server may go on saying that it is ready for this long. */
     private static final Duration PROBE_PERIOD = Duration.ofSeconds(2);
+
+    private record Version(long version) {}
 
     final Http http;
     final ClientOptions options;
@@ -103,16 +106,42 @@ final class Router implements AutoCloseable {
 
     /** Repeats a call until it succeeds, and returns the reply's body. */
     byte[] settle(Call call) throws InterruptedException {
+        return bodyOf(lastReply(call, new Backoff(options.giveUpAfter())));
+    }
+
+    /**
+     * The same for a change of queries. Every copy names the version from before the first, so the cluster turns away
+     * one that comes after a later change.
+     */
+    byte[] settleChange(Call call) throws InterruptedException {
         Backoff backoff = new Backoff(options.giveUpAfter());
         while (true) {
-            Reply reply = ask(call);
-            if (reply.isSuccess()) {
-                return reply.body();
-            }
-            if (!reply.isWorthRepeating() || !backoff.pauseAfter(reply)) {
-                throw reply.asException();
+            byte[] version = bodyOf(lastReply(Call.of("GET", "/v1/queries/version"), backoff));
+            Reply reply = lastReply(
+                    call.unchangedSince(Json.read(version, Version.class).version()), backoff);
+            // If a copy may have taken effect first, to start again would undo the other client's later change.
+            if (!reply.isOvertaken() || reply.hidesOutcome() || !backoff.pauseAfter(reply)) {
+                return bodyOf(reply);
             }
         }
+    }
+
+    /** It hides the outcome if any before it did. */
+    private Reply lastReply(Call call, Backoff backoff) throws InterruptedException {
+        for (boolean hidden = false; ; ) {
+            Reply reply = ask(call);
+            hidden |= reply.hidesOutcome();
+            if (!reply.isWorthRepeating() || !backoff.pauseAfter(reply)) {
+                return hidden ? reply.hidingOutcome() : reply;
+            }
+        }
+    }
+
+    private static byte[] bodyOf(Reply reply) {
+        if (!reply.isSuccess()) {
+            throw reply.asException();
+        }
+        return reply.body();
     }
 
     /** One server's reply: the first that comes, once silence has sent the call to more than one. */

@@ -1,5 +1,6 @@
 package io.tailwatch.client;
 
+import java.util.OptionalLong;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -18,7 +19,7 @@ final class StreamConnection implements AutoCloseable {
     private final int status;
 
     /** Sends the request, and waits for the reply's status. */
-    StreamConnection(URI target, String accept, @Nullable String token, SSLSocketFactory tls) throws IOException {
+    StreamConnection(URI target, String accept, OptionalLong lastEventId, @Nullable String token, SSLSocketFactory tls) throws IOException {
         connection = (HttpURLConnection) target.toURL().openConnection();
         if (connection instanceof HttpsURLConnection secure) {
             secure.setSSLSocketFactory(tls);
@@ -27,6 +28,7 @@ final class StreamConnection implements AutoCloseable {
         connection.setInstanceFollowRedirects(false);
         connection.setUseCaches(false);
         connection.setRequestProperty("Accept", accept);
+        lastEventId.ifPresent(tick -> connection.setRequestProperty("Last-Event-ID", Long.toString(tick)));
         // Otherwise the socket would outlive the client, in a cache that the whole process shares.
         connection.setRequestProperty("Connection", "close");
         if (token != null) {
@@ -37,6 +39,12 @@ final class StreamConnection implements AutoCloseable {
         } catch (IOException e) {
             connection.disconnect();
             throw e;
+        }
+        String type = connection.getContentType();
+        if (status == HttpURLConnection.HTTP_OK && type != null && !type.startsWith(accept)) {
+            connection.disconnect();
+            throw new ClientException(
+                    status, target + " sent " + type + ", not " + accept + "; the servers are older than this client");
         }
     }
 

@@ -1,5 +1,6 @@
 package io.tailwatch.client;
 
+import java.util.OptionalLong;
 import io.tailwatch.model.FeedEvent;
 import java.io.EOFException;
 import java.io.IOException;
@@ -39,6 +40,10 @@ public final class Subscription implements AutoCloseable {
     private final Semaphore wakeUps = new Semaphore(0);
     private final List<Leg> legs = new ArrayList<>();
     private long nextTick;
+
+    /** Names the query too. The next tick alone could be the first of another that has taken over its id. */
+    private OptionalLong lastDelivered = OptionalLong.empty();
+
     private long lastDeadlineMillis = FeedEvent.NO_DEADLINE;
     private long overdueAtMillis = Long.MAX_VALUE;
     private Backoff backoff;
@@ -138,7 +143,7 @@ public final class Subscription implements AutoCloseable {
             legs.removeLast().drop();
         }
         String from = nextTick == FROM_NOW ? "" : "&from=" + nextTick;
-        Leg leg = new Leg(endpoint, path + "?keepalive_ms=" + keepAliveMillis + from, now);
+        Leg leg = new Leg(endpoint, path + "?keepalive_ms=" + keepAliveMillis + from, lastDelivered, now);
         legs.add(leg);
         leg.reader = router.start(leg::read);
     }
@@ -163,6 +168,7 @@ public final class Subscription implements AutoCloseable {
             listener.onEvent(event.isLateAt(receivedMillis) ? event.late() : event, receivedMillis);
         }
         nextTick = event.tick() + 1;
+        lastDelivered = OptionalLong.of(event.tick());
         leg.heardMillis = System.currentTimeMillis();
         backoff = new Backoff(router.options.giveUpAfter());
         overdueAtMillis = Long.MAX_VALUE;
@@ -205,13 +211,15 @@ public final class Subscription implements AutoCloseable {
     private final class Leg {
         final Endpoint endpoint;
         final String target;
+        final OptionalLong lastEventId;
         long heardMillis;
         boolean queuing = true;
 
         @Nullable
         Future<?> reader;
 
-        Leg(Endpoint endpoint, String target, long now) {
+        Leg(Endpoint endpoint, String target, OptionalLong lastEventId, long now) {
+            this.lastEventId = lastEventId;
             this.endpoint = endpoint;
             this.target = target;
             heardMillis = now;
@@ -251,7 +259,7 @@ public final class Subscription implements AutoCloseable {
         private StreamConnection ask() throws IOException {
             try {
                 admitted(this);
-                return router.http.open(endpoint.url.resolve(target), EventReader.mediaType(router.options.json()));
+                return router.http.open(endpoint.url.resolve(target), EventReader.mediaType(router.options.json()), lastEventId);
             } finally {
                 endpoint.openings.leave();
             }

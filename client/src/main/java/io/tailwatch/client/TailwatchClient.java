@@ -59,7 +59,7 @@ public final class TailwatchClient implements AutoCloseable {
                     "POST",
                     "/v1/queries",
                     part.stream().map(TailwatchClient::body).toList());
-            Started[] started = Json.read(router.settle(call), Started[].class);
+            Started[] started = Json.read(router.settleChange(call), Started[].class);
             for (int i = 0; i < part.size(); i++) {
                 standing.add(new StandingQuery(
                         part.get(i), started[i].firstTick(), part.get(i).untilTick()));
@@ -90,8 +90,18 @@ public final class TailwatchClient implements AutoCloseable {
 
     /** Ends a query and returns its last tick. */
     public long endQuery(long id) throws InterruptedException {
-        return Json.read(router.settle(Call.of("DELETE", "/v1/queries/" + id)), Ended.class)
+        return Json.read(router.settleChange(Call.of("DELETE", "/v1/queries/" + id)), Ended.class)
                 .lastTick();
+    }
+
+    /** Ends all of a feed's queries, and returns a tick after which none of them has a result. */
+    public long endFeed(String feed) throws InterruptedException {
+        return Json.read(router.settleChange(Call.of("DELETE", pathOf(feed) + "/queries")), Ended.class)
+                .lastTick();
+    }
+
+    private static String pathOf(String feed) {
+        return "/v1/feeds/" + URLEncoder.encode(feed, StandardCharsets.UTF_8).replace("+", "%20");
     }
 
     /** Follows one query from a tick, usually its first, until it ends. */
@@ -107,9 +117,8 @@ public final class TailwatchClient implements AutoCloseable {
 
     /** Follows all queries of a feed over these ticks, both inclusive. The last may be {@link Query#FOREVER}. */
     public Subscription subscribeToFeed(String feed, long fromTick, long untilTick, ResultListener listener) {
-        String name = URLEncoder.encode(feed, StandardCharsets.UTF_8).replace("+", "%20");
         return supervised(
-                new Subscription(router, "/v1/feeds/" + name + "/results", fromTick, untilTick, true, listener));
+                new Subscription(router, pathOf(feed) + "/results", fromTick, untilTick, true, listener));
     }
 
     private Subscription supervised(Subscription subscription) {

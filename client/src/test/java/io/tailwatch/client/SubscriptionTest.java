@@ -85,6 +85,18 @@ class SubscriptionTest {
     }
 
     @Test
+    void aReconnectNamesItsLastEventSoThatItStaysWithItsQuery() throws IOException {
+        List<String> named = new CopyOnWriteArrayList<>();
+        try (FakeServer server = new FakeServer((_, exchange) -> {
+            named.add(String.valueOf(exchange.getRequestHeaders().getFirst("Last-Event-ID")));
+            write(exchange, event(from(exchange), 0, false));
+        })) {
+            follow(options(server).withPatience(Duration.ofHours(1)), 3, 5);
+        }
+        assertThat(named).containsExactly("null", "3", "4");
+    }
+
+    @Test
     void dropsWhatAPausedServerSendsOnceAnotherHasTakenOver() throws IOException {
         CountDownLatch takenOver = new CountDownLatch(1);
         CountDownLatch woken = new CountDownLatch(1);

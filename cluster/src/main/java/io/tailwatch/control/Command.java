@@ -5,7 +5,11 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tailwatch.net.Member;
 import org.jspecify.annotations.Nullable;
 
-/** An entry of the control log, stored as JSON. Applying one twice does no harm, so proposers may retry. */
+/**
+ * An entry of the control log, stored as JSON. Applying one twice does no harm, so proposers may retry. A change of a
+ * query has no effect if its id has been changed after version {@code unchangedSince}. That and the limit are null only
+ * in entries that the first release wrote.
+ */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "v1")
 @JsonSubTypes({
     @JsonSubTypes.Type(Command.AddQueries.class), @JsonSubTypes.Type(Command.EndQuery.class),
@@ -14,16 +18,20 @@ import org.jspecify.annotations.Nullable;
             @JsonSubTypes.Type(Command.Plan.class),
     @JsonSubTypes.Type(Command.SetBackfill.class), @JsonSubTypes.Type(Command.AddMember.class),
             @JsonSubTypes.Type(Command.RetireMember.class),
-    @JsonSubTypes.Type(Command.RemoveMember.class)
+    @JsonSubTypes.Type(Command.RemoveMember.class), @JsonSubTypes.Type(Command.EndFeed.class)
 })
 public sealed interface Command {
     /** Changes nothing; its place in the log tells a server when it has seen all earlier entries. */
     Command NOTHING = new Fix(-1);
 
     /** The queries are in {@link QueryCodec} form. The wall clock's tick, or -1, is fixed first. */
-    record AddQueries(long nowTick, byte[] queries) implements Command {}
+    record AddQueries(long nowTick, byte[] queries, @Nullable Long unchangedSince, @Nullable QueryLimit limit)
+            implements Command {}
 
-    record EndQuery(long nowTick, long id) implements Command {}
+    record EndQuery(long nowTick, long id, @Nullable Long unchangedSince) implements Command {}
+
+    /** Ends the first so many of a feed's standing queries after that id. It leaves those that changed since. */
+    record EndFeed(long nowTick, String feed, long afterId, int most, long unchangedSince) implements Command {}
 
     /** Fixes the queries of every tick up to this one. On the manual clock, that closes them. */
     record Fix(long tick) implements Command {}

@@ -1,86 +1,87 @@
 package io.tailwatch.control;
 
 import io.tailwatch.consensus.Machine;
-import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.model.wire.Json;
-import io.tailwatch.net.ClusterConfig;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
-/** A voter's replica. It also passes committed entries on to the servers that follow it. */
+/** A voter's replica. */
 final class ControlMachine implements Machine {
-    static final int ENTRIES = 0;
-    static final int SNAPSHOT = 1;
+    interface Listener {
+        /** The entry is null if the state comes from a checkpoint, or the replica has gone. */
+        void reached(byte @Nullable [] entry, ControlState state);
+    }
 
-    /** A follower that is further behind than this gets a snapshot. */
-    private static final int RECENT_BYTES = 32 << 20;
+    /** A checkpoint is due once the log has grown by this share of it, so that both cost in proportion to change. */
+    private static final int CHECKPOINT_BYTES_PER_LOG_BYTE = 8;
 
-    private final ControlState state;
-    private final ArrayDeque<byte[]> recent = new ArrayDeque<>();
-    private int recentBytes;
+    private final ControlState founding;
+    private final Executor encoder;
+    private final Listener listener;
+    private volatile ControlState state;
     private long appliedIndex = -1;
-    private volatile CompletableFuture<Void> nextEntry = new CompletableFuture<>();
+    private long bytesLogged;
+    private int checkpointBytes;
+    private @Nullable CompletableFuture<Checkpoint> encoding;
 
-    ControlMachine(ClusterConfig config) {
-        state = new ControlState(config);
+    ControlMachine(ControlState founding, Executor encoder, Listener listener) {
+        this.founding = founding;
+        state = founding;
+        this.encoder = encoder;
+        this.listener = listener;
+    }
+
+    /** From any thread. */
+    long version() {
+        return state.version();
     }
 
     @Override
     public byte[] apply(long index, ByteBuffer entry) {
         byte[] bytes = new byte[entry.remaining()];
         entry.get(bytes);
-        Reply reply;
-        CompletableFuture<Void> awaited;
-        synchronized (this) {
-            reply = state.apply(bytes);
-            appliedIndex = index;
-            recent.add(bytes);
-            recentBytes += bytes.length;
-            while (recentBytes > RECENT_BYTES) {
-                recentBytes -= recent.remove().length;
-            }
-            awaited = nextEntry;
-            nextEntry = new CompletableFuture<>();
-        }
-        awaited.complete(null);
-        return Json.write(reply);
+        Transition.Outcome outcome = Transition.apply(state, bytes);
+        state = outcome.state();
+        appliedIndex = index;
+        // An ended query costs a replay as much as one that is added, though its entry may not name it.
+        bytesLogged += bytes.length + 16L * outcome.reply().ended();
+        listener.reached(bytes, outcome.state());
+        return Json.write(outcome.reply());
     }
 
-    /** Completes when there is something after this version. */
-    synchronized CompletableFuture<Void> whenPast(long version) {
-        return state.version() > version ? CompletableFuture.completedFuture(null) : nextEntry.copy();
-    }
-
-    /** What takes a copy from this version to the latest: {@link #ENTRIES} or a {@link #SNAPSHOT}, in blocks. */
-    synchronized byte[] since(long version) {
-        long missing = state.version() - version;
-        if (missing > recent.size() || (version == 0 && missing > 0)) {
-            return new ByteWriter(0).unsigned(SNAPSHOT).block(state.snapshot()).toArray();
+    /** Never waits: it hands over what a worker has encoded since an earlier call. */
+    @Override
+    public Optional<Checkpoint> checkpoint() {
+        CompletableFuture<Checkpoint> last = encoding;
+        if (last != null && !last.isDone()) {
+            return Optional.empty();
         }
-        ByteWriter out = new ByteWriter(256).unsigned(ENTRIES);
-        recent.reversed().stream()
-                .limit(Math.max(0, missing))
-                .toList()
-                .reversed()
-                .forEach(out::block);
-        return out.toArray();
+        encoding = null;
+        Optional<Checkpoint> ready = Optional.ofNullable(last).map(CompletableFuture::join);
+        ready.ifPresent(checkpoint -> checkpointBytes = checkpoint.state().length);
+        if (bytesLogged * CHECKPOINT_BYTES_PER_LOG_BYTE > checkpointBytes) {
+            ControlState now = state;
+            long index = appliedIndex;
+            bytesLogged = 0;
+            encoding = CompletableFuture.supplyAsync(() -> new Checkpoint(index, now.snapshot()), encoder);
+        }
+        return ready;
     }
 
     @Override
-    public synchronized Optional<Checkpoint> checkpoint() {
-        return appliedIndex < 0 ? Optional.empty() : Optional.of(new Checkpoint(appliedIndex, state.snapshot()));
-    }
-
-    @Override
-    public synchronized void restore(Checkpoint checkpoint) {
-        state.restore(checkpoint.state());
+    public void restore(Checkpoint checkpoint) {
+        state = ControlState.restore(checkpoint.state(), state.manual());
         appliedIndex = checkpoint.index();
+        checkpointBytes = checkpoint.state().length;
+        listener.reached(null, state);
     }
 
     @Override
     public void close() {
-        // What it applied was committed, so followers that still read it only learn true things.
+        state = founding;
+        listener.reached(null, founding);
     }
 }

@@ -15,6 +15,8 @@ public interface QueryBook {
         public enum Kind {
             CONFLICT,
             NOT_FOUND,
+            /** The query has been changed since the version that this change names. */
+            OVERTAKEN,
             TOO_MANY,
             UNAVAILABLE,
             UNKNOWN
@@ -32,19 +34,63 @@ public interface QueryBook {
         }
     }
 
+    /** How many of a feed's queries were ended, and a tick after which none of them has a result. */
+    record EndedFeed(long ended, long lastTick) {}
+
+    /**
+     * A version that is no older than any change acknowledged before the call. A change that names it undoes no change
+     * made after it, however long it is delayed and however often it is repeated.
+     */
+    CompletableFuture<Long> version();
+
+    /** Present just after this process has stood still: the version that it knew before. */
+    OptionalLong versionBeforePause();
+
     /** Adds all of the queries or none. One that already stands with the same body is returned as it is. */
-    CompletableFuture<List<StandingQuery>> add(List<Query> queries);
+    CompletableFuture<List<StandingQuery>> add(List<Query> queries, long unchangedSince);
 
     /** Ends a query. It stays known while its results can be resumed. */
-    CompletableFuture<StandingQuery> end(long id);
+    CompletableFuture<StandingQuery> end(long id, long unchangedSince);
+
+    /** Ends a feed's queries, but for those that have been added since that version. */
+    CompletableFuture<EndedFeed> endFeed(String feed, long unchangedSince);
 
     /** Completes when local reads reflect every change acknowledged before the call. */
     CompletableFuture<Void> sync();
 
-    Optional<StandingQuery> find(long id);
+    /**
+     * The queries that have had this id and are still known, oldest first. No two cover one tick. One that ended before
+     * its first tick is listed only while it is the newest.
+     */
+    List<StandingQuery> lives(long id);
+
+    /** The newest query with this id. */
+    default Optional<StandingQuery> find(long id) {
+        return lives(id).reversed().stream().findFirst();
+    }
+
+    /** The query that a stream from this tick is about: the oldest that has not ended by then, or else the newest. */
+    default Optional<StandingQuery> find(long id, long tick) {
+        List<StandingQuery> lives = lives(id);
+        return lives.stream()
+                .filter(life -> life.lastTick() >= tick)
+                .findFirst()
+                .or(() -> lives.reversed().stream().findFirst());
+    }
 
     /** The feed's queries that cover the tick, in order of id. Final once the tick is {@link #fixedThrough fixed}. */
-    List<StandingQuery> ofFeed(String feed, long tick);
+    default List<StandingQuery> ofFeed(String feed, long tick) {
+        return ofFeed(feed, tick, Integer.MAX_VALUE);
+    }
+
+    /** The first so many of those. */
+    List<StandingQuery> ofFeed(String feed, long tick, int limit);
+
+    /** Costs only what has changed. Final once the tick is fixed. */
+    QueryChanges changesAt(long tick);
+
+    /** Cheap. */
+    QueryLoad load();
 
     /** The newest tick whose set of queries can no longer change, or -1. */
     long fixedThrough();

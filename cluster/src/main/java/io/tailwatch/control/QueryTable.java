@@ -1,32 +1,25 @@
 package io.tailwatch.control;
 
-import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.model.Query;
-import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
-import it.unimi.dsi.fastutil.longs.Long2IntRBTreeMap;
-import it.unimi.dsi.fastutil.longs.Long2IntSortedMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayDeque;
+import io.tailwatch.region.QuerySet;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The queries that stand, or ended so lately that their results can still be resumed. Not thread-safe. */
-final class QueryTable {
-    /** Every server holds every query, at about 300 bytes each. */
-    static final int MAX_QUERIES = 2_000_000;
+/**
+ * The queries that stand, or ended so lately that their results can still be resumed. Immutable, so that readers and
+ * checkpoints need no lock. A change, and every read that is not of all queries, costs what it touches.
+ */
+final class QueryTable implements QuerySet.History {
+    static final int MAX_IDS = 2_000_000;
 
     /**
      * Ended queries are kept past their time while there are no more than this many. A subscriber that lags, as after
@@ -34,218 +27,292 @@ final class QueryTable {
      */
     static final int SPARE_ENDED = 10_000;
 
-    /** One life of an id. A deleted query's id is free again, though its own ticks are still served. */
-    private static final class Life {
-        StandingQuery standing;
-        boolean deleted;
+    private static final long NO_TICK = Long.MIN_VALUE;
 
-        @Nullable
-        Life earlier;
+    private static final Comparator<StoredQuery> BY_ID =
+            (a, b) -> a.id() != b.id() ? Long.compare(a.id(), b.id()) : Integer.compare(a.generation(), b.generation());
+    private static final Comparator<StoredQuery> BY_FEED = (a, b) -> thenById(compareFeeds(a.feed(), b.feed()), a, b);
+    private static final Comparator<StoredQuery> BY_RIDER = (a, b) -> thenById(Long.compare(a.rider(), b.rider()), a, b);
+    private static final Comparator<StoredQuery> BY_START =
+            (a, b) -> thenById(Long.compare(a.firstTick(), b.firstTick()), a, b);
+    private static final Comparator<StoredQuery> BY_END =
+            (a, b) -> thenById(Long.compare(a.lastTick(), b.lastTick()), a, b);
 
-        Life(StandingQuery standing, @Nullable Life earlier) {
-            this.standing = standing;
-            this.earlier = earlier;
+    static final QueryTable EMPTY = new QueryTable(List.of(), -1, NO_TICK, NO_TICK);
+
+    // Assigned only in a copy that nobody else has seen yet.
+    private SortedTree<StoredQuery> byId;
+    private SortedTree<StoredQuery> byFeed;
+    private SortedTree<StoredQuery> byRider;
+    private SortedTree<StoredQuery> byStart;
+    /** Only those that have an end. */
+    private SortedTree<StoredQuery> byEnd;
+
+    private int ids;
+    private int withAnEnd;
+    private QueryLoad load = QueryLoad.NONE;
+    private long fixedThrough;
+    /** The last tick of the queries that are partly forgotten. */
+    private long forgetting;
+    /** No query that ended after this tick has been forgotten. */
+    private long forgottenThrough;
+
+    /** The lives of one id must be adjacent. */
+    private QueryTable(List<StoredQuery> all, long fixedThrough, long forgetting, long forgottenThrough) {
+        this.fixedThrough = fixedThrough;
+        this.forgetting = forgetting;
+        this.forgottenThrough = forgottenThrough;
+        byId = SortedTree.of(BY_ID, all);
+        byFeed = SortedTree.of(BY_FEED, all);
+        byRider = SortedTree.of(BY_RIDER, all);
+        byStart = SortedTree.of(BY_START, all);
+        byEnd = SortedTree.of(BY_END, all.stream().filter(StoredQuery::hasAnEnd).toList());
+        for (StoredQuery query : all) {
+            ids += query.generation() == 0 ? 1 : 0;
+            count(query, 1);
         }
     }
 
-    private static final Comparator<Life> BY_ID = Comparator.<Life>comparingLong(
-                    life -> life.standing.query().id())
-            .thenComparingLong(life -> life.standing.firstTick());
-
-    private final Long2ObjectMap<Life> byId = new Long2ObjectOpenHashMap<>();
-    private final Map<String, TreeSet<Life>> byFeed = new HashMap<>();
-    private final TreeMap<Long, Set<Life>> byLastTick = new TreeMap<>();
-    /** How many queries start at a tick or ended just before it: between these ticks the set stays the same. */
-    private final Long2IntSortedMap turns = new Long2IntRBTreeMap();
-
-    /** Kept until a query changes, since checkpoints come every few seconds. */
-    private byte @Nullable [] encoded;
-
-    private int livesWithAnEnd;
-
-    /** Adds all or none. None starts before the given tick; those that name no tick start at {@code currentTick}. */
-    void add(List<Query> queries, long earliestTick, long currentTick) {
-        Long2ObjectMap<Query> fresh = new Long2ObjectOpenHashMap<>();
-        for (Query query : queries) {
-            Life known = byId.get(query.id());
-            Query rival = known != null && holdsItsId(known, query, earliestTick)
-                    ? known.standing.query()
-                    : fresh.putIfAbsent(query.id(), query);
-            if (rival != null && !rival.equals(query)) {
-                throw new ChangeException(
-                        ChangeException.Kind.CONFLICT, "query " + query.id() + " already stands with a different body");
-            }
-        }
-        if (byId.size() + fresh.size() > MAX_QUERIES) {
-            throw new ChangeException(
-                    ChangeException.Kind.TOO_MANY, "the cluster holds at most " + MAX_QUERIES + " queries");
-        }
-        for (Query query : fresh.values()) {
-            long firstTick = query.fromTick() == Query.AT_ONCE ? currentTick : Math.max(earliestTick, query.fromTick());
-            insert(new StandingQuery(query, firstTick, query.untilTick()));
-        }
+    private QueryTable(QueryTable original) {
+        byId = original.byId;
+        byFeed = original.byFeed;
+        byRider = original.byRider;
+        byStart = original.byStart;
+        byEnd = original.byEnd;
+        ids = original.ids;
+        withAnEnd = original.withAnEnd;
+        load = original.load;
+        fixedThrough = original.fixedThrough;
+        forgetting = original.forgetting;
+        forgottenThrough = original.forgottenThrough;
     }
 
-    /** A query that ran out long ago gives way to another body, whether or not it is still kept. */
-    private static boolean holdsItsId(Life life, Query against, long earliestTick) {
-        return !life.deleted
-                && (life.standing.lastTick() >= earliestTick - Schedule.KEPT_TICKS
-                        || life.standing.query().equals(against));
+    private static int thenById(int order, StoredQuery a, StoredQuery b) {
+        return order != 0 ? order : BY_ID.compare(a, b);
     }
 
-    /** Ends a query after the given tick, unless it ends sooner anyway. */
-    void end(long id, long lastTick) {
-        Life life = byId.get(id);
-        if (life == null) {
-            throw new ChangeException(ChangeException.Kind.NOT_FOUND, "there is no query " + id);
-        }
-        if (!life.deleted) {
-            unlist(life);
-            StandingQuery was = life.standing;
-            life.standing = new StandingQuery(was.query(), was.firstTick(), Math.min(was.lastTick(), lastTick));
-            life.deleted = true;
-            list(life);
-        }
+    private static int compareFeeds(String a, String b) {
+        return a.equals(b) ? 0 : a.compareTo(b);
     }
 
-    void forgetEndedBefore(long tick) {
-        while (livesWithAnEnd > SPARE_ENDED && byLastTick.firstKey() < tick) {
-            for (Life life : List.copyOf(byLastTick.firstEntry().getValue())) {
-                unlist(life);
-                long id = life.standing.query().id();
-                Life newest = without(byId.get(id), life);
-                if (newest == null) {
-                    byId.remove(id);
-                } else {
-                    byId.put(id, newest);
-                }
-            }
-        }
+    private static int placeIn(long from, long through, long value) {
+        return value < from ? -1 : value > through ? 1 : 0;
     }
 
-    private static @Nullable Life without(@Nullable Life newest, Life gone) {
-        if (newest == gone) {
-            return gone.earlier;
-        }
-        for (Life life = newest; life != null; life = life.earlier) {
-            if (life.earlier == gone) {
-                life.earlier = gone.earlier;
-            }
-        }
-        return newest;
+    int ids() {
+        return ids;
     }
 
-    Optional<StandingQuery> find(long id) {
-        return Optional.ofNullable(byId.get(id)).map(life -> life.standing);
+    QueryLoad load() {
+        return load;
     }
 
-    List<StandingQuery> ofFeed(String feed, long tick) {
-        Set<Life> lives = byFeed.get(feed);
-        return lives == null ? List.of() : covering(lives.stream(), tick).toList();
+    @Nullable
+    StoredQuery newest(long id) {
+        return byId.lastIn(query -> Long.compare(query.id(), id));
+    }
+
+    /** Oldest first. One that never had a tick is left out, unless it is the newest. */
+    List<StandingQuery> lives(long id) {
+        StoredQuery newest = newest(id);
+        return select(byId, query -> Long.compare(query.id(), id), query -> query.hasTicks() || query.equals(newest));
+    }
+
+    List<StandingQuery> ofFeed(String feed, long tick, int limit) {
+        return inFeed(feed, -1, limit, query -> query.covers(tick)).stream()
+                .map(StoredQuery::standing)
+                .toList();
+    }
+
+    /** The first so many of a feed's queries after that id that pass the test. */
+    List<StoredQuery> inFeed(String feed, long afterId, int limit, Predicate<StoredQuery> test) {
+        List<StoredQuery> found = new ArrayList<>();
+        byFeed.scan(
+                query -> query.feed().equals(feed)
+                        ? (query.id() > afterId ? 0 : -1)
+                        : query.feed().compareTo(feed),
+                query -> {
+                    if (test.test(query)) {
+                        found.add(query);
+                    }
+                    return found.size() < limit;
+                });
+        return found;
     }
 
     List<Query> all(long tick) {
-        return covering(byFeed.values().stream().flatMap(Set::stream), tick)
+        return select(byId, _ -> 0, query -> query.covers(tick)).stream()
                 .map(StandingQuery::query)
                 .toList();
     }
 
-    private static Stream<StandingQuery> covering(Stream<Life> lives, long tick) {
-        return lives.map(life -> life.standing).filter(standing -> standing.covers(tick));
+    QueryChanges changesAt(long tick) {
+        return new QueryChanges(
+                select(byStart, query -> Long.compare(query.firstTick(), tick), StoredQuery::hasTicks),
+                select(byEnd, query -> Long.compare(query.lastTick(), tick - 1), StoredQuery::hasTicks));
     }
 
     /** The first tick after this one at which a query starts or has just ended; the largest long if there is none. */
     long nextTurn(long tick) {
-        Long2IntSortedMap later = turns.tailMap(tick + 1);
-        return later.isEmpty() ? Long.MAX_VALUE : later.firstLongKey();
+        long[] next = {Long.MAX_VALUE};
+        byStart.scan(query -> query.firstTick() > tick ? 0 : -1, query -> {
+            next[0] = query.firstTick();
+            return false;
+        });
+        byEnd.scan(query -> query.lastTick() >= tick ? 0 : -1, query -> {
+            next[0] = Math.min(next[0], query.lastTick() + 1);
+            return false;
+        });
+        return next[0];
     }
 
-    private Life insert(StandingQuery standing) {
-        Life life = new Life(standing, byId.get(standing.query().id()));
-        byId.put(standing.query().id(), life);
-        list(life);
-        return life;
+    @Override
+    public List<Query> ofRider(long rider, long tick) {
+        List<Query> found = new ArrayList<>(0);
+        byRider.forEachIn(query -> Long.compare(query.rider(), rider), query -> {
+            if (query.covers(tick)) {
+                found.add(query.query());
+            }
+        });
+        return found;
     }
 
-    private void list(Life life) {
-        encoded = null;
-        StandingQuery standing = life.standing;
-        if (standing.lastTick() != Query.FOREVER) {
-            byLastTick
-                    .computeIfAbsent(standing.lastTick(), _ -> new HashSet<>())
-                    .add(life);
-            livesWithAnEnd++;
-        }
-        if (standing.firstTick() <= standing.lastTick()) {
-            byFeed.computeIfAbsent(standing.query().feed(), _ -> new TreeSet<>(BY_ID))
-                    .add(life);
-            countTurns(standing, 1);
-        }
+    @Override
+    public void forEachRider(long tick, LongConsumer riders) {
+        byRider.forEachIn(_ -> 0, query -> {
+            if (query.covers(tick)) {
+                riders.accept(query.rider());
+            }
+        });
     }
 
-    private void unlist(Life life) {
-        encoded = null;
-        StandingQuery standing = life.standing;
-        if (standing.lastTick() != Query.FOREVER) {
-            byLastTick.computeIfPresent(
-                    standing.lastTick(), (_, lives) -> lives.remove(life) && lives.isEmpty() ? null : lives);
-            livesWithAnEnd--;
+    @Override
+    public boolean forEachRiderChanged(long fromTick, long toTick, LongConsumer riders) {
+        if (fromTick <= forgottenThrough) {
+            return false;
         }
-        if (standing.firstTick() <= standing.lastTick()) {
-            byFeed.computeIfPresent(
-                    standing.query().feed(), (_, lives) -> lives.remove(life) && lives.isEmpty() ? null : lives);
-            countTurns(standing, -1);
-        }
+        Consumer<StoredQuery> visitor = query -> riders.accept(query.rider());
+        byStart.forEachIn(query -> placeIn(fromTick + 1, toTick, query.firstTick()), visitor);
+        byEnd.forEachIn(query -> placeIn(fromTick, toTick - 1, query.lastTick()), visitor);
+        return true;
     }
 
-    private void countTurns(StandingQuery standing, int change) {
-        countTurn(standing.firstTick(), change);
-        if (standing.lastTick() != Query.FOREVER) {
-            countTurn(standing.lastTick() + 1, change);
-        }
+    private static List<StandingQuery> select(
+            SortedTree<StoredQuery> index, ToIntFunction<StoredQuery> range, Predicate<StoredQuery> test) {
+        List<StandingQuery> found = new ArrayList<>();
+        index.forEachIn(range, query -> {
+            if (test.test(query)) {
+                found.add(query.standing());
+            }
+        });
+        return found;
     }
 
-    private void countTurn(long tick, int change) {
-        int count = turns.get(tick) + change;
-        if (count == 0) {
-            turns.remove(tick);
-        } else {
-            turns.put(tick, count);
+    /** Queries whose last tick is fixed no longer count as standing. */
+    QueryTable fixing(long tick) {
+        if (tick <= fixedThrough) {
+            return this;
         }
+        QueryTable next = new QueryTable(this);
+        next.fixedThrough = tick;
+        byEnd.forEachIn(
+                query -> placeIn(fixedThrough + 1, tick, query.lastTick()),
+                query -> next.load = next.load.plus(0, -1, -query.k()));
+        return next;
     }
 
+    /** Begins a new life of the query's id. */
+    QueryTable adding(Query query, long firstTick) {
+        StoredQuery earlier = newest(query.id());
+        QueryTable next = new QueryTable(this);
+        next.ids += earlier == null ? 1 : 0;
+        next.put(StoredQuery.of(
+                query, earlier == null ? 0 : earlier.generation() + 1, firstTick, query.untilTick(), false));
+        return next;
+    }
+
+    /** Ends a query after the newest fixed tick, unless it has ended sooner. */
+    QueryTable deleting(StoredQuery query) {
+        QueryTable next = new QueryTable(this);
+        next.byEnd = query.hasAnEnd() ? byEnd.without(query) : byEnd;
+        next.count(query, -1);
+        next.put(query.deletedAfter(fixedThrough));
+        return next;
+    }
+
+    /** Forgets at most so many. Those with the same last tick all go, so the next call takes up what is left of them. */
+    QueryTable forgettingEndedBefore(long tick, int most) {
+        QueryTable next = new QueryTable(this);
+        for (int left = most; left > 0; left--) {
+            StoredQuery oldest = next.byEnd.first();
+            if (oldest == null
+                    || (oldest.lastTick() != next.forgetting
+                            && (next.withAnEnd <= SPARE_ENDED || oldest.lastTick() >= tick))) {
+                next.forgetting = NO_TICK;
+                break;
+            }
+            next.forget(oldest);
+        }
+        return next;
+    }
+
+    private void put(StoredQuery query) {
+        byId = byId.with(query);
+        byFeed = byFeed.with(query);
+        byRider = byRider.with(query);
+        byStart = byStart.with(query);
+        byEnd = query.hasAnEnd() ? byEnd.with(query) : byEnd;
+        count(query, 1);
+    }
+
+    private void forget(StoredQuery query) {
+        byId = byId.without(query);
+        byFeed = byFeed.without(query);
+        byRider = byRider.without(query);
+        byStart = byStart.without(query);
+        byEnd = byEnd.without(query);
+        count(query, -1);
+        ids -= newest(query.id()) == null ? 1 : 0;
+        forgetting = query.lastTick();
+        forgottenThrough = Math.max(forgottenThrough, forgetting);
+    }
+
+    private void count(StoredQuery query, int sign) {
+        int standing = query.lastTick() > fixedThrough ? sign : 0;
+        load = load.plus(sign, standing, (long) standing * query.k());
+        withAnEnd += query.hasAnEnd() ? sign : 0;
+    }
+
+    /** This must come last, since it runs to the end of the bytes. */
     void write(ByteWriter out) {
-        if (encoded == null) {
-            encoded = encode();
-        }
-        out.raw(encoded, 0, encoded.length);
-    }
-
-    private byte[] encode() {
-        ByteWriter out = new ByteWriter(24 * byId.size());
+        out.signed(forgetting).signed(forgottenThrough);
         QueryCodec codec = new QueryCodec();
-        for (Life newest : byId.values()) {
-            ArrayDeque<Life> oldestFirst = new ArrayDeque<>();
-            for (Life life = newest; life != null; life = life.earlier) {
-                oldestFirst.push(life);
-            }
-            for (Life life : oldestFirst) {
-                codec.write(life.standing.query(), out);
-                out.unsigned(life.standing.firstTick())
-                        .signed(life.standing.lastTick())
-                        .unsigned(life.deleted ? 1 : 0);
-            }
-        }
-        return out.toArray();
+        byId.forEachIn(_ -> 0, query -> {
+            codec.write(query.query(), out);
+            out.unsigned(query.firstTick()).signed(query.lastTick()).unsigned(query.deleted() ? 1 : 0);
+        });
     }
 
-    static QueryTable read(ByteReader in) {
-        QueryTable table = new QueryTable();
+    static QueryTable read(ByteReader in, long fixedThrough) {
+        long forgetting = in.signed();
+        long forgottenThrough = in.signed();
+        return new QueryTable(readLives(in), fixedThrough, forgetting, forgottenThrough);
+    }
+
+    /** That format does not say what was forgotten, so any query that has ended may have been. */
+    static QueryTable readFormat2(ByteReader in, long fixedThrough) {
+        return new QueryTable(readLives(in), fixedThrough, NO_TICK, fixedThrough);
+    }
+
+    private static List<StoredQuery> readLives(ByteReader in) {
+        List<StoredQuery> all = new ArrayList<>();
         QueryCodec codec = new QueryCodec();
         while (in.hasMore()) {
-            Life life = table.insert(new StandingQuery(codec.read(in), in.unsigned(), in.signed()));
-            life.deleted = in.unsigned() == 1;
+            Query query = codec.read(in);
+            boolean sameId = !all.isEmpty() && all.getLast().id() == query.id();
+            int generation = sameId ? all.getLast().generation() + 1 : 0;
+            all.add(StoredQuery.of(query, generation, in.unsigned(), in.signed(), in.unsigned() == 1));
         }
-        return table;
+        return all;
     }
 }

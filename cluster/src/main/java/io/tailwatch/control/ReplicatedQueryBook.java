@@ -5,30 +5,50 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.net.Liveness;
 import java.util.List;
-import java.util.Optional;
+import java.util.Objects;
+import java.util.function.Supplier;
+import io.tailwatch.runtime.Platform;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** The queries, changed through the control group and read from this server's view. */
 public final class ReplicatedQueryBook implements QueryBook {
+    private static final int ENDED_AT_ONCE = 2000;
+
     private final Schedule schedule;
     private final Liveness liveness;
     private final Control control;
     private final ControlView view;
+    private final Supplier<QueryLimit> limit;
     private final SharedBarrier syncs;
+    private final Pauses pauses;
 
-    public ReplicatedQueryBook(Schedule schedule, Liveness liveness, Control control) {
+    public ReplicatedQueryBook(
+            Platform platform, Schedule schedule, Liveness liveness, Control control, Supplier<QueryLimit> limit) {
         this.schedule = schedule;
         this.liveness = liveness;
         this.control = control;
+        this.limit = limit;
         view = control.view();
-        syncs = new SharedBarrier(() -> control.submit(Command.NOTHING));
+        syncs = new SharedBarrier(control.loop(), () -> control.submit(Command.NOTHING));
+        pauses = new Pauses(platform.newLoop("pauses"), platform::nanos, () -> view.state().version());
     }
 
     @Override
-    public CompletableFuture<List<StandingQuery>> add(List<Query> queries) {
-        return control.commit(new Command.AddQueries(nowTick(), QueryCodec.encode(queries)))
+    public CompletableFuture<Long> version() {
+        return control.leadersVersion();
+    }
+
+    @Override
+    public OptionalLong versionBeforePause() {
+        return pauses.versionBefore();
+    }
+
+    @Override
+    public CompletableFuture<List<StandingQuery>> add(List<Query> queries, long unchangedSince) {
+        return control.commit(
+                        new Command.AddQueries(nowTick(), QueryCodec.encode(queries), unchangedSince, limit.get()))
                 .thenApply(reply -> IntStream.range(0, queries.size())
                         .mapToObj(
                                 i -> new StandingQuery(queries.get(i), reply.ticks()[2 * i], reply.ticks()[2 * i + 1]))
@@ -36,14 +56,32 @@ public final class ReplicatedQueryBook implements QueryBook {
     }
 
     @Override
-    public CompletableFuture<StandingQuery> end(long id) {
-        return control.commit(new Command.EndQuery(nowTick(), id)).thenApply(reply -> {
-            // One that ended long before is forgotten at once.
-            Query query = find(id).orElseThrow(
-                            () -> new ChangeException(ChangeException.Kind.NOT_FOUND, "there is no query " + id))
-                    .query();
-            return new StandingQuery(query, reply.ticks()[0], reply.ticks()[1]);
-        });
+    public CompletableFuture<StandingQuery> end(long id, long unchangedSince) {
+        return control.commit(new Command.EndQuery(nowTick(), id, unchangedSince))
+                .thenApply(reply -> Objects.requireNonNull(reply.lastEnded()));
+    }
+
+    @Override
+    public CompletableFuture<EndedFeed> endFeed(String feed, long unchangedSince) {
+        return endFeed(feed, unchangedSince, -1, 0);
+    }
+
+    /** A few at a time, so that a large feed holds up no other entry. */
+    private CompletableFuture<EndedFeed> endFeed(String feed, long unchangedSince, long afterId, long endedBefore) {
+        return control.commit(new Command.EndFeed(nowTick(), feed, afterId, ENDED_AT_ONCE, unchangedSince))
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        endedBefore == 0
+                                ? failure
+                                : new ChangeException(
+                                        ChangeException.Kind.UNKNOWN,
+                                        "only some of the feed's queries were ended; repeat the request")))
+                .thenCompose(reply -> {
+                    long ended = endedBefore + reply.ended();
+                    StandingQuery last = reply.lastEnded();
+                    return last == null || reply.ended() < ENDED_AT_ONCE
+                            ? CompletableFuture.completedFuture(new EndedFeed(ended, fixedThrough()))
+                            : endFeed(feed, unchangedSince, last.query().id(), ended);
+                });
     }
 
     private long nowTick() {
@@ -56,13 +94,23 @@ public final class ReplicatedQueryBook implements QueryBook {
     }
 
     @Override
-    public Optional<StandingQuery> find(long id) {
-        return view.readQueries(table -> table.find(id));
+    public List<StandingQuery> lives(long id) {
+        return view.state().queries().lives(id);
     }
 
     @Override
-    public List<StandingQuery> ofFeed(String feed, long tick) {
-        return view.readQueries(table -> table.ofFeed(feed, tick));
+    public List<StandingQuery> ofFeed(String feed, long tick, int limit) {
+        return view.state().queries().ofFeed(feed, tick, limit);
+    }
+
+    @Override
+    public QueryChanges changesAt(long tick) {
+        return view.state().queries().changesAt(tick);
+    }
+
+    @Override
+    public QueryLoad load() {
+        return view.queryLoad();
     }
 
     @Override

@@ -1,34 +1,58 @@
 package io.tailwatch.control;
 
+import io.tailwatch.runtime.Loop;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Lets a crowd of callers share a few passages of a barrier, each still begun after its callers asked. Thread-safe. */
+/** Lets a crowd of callers share a few passages of a barrier, each still begun after its callers asked. */
 final class SharedBarrier {
-    /** A passage that is stuck holds up the next for no longer than this. */
-    private static final long MAX_WAIT_MILLIS = 50;
-
+    private final Loop loop;
     private final Supplier<CompletableFuture<Void>> barrier;
-    private CompletableFuture<Void> latest = CompletableFuture.completedFuture(null);
-    private boolean latestHasBegun = true;
+    private final List<CompletableFuture<Void>> waiting = new ArrayList<>();
 
-    SharedBarrier(Supplier<CompletableFuture<Void>> barrier) {
+    /** The passage that the next waits for. One that is stuck loses this place after a moment. */
+    private @Nullable CompletableFuture<Void> ahead;
+
+    SharedBarrier(Loop loop, Supplier<CompletableFuture<Void>> barrier) {
+        this.loop = loop;
         this.barrier = barrier;
     }
 
-    synchronized CompletableFuture<Void> pass() {
-        if (latestHasBegun) {
-            latestHasBegun = false;
-            latest = latest.exceptionally(_ -> null)
-                    .completeOnTimeout(null, MAX_WAIT_MILLIS, TimeUnit.MILLISECONDS)
-                    .thenCompose(_ -> begin());
-        }
-        return latest.copy();
+    /** From any thread. */
+    CompletableFuture<Void> pass() {
+        CompletableFuture<Void> passed = new CompletableFuture<>();
+        loop.execute(() -> {
+            waiting.add(passed);
+            begin();
+        });
+        return passed;
     }
 
-    private synchronized CompletableFuture<Void> begin() {
-        latestHasBegun = true;
-        return barrier.get();
+    private void begin() {
+        if (ahead != null || waiting.isEmpty()) {
+            return;
+        }
+        List<CompletableFuture<Void>> callers = List.copyOf(waiting);
+        waiting.clear();
+        CompletableFuture<Void> passage = barrier.get();
+        ahead = passage;
+        Runnable makeWay = () -> {
+            if (passage.equals(ahead)) {
+                ahead = null;
+                begin();
+            }
+        };
+        loop.after(Timing.RECHECK, makeWay);
+        var _ = passage.whenCompleteAsync(
+                (_, failure) -> {
+                    makeWay.run();
+                    callers.forEach(caller -> {
+                        var _ = failure == null ? caller.complete(null) : caller.completeExceptionally(failure);
+                    });
+                },
+                loop);
     }
 }

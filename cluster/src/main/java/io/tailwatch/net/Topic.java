@@ -20,7 +20,8 @@ public enum Topic {
     RELAY_POSITIONS(false),
     ECHO(false),
     DETOUR(false),
-    BULK_DETOUR(true);
+    BULK_DETOUR(true),
+    CONTROL_SNAPSHOT(true);
 
     private final boolean bulk;
 

@@ -1,5 +1,6 @@
 package io.tailwatch.region;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import io.tailwatch.matching.Engine;
 import io.tailwatch.model.Query;
 import io.tailwatch.paths.Holding;
@@ -61,14 +62,14 @@ final class Homes implements PathSink {
 
     /** The queries at home now, with their riders' slots and centres. Neighbours are adjacent, to share caches. */
     List<Home> update(QuerySet wanted, Holding held, Workers workers) {
-        boolean changed = wanted != queries;
+        LongSet changed = wanted.ridersChangedSince(queries);
         queries = wanted;
         inCurveOrder.removeIf(home -> {
             if (removedSlots.get(home.slot)) {
                 home.slot = engine.slotOf(home.query.rider());
             }
             boolean left = home.slot == Engine.ABSENT
-                    || (changed && !wanted.ofRider(home.query.rider()).contains(home.query));
+                    || (changed.contains(home.query.rider()) && !wanted.ofRider(home.query.rider()).contains(home.query));
             if (left) {
                 byQuery.remove(home.query.id());
             }
@@ -79,11 +80,7 @@ final class Homes implements PathSink {
             // It may be on a new trip, with a new centre.
             adopt(rider, home -> home.centreEpoch = Long.MIN_VALUE);
         }
-        if (changed) {
-            for (long rider : wanted.riders()) {
-                adopt(rider, _ -> {});
-            }
-        }
+        changed.forEach(rider -> adopt(rider, _ -> {}));
         locate(held, workers);
         return inCurveOrder;
     }

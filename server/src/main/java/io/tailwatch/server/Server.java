@@ -1,5 +1,6 @@
 package io.tailwatch.server;
 
+import io.tailwatch.control.QueryLimit;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tailwatch.consensus.DataStamp;
@@ -94,7 +95,7 @@ public final class Server implements AutoCloseable {
         Liveness liveness = network.liveness();
 
         RatisGroups groups = own(new RatisGroups(config, self, data, peers, liveness));
-        Control control = own(new Control(config, peers, liveness, groups));
+        Control control = own(new Control(platform, config, peers, liveness, groups));
         controlGroup = control;
         ControlView view = control.view();
         view.onChange(() -> {
@@ -126,7 +127,7 @@ public final class Server implements AutoCloseable {
                         roads,
                         liveness,
                         log,
-                        new ReplicatedQueryBook(config.schedule(), liveness, control),
+                        new ReplicatedQueryBook(platform, config.schedule(), liveness, control, () -> QueryLimit.NONE),
                         new ResultCollector(
                                 peers, liveness, steering::newestTick, steering::requestBackfill, resultThreads),
                         () -> liveness.hasMajority()

@@ -78,6 +78,7 @@ final class Refusal extends RuntimeException {
         return switch (kind) {
             case CONFLICT -> 409;
             case NOT_FOUND -> 404;
+            case OVERTAKEN -> 412;
             case TOO_MANY -> 429;
             case UNAVAILABLE -> 503;
             case UNKNOWN -> 504;

@@ -46,12 +46,14 @@ final class Routes {
         }
         router.post("/v1/positions").handler(with(Right.POSITIONS, json(positions::post)));
         router.post("/v1/queries").handler(with(Right.QUERY, json(queries::post)));
+        router.get("/v1/queries/version").handler(with(Right.QUERY, json(_ -> queries.version())));
         router.put("/v1/queries/:id").handler(with(Right.QUERY, json(queries::put)));
         router.get("/v1/queries/:id").handler(with(Right.QUERY, json(queries::get)));
         router.delete("/v1/queries/:id").handler(with(Right.QUERY, json(queries::delete)));
         router.get("/v1/queries/:id/results").handler(with(Right.QUERY, results::ofQuery));
         router.get("/v1/feeds/:feed/results").handler(with(Right.QUERY, results::ofFeed));
         router.get("/v1/feeds/:feed/queries").handler(with(Right.QUERY, json(queries::ofFeed)));
+        router.delete("/v1/feeds/:feed/queries").handler(with(Right.QUERY, json(queries::deleteFeed)));
         router.get("/v1/vehicles/:id/path").handler(with(Right.QUERY, json(positions::path)));
         router.post("/v1/ticks/:tick/close").handler(with(Right.ADMIN, json(operator::closeTick)));
         router.post("/v1/members").handler(with(Right.ADMIN, json(operator::addMember)));

@@ -1,5 +1,17 @@
 package io.tailwatch.server.http;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import com.sun.management.ThreadMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.control.QueryBook.ChangeException.Kind;
@@ -73,6 +85,89 @@ class QueriesApiTest {
                         "the path names 7")
                 .forEach((body, cause) -> api.send("PUT", "/v1/queries/7", body).assertRefused(400, cause));
         api.send("PUT", "/v1/queries/x", "{'rider':5}").assertRefused(400, "query id");
+    }
+
+    @Test
+    void refusesWhatWouldBeSilentlyMisread() {
+        Map.of(
+                        "{'rider':5,'excludes':[9]}", "no field 'excludes'",
+                        "{'rider':5,'untilTick':9}", "no field 'untilTick'",
+                        "{'rider':5,'rider':6}", "Duplicate field 'rider'",
+                        "{'rider':[5]}", "rider must be",
+                        "{'rider':5,'k':2.5}", "k must be",
+                        "{'rider':5,'exclude':9}", "exclude must be",
+                        "{'rider':5}{'rider':6}", "more follows")
+                .forEach((body, cause) -> api.send("PUT", "/v1/queries/7", body).assertRefused(400, cause));
+        api.send("POST", "/v1/queries", "[{'query':7,'rider':5,'K':3}]").assertRefused(400, "index 0: a query has no field 'K'");
+        assertThat(api.cluster.book.find(7)).isEmpty();
+        api.send("PUT", "/v1/queries/7", "{'rider':5,'k':null,'feed':null,'exclude':null,'until_tick':null}")
+                .assertJson("{'query':7,'first_tick':0}");
+    }
+
+    @Test
+    void refusesMillisecondsInPlaceOfTicks() {
+        try (TestGateway wall = new TestGateway(Schedule.WALL)) {
+            wall.cluster.pass(1_790_000_000_000L - wall.cluster.nowMillis());
+            for (String field : List.of("from_tick", "until_tick")) {
+                wall.send("PUT", "/v1/queries/7", "{'rider':5,'" + field + "':1790000005000}")
+                        .assertRefused(400, field + " 1790000005000 is over a year after the current tick, 1790000000");
+            }
+            wall.send("PUT", "/v1/queries/7", "{'rider':5,'from_tick':1790600000,'until_tick':9007199254740991}")
+                    .assertJson("{'query':7,'first_tick':1790600000}");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', value = {"[|{},", "[{\"exclude\":[|1,", "[{\"rider\":[|{},", "[{\"feed\":\"|f", "[|{\"query\":1,\"rider\":1},"})
+    void aHugeBodyCostsNoMoreThanItsValidPart(String start, String repeated) {
+        byte[] body = (start + repeated.repeat(30_000_000 / repeated.length())).getBytes(StandardCharsets.UTF_8);
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+
+        assertThatThrownBy(() -> QueryParser.readMany(body)).isInstanceOf(Refusal.class);
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(body.length / 2);
+    }
+
+    @Test
+    void aChangeNamesTheClientsVersionOrElseTheNewest() {
+        api.get("/v1/queries/version").assertJson("{'version':40}");
+        api.send("PUT", "/v1/queries/7?unchanged_since=12", "{'rider':5}");
+        api.send("DELETE", "/v1/queries/7?unchanged_since=13", "");
+        api.send("PUT", "/v1/queries/7", "{'rider':5}");
+        api.send("DELETE", "/v1/feeds/default/queries", "").assertJson("{'ended':1,'last_tick':-1}");
+        assertThat(api.cluster.book.namedVersions).containsExactly(12L, 13L, 40L, 40L);
+
+        api.send("DELETE", "/v1/queries/7?unchanged_since=x", "").assertRefused(400, "unchanged_since");
+        api.cluster.book.failure = Kind.OVERTAKEN;
+        api.send("PUT", "/v1/queries/7?unchanged_since=12", "{'rider':5}").assertRefused(412, "planted");
+        api.send("PUT", "/v1/queries/7", "{'rider':5}").assertRefused(429, "at once");
+    }
+
+    @Test
+    void justAfterAPauseAChangeNamesTheVersionFromBeforeIt() {
+        api.cluster.book.versionBeforePause = OptionalLong.of(3);
+        api.send("PUT", "/v1/queries/7", "{'rider':5}").assertJson("{'query':7,'first_tick':0}");
+        api.cluster.book.failure = Kind.OVERTAKEN;
+        api.send("PUT", "/v1/queries/8", "{'rider':5}").assertRefused(503, "paused");
+        api.send("DELETE", "/v1/feeds/default/queries", "").assertRefused(503, "paused");
+        assertThat(api.cluster.book.namedVersions).containsExactly(3L, 3L);
+    }
+
+    @Test
+    void aChangeWhoseClientHasHungUpIsDropped() throws IOException {
+        api.cluster.book.version = new CompletableFuture<>();
+        URI server = api.uri("");
+        try (Socket socket = new Socket(server.getHost(), server.getPort())) {
+            socket.getOutputStream()
+                    .write("DELETE /v1/queries/7 HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+            TestGateway.await("it asks for the version", () -> api.cluster.book.version.getNumberOfDependents() > 0);
+            socket.shutdownOutput();
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        }
+        api.cluster.book.version.complete(41L);
+        TestGateway.await("it is refused", () -> api.parts.registry().scrape().contains("status=\"408\""));
+        assertThat(api.cluster.book.namedVersions).isEmpty();
     }
 
     @Test

@@ -1,0 +1,60 @@
+package io.tailwatch.client;
+
+import static io.tailwatch.client.FakeServer.options;
+import static io.tailwatch.client.FakeServer.reply;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tailwatch.model.Query;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class QueryChangeTest {
+    private final List<String> changes = new CopyOnWriteArrayList<>();
+
+    /** Gives versions from 41 up, and answers the changes with these statuses. */
+    private FakeServer answering(int... statuses) throws IOException {
+        AtomicInteger version = new AtomicInteger(40);
+        return new FakeServer((_, exchange) -> {
+            if (exchange.getRequestURI().getPath().equals("/v1/queries/version")) {
+                reply(exchange, 200, "{'version':" + version.incrementAndGet() + "}");
+            } else {
+                changes.add(exchange.getRequestMethod() + " " + exchange.getRequestURI());
+                boolean adds = exchange.getRequestMethod().equals("POST");
+                reply(exchange, statuses[changes.size() - 1], adds ? "[{'first_tick':3}]" : "{'last_tick':9}");
+            }
+        });
+    }
+
+    @Test
+    void everyCopyOfAChangeNamesTheVersionFromBeforeTheFirst() throws IOException, InterruptedException {
+        try (FakeServer server = answering(504, 200, 503, 200, 200);
+                TailwatchClient client = new TailwatchClient(options(server))) {
+            assertThat(client.endQuery(7)).isEqualTo(9);
+            assertThat(client.addQuery(Query.of(7, 5, 10)).firstTick()).isEqualTo(3);
+            assertThat(client.endFeed("app 1")).isEqualTo(9);
+        }
+        assertThat(changes)
+                .containsExactly(
+                        "DELETE /v1/queries/7?unchanged_since=41",
+                        "DELETE /v1/queries/7?unchanged_since=41",
+                        "POST /v1/queries?unchanged_since=42",
+                        "POST /v1/queries?unchanged_since=42",
+                        "DELETE /v1/feeds/app%201/queries?unchanged_since=43");
+    }
+
+    @Test
+    void anOvertakenChangeStartsAgainOnlyIfItCannotHaveTakenEffect() throws IOException, InterruptedException {
+        try (FakeServer server = answering(412, 200, 504, 412);
+                TailwatchClient client = new TailwatchClient(options(server))) {
+            assertThat(client.endQuery(7)).isEqualTo(9);
+            assertThatThrownBy(() -> client.endQuery(7)).hasMessageContaining("412");
+        }
+        assertThat(changes).map(change -> change.replaceAll(".*=", "")).containsExactly("41", "42", "43", "43");
+    }
+}

@@ -1,0 +1,89 @@
+package io.tailwatch.control;
+
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The version at which each query id was last changed, so that a change made before then can be turned away however
+ * late it comes. Only recent ones are listed; any other id counts as changed at the newest version forgotten. Immutable.
+ *
+ * @param forgotten the newest version that is no longer listed
+ */
+record RecentChanges(SortedTree<Change> byKey, SortedTree<Change> byAge, int size, long forgotten) {
+    /** The key is a query's id or a {@link #keyOf feed}. The tick is the newest that was fixed at the time. */
+    record Change(long key, long version, long tick) {}
+
+    /** Ticks can pass very quickly on the manual clock, so this many are kept however old. */
+    private static final int SPARE = 10_000;
+
+    /** Ticks can also stand still, so no more than this many are kept however young. */
+    private static final int MOST = 500_000;
+
+    private static final Comparator<Change> BY_KEY = (a, b) -> Long.compare(a.key(), b.key());
+    private static final Comparator<Change> BY_AGE =
+            (a, b) -> a.version() != b.version() ? Long.compare(a.version(), b.version()) : BY_KEY.compare(a, b);
+
+    static final RecentChanges NONE = of(List.of(), 0);
+
+    private static RecentChanges of(List<Change> changes, long forgotten) {
+        return new RecentChanges(
+                SortedTree.of(BY_KEY, changes), SortedTree.of(BY_AGE, changes), changes.size(), forgotten);
+    }
+
+    /** Negative, unlike any id. Two feeds with one key only make a concurrent change try again. */
+    static long keyOf(String feed) {
+        return Long.MIN_VALUE | feed.hashCode();
+    }
+
+    boolean changedSince(long key, long version) {
+        Change known = byKey.lastIn(change -> Long.compare(change.key(), key));
+        return (known == null ? forgotten : known.version()) > version;
+    }
+
+    RecentChanges with(Change latest) {
+        Change known = byKey.lastIn(change -> BY_KEY.compare(change, latest));
+        return new RecentChanges(
+                byKey.with(latest),
+                (known == null ? byAge : byAge.without(known)).with(latest),
+                known == null ? size + 1 : size,
+                forgotten);
+    }
+
+    RecentChanges forgettingBefore(long tick, int most) {
+        RecentChanges rest = this;
+        while (rest.size > Math.max(SPARE, size - most)) {
+            Change oldest = rest.byAge.first();
+            if (oldest == null || (oldest.tick() >= tick && rest.size <= MOST)) {
+                break;
+            }
+            rest = new RecentChanges(
+                    rest.byKey.without(oldest), rest.byAge.without(oldest), rest.size - 1, oldest.version());
+        }
+        return rest;
+    }
+
+    void write(ByteWriter out) {
+        out.unsigned(forgotten).unsigned(size);
+        Change[] last = {new Change(0, 0, 0)};
+        byAge.forEachIn(_ -> 0, change -> {
+            out.signed(change.key() - last[0].key())
+                    .signed(change.version() - last[0].version())
+                    .signed(change.tick() - last[0].tick());
+            last[0] = change;
+        });
+    }
+
+    static RecentChanges read(ByteReader in) {
+        long forgotten = in.unsigned();
+        List<Change> changes = new ArrayList<>();
+        Change last = new Change(0, 0, 0);
+        for (int left = in.unsignedInt(); left > 0; left--) {
+            last = new Change(last.key() + in.signed(), last.version() + in.signed(), last.tick() + in.signed());
+            changes.add(last);
+        }
+        return of(changes, forgotten);
+    }
+}

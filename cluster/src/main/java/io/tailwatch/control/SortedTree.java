@@ -1,0 +1,165 @@
+package io.tailwatch.control;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable sorted set: a B+ tree in which a change copies one path and shares the rest. Its arrays have no spare
+ * room, so an item costs little more than one reference, and thin nodes need no merging.
+ */
+final class SortedTree<T> {
+    private static final int MAX_WIDTH = 48;
+    private static final Node EMPTY = new Node(new Object[0], null);
+
+    /** A leaf holds items. Any other node holds the first item of each child. */
+    private record Node(Object[] items, Node @Nullable [] children) {
+        static Node over(Node[] children) {
+            return new Node(firstsOf(children), children);
+        }
+
+        Node slice(int from, int to) {
+            return new Node(
+                    Arrays.copyOfRange(items, from, to),
+                    children == null ? null : Arrays.copyOfRange(children, from, to));
+        }
+
+        /** None if it is empty, and several if it is too wide. */
+        Node[] parts() {
+            if (items.length > 0 && items.length <= MAX_WIDTH) {
+                return new Node[] {this};
+            }
+            Node[] parts = new Node[Math.ceilDiv(items.length, MAX_WIDTH)];
+            long length = items.length;
+            Arrays.setAll(parts, i -> slice((int) (length * i / parts.length), (int) (length * (i + 1) / parts.length)));
+            return parts;
+        }
+    }
+
+    private final Comparator<T> order;
+    private final Node root;
+
+    private SortedTree(Comparator<T> order, Node top) {
+        this.order = order;
+        Node node = top;
+        while (node.items().length > MAX_WIDTH) {
+            node = Node.over(node.parts());
+        }
+        while (node.children() != null && node.children().length == 1) {
+            node = node.children()[0];
+        }
+        root = node.items().length == 0 ? EMPTY : node;
+    }
+
+    /** No two of the items may be equal in this order. */
+    static <T> SortedTree<T> of(Comparator<T> order, List<T> items) {
+        List<T> sorted = new ArrayList<>(items);
+        sorted.sort(order);
+        return new SortedTree<>(order, new Node(sorted.toArray(), null));
+    }
+
+    /** The item takes the place of one that is equal in order. */
+    SortedTree<T> with(T item) {
+        return new SortedTree<>(order, changed(root, item, new Object[] {item}));
+    }
+
+    SortedTree<T> without(T item) {
+        return new SortedTree<>(order, changed(root, item, EMPTY.items()));
+    }
+
+    @Nullable
+    T first() {
+        return root == EMPTY ? null : itemOf(root, 0);
+    }
+
+    /** The last item in a range. A range gives each item a sign: negative before it, 0 within and positive after. */
+    @Nullable
+    T lastIn(ToIntFunction<T> range) {
+        for (Node node = root; ; ) {
+            int at = countBelow(node, range, 1) - 1;
+            if (at < 0) {
+                return null;
+            }
+            if (node.children() == null) {
+                return range.applyAsInt(itemOf(node, at)) == 0 ? itemOf(node, at) : null;
+            }
+            node = node.children()[at];
+        }
+    }
+
+    void forEachIn(ToIntFunction<T> range, Consumer<T> visitor) {
+        scan(range, item -> {
+            visitor.accept(item);
+            return true;
+        });
+    }
+
+    /** Visits a range in order, for as long as the visitor returns true. */
+    void scan(ToIntFunction<T> range, Predicate<T> visitor) {
+        scan(root, range, visitor);
+    }
+
+    private boolean scan(Node node, ToIntFunction<T> range, Predicate<T> visitor) {
+        Node[] children = node.children();
+        int before = countBelow(node, range, 0);
+        for (int at = children == null ? before : Math.max(0, before - 1); at < node.items().length; at++) {
+            T item = itemOf(node, at);
+            if (range.applyAsInt(item) > 0
+                    || !(children == null ? visitor.test(item) : scan(children[at], range, visitor))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private int countBelow(Node node, ToIntFunction<T> range, int sign) {
+        int low = 0;
+        for (int high = node.items().length; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (range.applyAsInt(itemOf(node, middle)) < sign) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    private Node changed(Node node, T key, Object[] replacement) {
+        int notAfter = countBelow(node, item -> order.compare(item, key), 1);
+        Node[] children = node.children();
+        if (children == null) {
+            boolean found = notAfter > 0 && order.compare(itemOf(node, notAfter - 1), key) == 0;
+            return new Node(spliced(node.items(), found ? notAfter - 1 : notAfter, notAfter, replacement), null);
+        }
+        int at = Math.max(0, notAfter - 1);
+        Node[] parts = changed(children[at], key, replacement).parts();
+        boolean sameFirst = parts.length == 1 && parts[0].items()[0] == node.items()[at];
+        return new Node(
+                sameFirst ? node.items() : spliced(node.items(), at, at + 1, firstsOf(parts)),
+                spliced(children, at, at + 1, parts));
+    }
+
+    private static Object[] firstsOf(Node[] nodes) {
+        Object[] firsts = new Object[nodes.length];
+        Arrays.setAll(firsts, i -> nodes[i].items()[0]);
+        return firsts;
+    }
+
+    private static <E> E[] spliced(E[] array, int from, int to, E[] replacement) {
+        E[] result = Arrays.copyOf(array, array.length - (to - from) + replacement.length);
+        System.arraycopy(replacement, 0, result, from, replacement.length);
+        System.arraycopy(array, to, result, from + replacement.length, array.length - to);
+        return result;
+    }
+
+    @SuppressWarnings("unchecked")
+    private T itemOf(Node node, int at) {
+        return (T) node.items()[at];
+    }
+}

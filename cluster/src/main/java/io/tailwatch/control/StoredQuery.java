@@ -1,0 +1,71 @@
+package io.tailwatch.control;
+
+import io.tailwatch.model.Query;
+import io.tailwatch.model.StandingQuery;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * One life of a query id, flattened into a single object because every server holds every one.
+ *
+ * @param generation orders the lives of one id
+ * @param deleted its id is free again, though its own ticks are still served
+ */
+record StoredQuery(
+        long id,
+        int generation,
+        long rider,
+        byte k,
+        String feed,
+        long[] exclude,
+        long fromTick,
+        long untilTick,
+        long firstTick,
+        long lastTick,
+        boolean deleted) {
+    private static final long[] NOBODY = {};
+
+    static StoredQuery of(Query query, int generation, long firstTick, long lastTick, boolean deleted) {
+        return new StoredQuery(
+                query.id(),
+                generation,
+                query.rider(),
+                (byte) query.k(),
+                query.feed(),
+                query.exclude().isEmpty()
+                        ? NOBODY
+                        : query.exclude().stream().mapToLong(Long::longValue).toArray(),
+                query.fromTick(),
+                query.untilTick(),
+                firstTick,
+                lastTick,
+                deleted);
+    }
+
+    StoredQuery deletedAfter(long tick) {
+        return new StoredQuery(
+                id, generation, rider, k, feed, exclude, fromTick, untilTick, firstTick, Math.min(lastTick, tick), true);
+    }
+
+    Query query() {
+        List<Long> excluded =
+                exclude.length == 0 ? List.of() : Arrays.stream(exclude).boxed().toList();
+        return new Query(id, rider, k, feed, excluded, fromTick, untilTick);
+    }
+
+    StandingQuery standing() {
+        return new StandingQuery(query(), firstTick, lastTick);
+    }
+
+    boolean covers(long tick) {
+        return firstTick <= tick && tick <= lastTick;
+    }
+
+    boolean hasTicks() {
+        return firstTick <= lastTick;
+    }
+
+    boolean hasAnEnd() {
+        return lastTick != Query.FOREVER;
+    }
+}

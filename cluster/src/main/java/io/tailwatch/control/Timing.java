@@ -1,0 +1,23 @@
+package io.tailwatch.control;
+
+import java.time.Duration;
+
+/** Every duration of this package. None depends on the tick's length: they are about elections and round trips. */
+final class Timing {
+    /** How often a wait looks whether the leader, or the majority, is still there. Well below an election. */
+    static final Duration RECHECK = Duration.ofMillis(25);
+
+    /** Long enough for an election, short enough that a server without a majority refuses in time. */
+    static final Duration FIND_LEADER = Duration.ofMillis(1500);
+
+    /** For a server that seems to be up. A voter with no news says so after half of this. */
+    static final Duration CALL = Duration.ofSeconds(5);
+
+    /** A snapshot of the largest table takes seconds to encode and to send. */
+    static final Duration SNAPSHOT = Duration.ofSeconds(60);
+
+    /** A process that stands still for this long may find requests that clients have repeated elsewhere. */
+    static final Duration PAUSE = Duration.ofMillis(200);
+
+    private Timing() {}
+}

@@ -1,0 +1,145 @@
+package io.tailwatch.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tailwatch.consensus.Machine;
+import io.tailwatch.control.QueryBook.ChangeException;
+import io.tailwatch.control.QueryBook.ChangeException.Kind;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.StandingQuery;
+import io.tailwatch.model.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class ControlTest {
+    private final SimulatedControl cluster = new SimulatedControl();
+    private final SimulatedControl.Server voter = cluster.servers.get(1);
+    private final SimulatedControl.Server follower = cluster.servers.get(3);
+
+    private CompletableFuture<List<StandingQuery>> add(SimulatedControl.Server server, Query... queries) {
+        return server.book.version().thenCompose(since -> server.book.add(List.of(queries), since));
+    }
+
+    private CompletableFuture<StandingQuery> end(SimulatedControl.Server server, long id) {
+        return server.book.version().thenCompose(since -> server.book.end(id, since));
+    }
+
+    private static Query[] feed(String name, long from, int count) {
+        return LongStream.range(from, from + count)
+                .mapToObj(id -> new Query(id, id, 10, name, List.of(), Query.AT_ONCE, Query.FOREVER))
+                .toArray(Query[]::new);
+    }
+
+    private void assertFails(CompletableFuture<?> change, Kind kind) {
+        assertThatThrownBy(() -> cluster.await(change))
+                .cause()
+                .isInstanceOfSatisfying(ChangeException.class, cause -> assertThat(cause.kind()).isEqualTo(kind));
+    }
+
+    @Test
+    void aViewGoesOnAfterAListenerThrows() {
+        follower.control.view().onChange(() -> {
+            throw new IllegalStateException("planted");
+        });
+        for (long tick = 2000; tick < 2003; tick++) {
+            cluster.await(voter.control.submit(new Command.Fix(tick)));
+            cluster.await(follower.book.whenFixed(tick));
+        }
+        assertThat(follower.book.fixedThrough()).isEqualTo(2002);
+    }
+
+    @Test
+    void aViewThatCannotApplyAnEntryRecoversFromASnapshot() {
+        cluster.await(add(follower, Query.of(1, 5, 10)));
+        follower.damageNews = _ -> new ByteWriter(0).unsigned(ControlNews.ENTRIES).text("{").toArray();
+        cluster.await(add(follower, Query.of(2, 5, 10)));
+        follower.damageNews = UnaryOperator.identity();
+        cluster.await(add(follower, Query.of(3, 5, 10)));
+
+        assertThat(follower.book.load()).isEqualTo(new QueryLoad(3, 3, 30));
+    }
+
+    @Test
+    void changesAndViewsMoveToANewLeader() {
+        cluster.await(add(follower, Query.of(1, 5, 10)));
+        cluster.servers.getFirst().up = false;
+        CompletableFuture<?> change = add(follower, Query.of(2, 5, 10));
+        cluster.advanceMillis(700);
+        cluster.leader = 2;
+        cluster.advanceMillis(100);
+
+        assertThat(change).isCompleted();
+        assertThat(follower.book.find(2)).isPresent();
+    }
+
+    @Test
+    void aChangeThatWasNeverSentIsUnavailableAndOneThatWasIsUnknown() {
+        follower.heldProposals = new ArrayList<>();
+        CompletableFuture<?> sent = add(follower, Query.of(1, 5, 10));
+        cluster.advanceMillis(100);
+        follower.up = false;
+
+        assertFails(sent, Kind.UNKNOWN);
+        assertFails(add(follower, Query.of(2, 5, 10)), Kind.UNAVAILABLE);
+    }
+
+    @Test
+    void anEntryThatIsHeldUpBetweenServersUndoesNothing() {
+        cluster.await(add(voter, Query.of(7, 5, 10)));
+        follower.heldProposals = new ArrayList<>();
+        assertFails(end(follower, 7), Kind.UNKNOWN);
+        StandingQuery ended = cluster.await(end(voter, 7));
+        StandingQuery next = cluster.await(add(voter, Query.of(7, 6, 10))).getFirst();
+
+        follower.heldProposals.forEach(Runnable::run);
+        cluster.advanceMillis(100);
+
+        assertThat(follower.book.lives(7)).containsExactly(ended, next);
+        assertThat(follower.book.find(7, ended.lastTick())).contains(ended);
+        assertThat(follower.book.find(7, ended.lastTick() + 1)).contains(next);
+    }
+
+    @Test
+    void aLargeFeedEndsInOneCallAndOtherFeedsStay() {
+        cluster.await(add(voter, feed("app", 0, 6000)));
+        cluster.await(add(voter, feed("app-2", 6000, 10)));
+        long since = cluster.await(follower.book.version());
+        cluster.await(add(voter, feed("app", 7000, 1)));
+
+        assertThat(cluster.await(follower.book.endFeed("app", since)).ended()).isEqualTo(6000);
+        assertThat(follower.book.load().standing()).isEqualTo(11);
+    }
+
+    @Test
+    void entriesAreAppliedWhileACheckpointIsEncoded() {
+        cluster.await(add(voter, feed("app", 0, 6000)));
+        Machine machine = cluster.voter(0);
+        assertThat(machine.checkpoint()).isEmpty();
+        cluster.await(end(voter, 5));
+
+        Machine.Checkpoint checkpoint = machine.checkpoint().orElseThrow();
+        assertThat(checkpoint.index()).isEqualTo(1);
+        assertThat(ControlState.restore(checkpoint.state(), false).queries().load().standing()).isEqualTo(6000);
+        cluster.advanceMillis(100);
+        assertThat(machine.checkpoint()).as("after one small change").isEmpty();
+    }
+
+    @Test
+    void aCrowdOfReadersSharesOneEntryThatBeginsAfterItAsked() {
+        cluster.await(follower.book.sync());
+        CompletableFuture<Void> first = follower.book.sync();
+        cluster.advanceMillis(1);
+        List<CompletableFuture<Void>> crowd =
+                LongStream.range(0, 100).mapToObj(_ -> follower.book.sync()).toList();
+        cluster.await(first);
+        assertThat(crowd).noneMatch(CompletableFuture::isDone);
+
+        crowd.forEach(cluster::await);
+        assertThat(cluster.await(follower.book.version())).isEqualTo(3);
+    }
+}

@@ -1,0 +1,57 @@
+package io.tailwatch.control;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.model.Schedule;
+import io.tailwatch.model.wire.Json;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The files were written by c7d8627: a log with every kind of entry and its reply, checkpoints, and what then stood. */
+class ReleasedFormatsTest {
+    private static byte[] read(String name) throws IOException {
+        try (InputStream in = ReleasedFormatsTest.class.getResourceAsStream("/control/" + name)) {
+            return in.readAllBytes();
+        }
+    }
+
+    private static List<String> lines(String name) throws IOException {
+        return new String(read(name), UTF_8).lines().toList();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 80, 160})
+    void aCheckpointAndTheEntriesAfterItMeanWhatTheyDid(int checkpointed) throws IOException {
+        AppliedLog log = new AppliedLog(Schedule.WALL);
+        if (checkpointed > 0) {
+            log.state = ControlState.restore(read("checkpoint-2-after-" + checkpointed), false);
+        }
+        for (String line : lines("entries-1.tsv").subList(checkpointed, 160)) {
+            String[] entryAndReply = line.split("\t", -1);
+            CommandReply reply = log.apply(entryAndReply[0].getBytes(UTF_8));
+            long[] ticks = reply.lastEnded() == null
+                    ? reply.ticks()
+                    : new long[] {reply.lastEnded().firstTick(), reply.lastEnded().lastTick()};
+            assertThat(reply.refusal() + Arrays.toString(ticks)).as(line).isEqualTo(entryAndReply[1]);
+        }
+
+        ControlState released = ControlState.restore(read("checkpoint-2-after-160"), false);
+        long fixed = released.layout().fixedThrough();
+        for (AppliedLog either : List.of(log, log.restored())) {
+            assertThat(either.state.version()).isEqualTo(160);
+            assertThat(either.state.layout()).isEqualTo(released.layout());
+            assertThat(either.state.queries().load()).isEqualTo(released.queries().load());
+            assertThat(LongStream.of(fixed - 30, fixed - 10, fixed + 1)
+                            .boxed()
+                            .flatMap(tick -> either.at(tick).stream()
+                                    .map(query -> tick + "\t" + new String(Json.write(query), UTF_8))))
+                    .containsExactlyElementsOf(lines("queries-after-160.tsv"));
+        }
+    }
+}
