@@ -1,8 +1,5 @@
 package io.tailwatch.client;
 
-import java.util.OptionalLong;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateException;
 import io.tailwatch.model.BadInputException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,8 +11,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.util.OptionalLong;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManagerFactory;

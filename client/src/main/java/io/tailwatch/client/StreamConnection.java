@@ -1,11 +1,11 @@
 package io.tailwatch.client;
 
-import java.util.OptionalLong;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.util.OptionalLong;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +19,8 @@ final class StreamConnection implements AutoCloseable {
     private final int status;
 
     /** Sends the request, and waits for the reply's status. */
-    StreamConnection(URI target, String accept, OptionalLong lastEventId, @Nullable String token, SSLSocketFactory tls) throws IOException {
+    StreamConnection(URI target, String accept, OptionalLong lastEventId, @Nullable String token, SSLSocketFactory tls)
+            throws IOException {
         connection = (HttpURLConnection) target.toURL().openConnection();
         if (connection instanceof HttpsURLConnection secure) {
             secure.setSSLSocketFactory(tls);

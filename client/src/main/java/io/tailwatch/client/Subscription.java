@@ -1,6 +1,5 @@
 package io.tailwatch.client;
 
-import java.util.OptionalLong;
 import io.tailwatch.model.FeedEvent;
 import java.io.EOFException;
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
@@ -259,7 +259,8 @@ public final class Subscription implements AutoCloseable {
         private StreamConnection ask() throws IOException {
             try {
                 admitted(this);
-                return router.http.open(endpoint.url.resolve(target), EventReader.mediaType(router.options.json()), lastEventId);
+                return router.http.open(
+                        endpoint.url.resolve(target), EventReader.mediaType(router.options.json()), lastEventId);
             } finally {
                 endpoint.openings.leave();
             }

@@ -117,8 +117,7 @@ public final class TailwatchClient implements AutoCloseable {
 
     /** Follows all queries of a feed over these ticks, both inclusive. The last may be {@link Query#FOREVER}. */
     public Subscription subscribeToFeed(String feed, long fromTick, long untilTick, ResultListener listener) {
-        return supervised(
-                new Subscription(router, pathOf(feed) + "/results", fromTick, untilTick, true, listener));
+        return supervised(new Subscription(router, pathOf(feed) + "/results", fromTick, untilTick, true, listener));
     }
 
     private Subscription supervised(Subscription subscription) {

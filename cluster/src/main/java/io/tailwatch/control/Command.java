@@ -25,8 +25,11 @@ public sealed interface Command {
     Command NOTHING = new Fix(-1);
 
     /** The queries are in {@link QueryCodec} form. The wall clock's tick, or -1, is fixed first. */
-    record AddQueries(long nowTick, byte[] queries, @Nullable Long unchangedSince, @Nullable QueryLimit limit)
-            implements Command {}
+    record AddQueries(
+            long nowTick,
+            byte[] queries,
+            @Nullable Long unchangedSince,
+            @Nullable QueryLimit limit) implements Command {}
 
     record EndQuery(long nowTick, long id, @Nullable Long unchangedSince) implements Command {}
 

@@ -51,8 +51,8 @@ final class ControlNews {
         here.peers()
                 .serve(
                         Topic.CONTROL_SNAPSHOT,
-                        (_, _) -> CompletableFuture.supplyAsync(this::snapshot, here.loop())
-                                .thenCompose(encoded -> encoded));
+                        (_, request) -> CompletableFuture.completedFuture(request)
+                                .thenComposeAsync(_ -> snapshot(), here.loop()));
         here.loop().every(Timing.CALL.dividedBy(2), this::answerAll);
     }
 

@@ -60,9 +60,8 @@ record ControlState(
         }
         long version = in.unsigned();
         Layout layout = Json.read(in.block(), Layout.class);
-        List<Long> recentlyFixed = LongStream.range(0, in.unsignedInt())
-                .mapToObj(_ -> in.signed())
-                .toList();
+        List<Long> recentlyFixed =
+                LongStream.range(0, in.unsignedInt()).mapToObj(_ -> in.signed()).toList();
         RecentChanges changes = format == FORMAT ? RecentChanges.read(in) : RecentChanges.NONE;
         QueryTable queries = format == FORMAT
                 ? QueryTable.read(in, layout.fixedThrough())

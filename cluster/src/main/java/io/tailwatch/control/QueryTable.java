@@ -32,7 +32,8 @@ final class QueryTable implements QuerySet.History {
     private static final Comparator<StoredQuery> BY_ID =
             (a, b) -> a.id() != b.id() ? Long.compare(a.id(), b.id()) : Integer.compare(a.generation(), b.generation());
     private static final Comparator<StoredQuery> BY_FEED = (a, b) -> thenById(compareFeeds(a.feed(), b.feed()), a, b);
-    private static final Comparator<StoredQuery> BY_RIDER = (a, b) -> thenById(Long.compare(a.rider(), b.rider()), a, b);
+    private static final Comparator<StoredQuery> BY_RIDER =
+            (a, b) -> thenById(Long.compare(a.rider(), b.rider()), a, b);
     private static final Comparator<StoredQuery> BY_START =
             (a, b) -> thenById(Long.compare(a.firstTick(), b.firstTick()), a, b);
     private static final Comparator<StoredQuery> BY_END =

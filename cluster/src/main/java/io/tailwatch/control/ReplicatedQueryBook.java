@@ -4,12 +4,12 @@ import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.net.Liveness;
+import io.tailwatch.runtime.Platform;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Supplier;
-import io.tailwatch.runtime.Platform;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** The queries, changed through the control group and read from this server's view. */
@@ -32,7 +32,8 @@ public final class ReplicatedQueryBook implements QueryBook {
         this.limit = limit;
         view = control.view();
         syncs = new SharedBarrier(control.loop(), () -> control.submit(Command.NOTHING));
-        pauses = new Pauses(platform.newLoop("pauses"), platform::nanos, () -> view.state().version());
+        pauses = new Pauses(
+                platform.newLoop("pauses"), platform::nanos, () -> view.state().version());
     }
 
     @Override

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Lets a crowd of callers share a few passages of a barrier, each still begun after its callers asked. */
 final class SharedBarrier {
@@ -13,8 +12,10 @@ final class SharedBarrier {
     private final Supplier<CompletableFuture<Void>> barrier;
     private final List<CompletableFuture<Void>> waiting = new ArrayList<>();
 
-    /** The passage that the next waits for. One that is stuck loses this place after a moment. */
-    private @Nullable CompletableFuture<Void> ahead;
+    private long begun;
+
+    /** Whether the next passage waits for the newest. One that is stuck is waited for only a moment. */
+    private boolean blocked;
 
     SharedBarrier(Loop loop, Supplier<CompletableFuture<Void>> barrier) {
         this.loop = loop;
@@ -32,16 +33,17 @@ final class SharedBarrier {
     }
 
     private void begin() {
-        if (ahead != null || waiting.isEmpty()) {
+        if (blocked || waiting.isEmpty()) {
             return;
         }
         List<CompletableFuture<Void>> callers = List.copyOf(waiting);
         waiting.clear();
         CompletableFuture<Void> passage = barrier.get();
-        ahead = passage;
+        long number = ++begun;
+        blocked = true;
         Runnable makeWay = () -> {
-            if (passage.equals(ahead)) {
-                ahead = null;
+            if (number == begun) {
+                blocked = false;
                 begin();
             }
         };

@@ -36,7 +36,8 @@ final class SortedTree<T> {
             }
             Node[] parts = new Node[Math.ceilDiv(items.length, MAX_WIDTH)];
             long length = items.length;
-            Arrays.setAll(parts, i -> slice((int) (length * i / parts.length), (int) (length * (i + 1) / parts.length)));
+            Arrays.setAll(
+                    parts, i -> slice((int) (length * i / parts.length), (int) (length * (i + 1) / parts.length)));
             return parts;
         }
     }
@@ -74,7 +75,7 @@ final class SortedTree<T> {
 
     @Nullable
     T first() {
-        return root == EMPTY ? null : itemOf(root, 0);
+        return root.items().length == 0 ? null : itemOf(root, 0);
     }
 
     /** The last item in a range. A range gives each item a sign: negative before it, 0 within and positive after. */
@@ -130,6 +131,7 @@ final class SortedTree<T> {
         return low;
     }
 
+    @SuppressWarnings("ReferenceEquality")
     private Node changed(Node node, T key, Object[] replacement) {
         int notAfter = countBelow(node, item -> order.compare(item, key), 1);
         Node[] children = node.children();

@@ -44,7 +44,17 @@ record StoredQuery(
 
     StoredQuery deletedAfter(long tick) {
         return new StoredQuery(
-                id, generation, rider, k, feed, exclude, fromTick, untilTick, firstTick, Math.min(lastTick, tick), true);
+                id,
+                generation,
+                rider,
+                k,
+                feed,
+                exclude,
+                fromTick,
+                untilTick,
+                firstTick,
+                Math.min(lastTick, tick),
+                true);
     }
 
     Query query() {

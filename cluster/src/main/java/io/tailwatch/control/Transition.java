@@ -8,10 +8,10 @@ import io.tailwatch.model.wire.Json;
 import io.tailwatch.net.Member;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import java.util.stream.Stream;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -181,7 +181,8 @@ final class Transition {
         if (query == null) {
             throw new ChangeException(Kind.NOT_FOUND, "there is no query " + id);
         }
-        return CommandReply.ended(version, 1, Objects.requireNonNull(queries.newest(id)).standing());
+        return CommandReply.ended(
+                version, 1, Objects.requireNonNull(queries.newest(id)).standing());
     }
 
     private CommandReply end(Command.EndFeed command) {

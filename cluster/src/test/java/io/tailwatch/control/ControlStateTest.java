@@ -1,18 +1,15 @@
 package io.tailwatch.control;
 
-import io.tailwatch.model.StandingQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.control.QueryBook.ChangeException.Kind;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
-import io.tailwatch.net.ClusterConfig;
-import io.tailwatch.net.Member;
 import io.tailwatch.paths.RegionMap;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -22,7 +19,8 @@ class ControlStateTest {
     }
 
     private static void fillTheSpareRoom(AppliedLog log, long tick) {
-        log.add(-1,
+        log.add(
+                -1,
                 LongStream.range(0, QueryTable.SPARE_ENDED)
                         .mapToObj(i -> from(1000 + i, tick, tick))
                         .toArray(Query[]::new));
@@ -75,7 +73,9 @@ class ControlStateTest {
                 .mapToObj(i ->
                         new Query(huge - i, huge, Query.MAX_K, "f".repeat(Query.MAX_FEED_BYTES), exclude, huge, huge))
                 .toList();
-        assertThat(Json.write(new Command.AddQueries(huge, QueryCodec.encode(queries), huge, new QueryLimit(huge, huge, huge))).length)
+        assertThat(Json.write(new Command.AddQueries(
+                                huge, QueryCodec.encode(queries), huge, new QueryLimit(huge, huge, huge)))
+                        .length)
                 .isLessThan(Groups.MAX_ENTRY_BYTES - 1024);
     }
 
@@ -116,11 +116,9 @@ class ControlStateTest {
         AppliedLog log = new AppliedLog(Schedule.MANUAL);
         log.apply(new Command.Name(40));
         log.apply(new Command.Name(10));
-        assertThat(log.add(-1, Query.of(1, 5, 10), from(2, 20, 90)).ticks())
-                .containsExactly(40, Query.FOREVER, 20, 90);
+        assertThat(log.add(-1, Query.of(1, 5, 10), from(2, 20, 90)).ticks()).containsExactly(40, Query.FOREVER, 20, 90);
         log.apply(new Command.Fix(45));
-        assertThat(log.add(-1, Query.of(3, 5, 10), from(4, 20, 90)).ticks())
-                .containsExactly(46, Query.FOREVER, 46, 90);
+        assertThat(log.add(-1, Query.of(3, 5, 10), from(4, 20, 90)).ticks()).containsExactly(46, Query.FOREVER, 46, 90);
     }
 
     @Test

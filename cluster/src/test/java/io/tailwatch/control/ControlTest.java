@@ -38,7 +38,8 @@ class ControlTest {
     private void assertFails(CompletableFuture<?> change, Kind kind) {
         assertThatThrownBy(() -> cluster.await(change))
                 .cause()
-                .isInstanceOfSatisfying(ChangeException.class, cause -> assertThat(cause.kind()).isEqualTo(kind));
+                .isInstanceOfSatisfying(
+                        ChangeException.class, cause -> assertThat(cause.kind()).isEqualTo(kind));
     }
 
     @Test
@@ -56,7 +57,8 @@ class ControlTest {
     @Test
     void aViewThatCannotApplyAnEntryRecoversFromASnapshot() {
         cluster.await(add(follower, Query.of(1, 5, 10)));
-        follower.damageNews = _ -> new ByteWriter(0).unsigned(ControlNews.ENTRIES).text("{").toArray();
+        follower.damageNews =
+                _ -> new ByteWriter(0).unsigned(ControlNews.ENTRIES).text("{").toArray();
         cluster.await(add(follower, Query.of(2, 5, 10)));
         follower.damageNews = UnaryOperator.identity();
         cluster.await(add(follower, Query.of(3, 5, 10)));
@@ -124,7 +126,11 @@ class ControlTest {
 
         Machine.Checkpoint checkpoint = machine.checkpoint().orElseThrow();
         assertThat(checkpoint.index()).isEqualTo(1);
-        assertThat(ControlState.restore(checkpoint.state(), false).queries().load().standing()).isEqualTo(6000);
+        assertThat(ControlState.restore(checkpoint.state(), false)
+                        .queries()
+                        .load()
+                        .standing())
+                .isEqualTo(6000);
         cluster.advanceMillis(100);
         assertThat(machine.checkpoint()).as("after one small change").isEmpty();
     }

@@ -37,9 +37,11 @@ class DelayedChangeTest {
 
         for (long tick = 101; tick < 400; tick++) {
             long now = tick;
-            log.add(now, LongStream.range(100 * now, 100 * now + 100)
-                    .mapToObj(id -> new Query(id, 1, 1, "brief", List.of(), now + 1, now + 1))
-                    .toArray(Query[]::new));
+            log.add(
+                    now,
+                    LongStream.range(100 * now, 100 * now + 100)
+                            .mapToObj(id -> new Query(id, 1, 1, "brief", List.of(), now + 1, now + 1))
+                            .toArray(Query[]::new));
         }
         assertThat(log.state.queries().lives(7)).isEmpty();
         assertThat(log.state.changes().size()).isLessThan(13_000);

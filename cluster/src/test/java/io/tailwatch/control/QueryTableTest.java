@@ -35,7 +35,8 @@ class QueryTableTest {
                 long id = random.nextInt(ids);
                 long from = random.nextBoolean() ? Query.AT_ONCE : tick + random.nextInt(5);
                 long until = random.nextBoolean() ? Query.FOREVER : tick + 4 + random.nextInt(5);
-                Query query = new Query(id, random.nextInt(40), 1 + random.nextInt(100), "f" + id % 3, List.of(), from, until);
+                Query query = new Query(
+                        id, random.nextInt(40), 1 + random.nextInt(100), "f" + id % 3, List.of(), from, until);
                 log.apply(
                         random.nextInt(50) == 0
                                 ? log.endingFeed(tick, query.feed())
@@ -46,24 +47,37 @@ class QueryTableTest {
                     .boxed()
                     .flatMap(id -> table.lives(id).stream())
                     .toList();
-            List<StandingQuery> covering = lives.stream().filter(life -> life.covers(tick)).toList();
-            List<StandingQuery> standing = lives.stream().filter(life -> life.lastTick() > tick).toList();
+            List<StandingQuery> covering =
+                    lives.stream().filter(life -> life.covers(tick)).toList();
+            List<StandingQuery> standing =
+                    lives.stream().filter(life -> life.lastTick() > tick).toList();
 
             assertThat(covering).extracting(life -> life.query().id()).doesNotHaveDuplicates();
             assertThat(table.ofFeed("f1", tick, ids))
-                    .isEqualTo(covering.stream().filter(life -> life.query().feed().equals("f1")).toList());
+                    .isEqualTo(covering.stream()
+                            .filter(life -> life.query().feed().equals("f1"))
+                            .toList());
             assertThat(table.changesAt(tick))
                     .isEqualTo(new QueryChanges(
-                            covering.stream().filter(life -> !life.covers(tick - 1)).toList(),
-                            lives.stream().filter(life -> life.covers(tick - 1) && !life.covers(tick)).toList()));
+                            covering.stream()
+                                    .filter(life -> !life.covers(tick - 1))
+                                    .toList(),
+                            lives.stream()
+                                    .filter(life -> life.covers(tick - 1) && !life.covers(tick))
+                                    .toList()));
             assertThat(table.load().standing()).isEqualTo(standing.size());
             assertThat(table.load().sumOfK())
-                    .isEqualTo(standing.stream().mapToLong(life -> life.query().k()).sum());
+                    .isEqualTo(standing.stream()
+                            .mapToLong(life -> life.query().k())
+                            .sum());
             QuerySet set = new QuerySet(table, tick);
             for (long each = 0; each < 40; each++) {
                 long rider = each;
                 assertThat(set.ofRider(rider))
-                        .isEqualTo(covering.stream().map(StandingQuery::query).filter(query -> query.rider() == rider).toList());
+                        .isEqualTo(covering.stream()
+                                .map(StandingQuery::query)
+                                .filter(query -> query.rider() == rider)
+                                .toList());
                 if (!set.ofRider(rider).equals(before.ofRider(rider))) {
                     assertThat(set.ridersChangedSince(before).contains(rider)).isTrue();
                     assertThat(before.ridersChangedSince(set).contains(rider)).isTrue();
@@ -81,12 +95,17 @@ class QueryTableTest {
         log.add(101, Query.of(20_000, 77_777, 10));
         log.apply(new Command.Fix(102));
         QuerySet old = new QuerySet(log.state.queries(), 101);
-        assertThat(new QuerySet(log.state.queries(), 102).ridersChangedSince(old).toLongArray())
+        assertThat(new QuerySet(log.state.queries(), 102)
+                        .ridersChangedSince(old)
+                        .toLongArray())
                 .containsExactlyInAnyOrder(3, 77_777);
 
         LongStream.range(103, 300).forEach(tick -> log.apply(new Command.Fix(tick)));
         assertThat(log.state.queries().lives(3)).isEmpty();
-        assertThat(new QuerySet(log.state.queries(), 299).ridersChangedSince(old).contains(3)).isTrue();
+        assertThat(new QuerySet(log.state.queries(), 299)
+                        .ridersChangedSince(old)
+                        .contains(3))
+                .isTrue();
     }
 
     @Test
@@ -118,10 +137,14 @@ class QueryTableTest {
         assertThat(refused.message()).contains("memory for queries", "60 queries stand", "room for 40 more");
         assertThat(log.add(100, many(200, 5, 100, Query.FOREVER)).refusal()).isEqualTo(Kind.TOO_MANY);
         assertThat(log.add(100, many(200, 40, 10, Query.FOREVER)).refusal()).isNull();
-        assertThat(log.add(110, many(300, 58, 10, Query.FOREVER)).refusal()).as("once 60 have run out").isNull();
+        assertThat(log.add(110, many(300, 58, 10, Query.FOREVER)).refusal())
+                .as("once 60 have run out")
+                .isNull();
 
         log.limit = new QueryLimit(1, 50, 1000);
-        assertThat(log.add(110, many(200, 40, 10, Query.FOREVER)).refusal()).as("a repeat").isNull();
+        assertThat(log.add(110, many(200, 40, 10, Query.FOREVER)).refusal())
+                .as("a repeat")
+                .isNull();
         assertThat(log.end(110, 200).refusal()).isNull();
         assertThat(log.restored().at(111)).hasSize(97);
     }

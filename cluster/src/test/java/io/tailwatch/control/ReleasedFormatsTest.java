@@ -37,7 +37,9 @@ class ReleasedFormatsTest {
             CommandReply reply = log.apply(entryAndReply[0].getBytes(UTF_8));
             long[] ticks = reply.lastEnded() == null
                     ? reply.ticks()
-                    : new long[] {reply.lastEnded().firstTick(), reply.lastEnded().lastTick()};
+                    : new long[] {
+                        reply.lastEnded().firstTick(), reply.lastEnded().lastTick()
+                    };
             assertThat(reply.refusal() + Arrays.toString(ticks)).as(line).isEqualTo(entryAndReply[1]);
         }
 
@@ -46,7 +48,8 @@ class ReleasedFormatsTest {
         for (AppliedLog either : List.of(log, log.restored())) {
             assertThat(either.state.version()).isEqualTo(160);
             assertThat(either.state.layout()).isEqualTo(released.layout());
-            assertThat(either.state.queries().load()).isEqualTo(released.queries().load());
+            assertThat(either.state.queries().load())
+                    .isEqualTo(released.queries().load());
             assertThat(LongStream.of(fixed - 30, fixed - 10, fixed + 1)
                             .boxed()
                             .flatMap(tick -> either.at(tick).stream()

@@ -90,11 +90,14 @@ final class SimulatedControl {
             CompletableFuture<byte[]> reply = new CompletableFuture<>();
             Server other = servers.get(server);
             Runnable deliver = () -> {
-                var _ = other.handlers.get(topic).handle(id, request).thenAccept(answer -> network.after(HOP, () -> {
-                    if (up && other.up) {
-                        reply.complete(topic == Topic.CONTROL_FOLLOW ? damageNews.apply(answer) : answer);
-                    }
-                }));
+                var _ = other.handlers
+                        .get(topic)
+                        .handle(id, request)
+                        .thenAccept(answer -> network.after(HOP, () -> {
+                            if (up && other.up) {
+                                reply.complete(topic == Topic.CONTROL_FOLLOW ? damageNews.apply(answer) : answer);
+                            }
+                        }));
             };
             if (heldProposals != null && topic == Topic.CONTROL_PROPOSE && request.length > 0) {
                 heldProposals.add(deliver);

@@ -1,6 +1,5 @@
 package io.tailwatch.region;
 
-import it.unimi.dsi.fastutil.longs.LongSet;
 import io.tailwatch.matching.Engine;
 import io.tailwatch.model.Query;
 import io.tailwatch.paths.Holding;
@@ -10,6 +9,7 @@ import io.tailwatch.paths.VehiclePath;
 import io.tailwatch.paths.Workers;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -69,7 +69,8 @@ final class Homes implements PathSink {
                 home.slot = engine.slotOf(home.query.rider());
             }
             boolean left = home.slot == Engine.ABSENT
-                    || (changed.contains(home.query.rider()) && !wanted.ofRider(home.query.rider()).contains(home.query));
+                    || (changed.contains(home.query.rider())
+                            && !wanted.ofRider(home.query.rider()).contains(home.query));
             if (left) {
                 byQuery.remove(home.query.id());
             }

@@ -1,6 +1,5 @@
 package io.tailwatch.server;
 
-import io.tailwatch.control.QueryLimit;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tailwatch.consensus.DataStamp;
@@ -10,6 +9,7 @@ import io.tailwatch.control.Command;
 import io.tailwatch.control.Control;
 import io.tailwatch.control.ControlView;
 import io.tailwatch.control.Membership;
+import io.tailwatch.control.QueryLimit;
 import io.tailwatch.control.ReplicatedQueryBook;
 import io.tailwatch.log.ShardedLog;
 import io.tailwatch.net.ClusterConfig;

@@ -8,7 +8,6 @@ import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,14 +1,14 @@
 package io.tailwatch.server.http;
 
-import java.util.Map;
-import java.time.Duration;
-import io.tailwatch.model.Schedule;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.model.Query;
+import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
 import io.vertx.ext.web.RoutingContext;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -98,8 +98,9 @@ final class QueryRoutes {
             Refusal.requireMajority(parts.liveness());
             Executor executor = bodies.executor(json.length > SMALL_BYTES);
             return CompletableFuture.supplyAsync(() -> inTicks(parse.apply(json)), executor)
-                    .thenCompose(queries ->
-                            queries.isEmpty() ? CompletableFuture.completedFuture(List.<StandingQuery>of()) : order.make(since -> book.add(queries, since)))
+                    .thenCompose(queries -> queries.isEmpty()
+                            ? CompletableFuture.completedFuture(List.<StandingQuery>of())
+                            : order.make(since -> book.add(queries, since)))
                     .thenApplyAsync(reply.andThen(Json::write), executor);
         });
     }

@@ -23,7 +23,6 @@ final class HeldRegion {
     private @Nullable ShardReads<byte[]> reads;
     private @Nullable Holding wanted;
     private QuerySet queries = QuerySet.EMPTY;
-    private long queriesTick = Long.MAX_VALUE;
 
     HeldRegion(TickParts parts, Loop loop, Runnable onReplies) {
         this.parts = parts;
@@ -96,10 +95,7 @@ final class HeldRegion {
     QuerySet queriesAt(long tick) {
         ControlView control = parts.control();
         if (tick <= control.closed()) {
-            if (tick < queriesTick || control.nextTurn(queriesTick) <= tick) {
-                queries = new QuerySet(control.queriesAt(tick));
-            }
-            queriesTick = tick;
+            queries = control.querySetAt(tick);
         }
         return queries;
     }

@@ -51,7 +51,9 @@ final class FakeBook implements QueryBook {
         }
         for (Query query : added) {
             if (!deleted.contains(query.id())
-                    && find(query.id()).filter(known -> !known.query().equals(query)).isPresent()) {
+                    && find(query.id())
+                            .filter(known -> !known.query().equals(query))
+                            .isPresent()) {
                 throw new ChangeException(ChangeException.Kind.CONFLICT, "query " + query.id() + " differs");
             }
         }
@@ -71,7 +73,9 @@ final class FakeBook implements QueryBook {
         StandingQuery old =
                 find(id).orElseThrow(() -> new ChangeException(ChangeException.Kind.NOT_FOUND, "no query " + id));
         StandingQuery ended = new StandingQuery(old.query(), old.firstTick(), Math.min(old.lastTick(), fixedThrough));
-        lives.put(id, lives(id).stream().map(life -> life.equals(old) ? ended : life).toList());
+        lives.put(
+                id,
+                lives(id).stream().map(life -> life.equals(old) ? ended : life).toList());
         deleted.add(id);
         return ended;
     }
@@ -101,7 +105,8 @@ final class FakeBook implements QueryBook {
     @Override
     public synchronized CompletableFuture<EndedFeed> endFeed(String feed, long unchangedSince) {
         namedVersions.add(unchangedSince);
-        List<StandingQuery> standing = select(life -> life.query().feed().equals(feed) && life.lastTick() > fixedThrough);
+        List<StandingQuery> standing =
+                select(life -> life.query().feed().equals(feed) && life.lastTick() > fixedThrough);
         standing.forEach(life -> endNow(life.query().id()));
         return CompletableFuture.completedFuture(new EndedFeed(standing.size(), fixedThrough));
     }

@@ -1,27 +1,27 @@
 package io.tailwatch.server.http;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.sun.management.ThreadMXBean;
+import io.tailwatch.control.QueryBook.ChangeException.Kind;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.Schedule;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.tailwatch.control.QueryBook.ChangeException.Kind;
-import io.tailwatch.model.Query;
-import io.tailwatch.model.Schedule;
-import java.util.Collections;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class QueriesApiTest {
     @AutoClose
@@ -98,7 +98,8 @@ class QueriesApiTest {
                         "{'rider':5,'exclude':9}", "exclude must be",
                         "{'rider':5}{'rider':6}", "more follows")
                 .forEach((body, cause) -> api.send("PUT", "/v1/queries/7", body).assertRefused(400, cause));
-        api.send("POST", "/v1/queries", "[{'query':7,'rider':5,'K':3}]").assertRefused(400, "index 0: a query has no field 'K'");
+        api.send("POST", "/v1/queries", "[{'query':7,'rider':5,'K':3}]")
+                .assertRefused(400, "index 0: a query has no field 'K'");
         assertThat(api.cluster.book.find(7)).isEmpty();
         api.send("PUT", "/v1/queries/7", "{'rider':5,'k':null,'feed':null,'exclude':null,'until_tick':null}")
                 .assertJson("{'query':7,'first_tick':0}");
@@ -118,7 +119,15 @@ class QueriesApiTest {
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = '|', value = {"[|{},", "[{\"exclude\":[|1,", "[{\"rider\":[|{},", "[{\"feed\":\"|f", "[|{\"query\":1,\"rider\":1},"})
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "[|{},",
+                "[{\"exclude\":[|1,",
+                "[{\"rider\":[|{},",
+                "[{\"feed\":\"|f",
+                "[|{\"query\":1,\"rider\":1},"
+            })
     void aHugeBodyCostsNoMoreThanItsValidPart(String start, String repeated) {
         byte[] body = (start + repeated.repeat(30_000_000 / repeated.length())).getBytes(StandardCharsets.UTF_8);
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
