@@ -1,14 +1,18 @@
 package io.tailwatch.log;
 
-import java.util.Arrays;
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
 
-/** A replica's reply to a read of paths: the body, then a byte for the kind. */
+/**
+ * A replica's reply to a read. A body is sent as it is, so that it is never copied, and must not start with a zero. Any
+ * other kind is a zero, the kind, and its reason.
+ */
 record PathAnswer(Kind kind, byte[] body) {
     private static final Kind[] KINDS = Kind.values();
 
     /** Ordinals are part of the wire format. */
     enum Kind {
-        PATHS,
+        BODY,
         /** The body says which ticks have left the log. */
         EXPIRED,
         /** The tick is not due to close yet. Ask again here. */
@@ -22,13 +26,21 @@ record PathAnswer(Kind kind, byte[] body) {
     }
 
     static PathAnswer read(byte[] bytes) {
-        return new PathAnswer(KINDS[bytes[bytes.length - 1]], Arrays.copyOf(bytes, bytes.length - 1));
+        if (bytes[0] != 0) {
+            return new PathAnswer(Kind.BODY, bytes);
+        }
+        var in = new ByteReader(bytes, 1);
+        return new PathAnswer(KINDS[in.unsignedInt()], in.block());
     }
 
     @SuppressWarnings("EnumOrdinal")
     byte[] write() {
-        byte[] bytes = Arrays.copyOf(body, body.length + 1);
-        bytes[body.length] = (byte) kind.ordinal();
-        return bytes;
+        return kind == Kind.BODY
+                ? body
+                : new ByteWriter(body.length)
+                        .unsigned(0)
+                        .unsigned(kind.ordinal())
+                        .block(body)
+                        .toArray();
     }
 }

@@ -2,12 +2,15 @@ package io.tailwatch.log;
 
 import io.tailwatch.net.Peers;
 import io.tailwatch.net.Topic;
+import io.tailwatch.runtime.Loop;
+import io.tailwatch.runtime.Priority;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * A region's side of reading paths. Every reader asks a shard's leader first: it learns of a seal before the others,
@@ -18,30 +21,37 @@ final class PathReader {
 
     private final Shards shards;
     private final Peers peers;
-    private final Set<Read> reads = ConcurrentHashMap.newKeySet();
+    private final Loop loop;
+    private final List<Read> reads = new ArrayList<>();
 
-    PathReader(Shards shards, Peers peers) {
+    PathReader(Shards shards, Peers peers, Loop loop) {
         this.shards = shards;
         this.peers = peers;
+        this.loop = loop;
     }
 
-    CompletableFuture<byte[]> read(int shard, byte[] request) {
-        var read = new Read(shard, request);
-        reads.add(read);
-        var _ = read.result.whenComplete((_, _) -> reads.remove(read));
-        read.advance(true);
+    /** From any thread. */
+    CompletableFuture<byte[]> read(PathQuestion question) {
+        var read = new Read(question.shard(), question.priority() == Priority.LIVE, question.write());
+        loop.execute(() -> {
+            reads.add(read);
+            read.advance(true);
+        });
         return read.result;
     }
 
-    /** Called every few milliseconds, to notice servers that went down and leaders that changed. */
+    /** On the loop every few milliseconds, to notice servers that went down and leaders that changed. */
     void tend() {
+        reads.removeIf(read -> read.result.isDone());
         reads.forEach(read -> read.advance(true));
         // All shards answer at about the same time, so the last few are overdue.
-        if (reads.size() <= Math.ceilDiv(shards.count(), 4)) {
-            reads.forEach(Read::suspect);
+        List<Read> live = reads.stream().filter(read -> read.live).toList();
+        if (live.size() <= Math.ceilDiv(shards.count(), 4)) {
+            live.forEach(read -> read.asked.forEach(peers::suspect));
         }
     }
 
+    /** On the loop. */
     void close() {
         reads.forEach(read -> read.result.cancel(false));
     }
@@ -49,12 +59,14 @@ final class PathReader {
     /** Calls are never withdrawn: any replica's answer is right, so the first to come will do. */
     private final class Read {
         private final int shard;
+        private final boolean live;
         private final byte[] request;
         private final CompletableFuture<byte[]> result = new CompletableFuture<>();
-        private final Set<Integer> asked = new HashSet<>();
-        private final Set<Integer> declined = new HashSet<>();
+        private final Set<Integer> asked = new TreeSet<>();
+        private final Set<Integer> declined = new TreeSet<>();
 
-        Read(int shard, byte[] request) {
+        Read(int shard, boolean live, byte[] request) {
+            this.live = live;
             this.shard = shard;
             this.request = request;
         }
@@ -69,12 +81,8 @@ final class PathReader {
             }
         }
 
-        synchronized void suspect() {
-            asked.forEach(peers::suspect);
-        }
-
         /** The next server to ask, if one should be. Only the timer starts a new round, so refusals cannot spin. */
-        private synchronized int choose(boolean mayStartOver) {
+        private int choose(boolean mayStartOver) {
             if (result.isDone()) {
                 return Shards.NOBODY;
             }
@@ -97,21 +105,21 @@ final class PathReader {
             return Shards.NOBODY;
         }
 
+        /** On a network thread, so that an answer reaches its reader without waking the loop. */
         private void hear(int server, PathAnswer answer) {
             switch (answer.kind()) {
-                case PATHS -> result.complete(answer.body());
+                case BODY -> result.complete(answer.body());
                 case EXPIRED ->
                     result.completeExceptionally(
                             new PositionLog.ExpiredException(new String(answer.body(), StandardCharsets.UTF_8)));
-                case OPEN, ELSEWHERE -> {
-                    synchronized (this) {
+                case OPEN, ELSEWHERE ->
+                    loop.execute(() -> {
                         asked.remove(server);
                         if (answer.kind() == PathAnswer.Kind.ELSEWHERE) {
                             declined.add(server);
                         }
-                    }
-                    advance(false);
-                }
+                        advance(false);
+                    });
             }
         }
     }

@@ -1,201 +1,176 @@
 package io.tailwatch.log;
 
-import io.tailwatch.model.wire.ByteReader;
-import io.tailwatch.model.wire.ByteWriter;
-import io.tailwatch.paths.PathServer;
 import io.tailwatch.paths.PositionTable;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
-import java.nio.charset.StandardCharsets;
+import io.tailwatch.runtime.Loop;
+import io.tailwatch.runtime.Platform;
+import io.tailwatch.runtime.Priority;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.PriorityBlockingQueue;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A replica's side of reading paths: holds each request until its tick is sealed or worth a draft, then answers it off
- * the apply thread.
+ * A replica's side of reading paths. A read is <em>held</em> until its tick is sealed or worth a draft, is then
+ * <em>ready</em> in the lane of its shard and priority, and is answered by that lane's one worker. A hundred regions'
+ * reads therefore cost one wake-up, and no worker ever waits for another.
  */
 final class PathService {
-    /** Ordinals are part of the wire format. */
-    enum Ask {
-        PATHS,
-        PATHS_EARLY,
-        SILENCE
-    }
-
-    /** A request that waits for a seal. Whoever takes it out of {@link #held} answers it. */
-    private static final class Read {
-        final ShardMachine machine;
-        final long tick;
-        final Ask ask;
-        final byte[] request;
-        final CompletableFuture<byte[]> reply = new CompletableFuture<>();
-        final long arrivedAt = System.nanoTime();
-        long lastSeenOpenAt = arrivedAt;
-
-        Read(ShardMachine machine, long tick, Ask ask, byte[] request) {
-            this.machine = machine;
-            this.ask = ask;
-            this.tick = tick;
-            this.request = request;
-        }
-    }
-
-    /** The newest tick goes first, so that computing old results again never delays the live ones. */
-    private record Job(long tick, long order, Runnable work) implements Runnable, Comparable<Job> {
-        @Override
-        public void run() {
-            work.run();
-        }
-
-        @Override
-        public int compareTo(Job other) {
-            return tick != other.tick ? Long.compare(other.tick, tick) : Long.compare(order, other.order);
-        }
-    }
-
+    /** Then the reader asks again, which shows that it is still there. */
     static final Duration LONGEST_HOLD = Duration.ofSeconds(5);
 
-    private static final Logger LOG = LoggerFactory.getLogger(PathService.class);
-    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     /** Well beyond a healthy commit, since moving costs the next replica all of the tick's shared work. */
-    private static final long OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
-    /** A tick's reads are usually over by this long after its seal. */
-    private static final long PREPARE_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
+    private static final Duration OVERDUE = Duration.ofMillis(150);
 
     /** With more than one position in this many still to come, most queries would be searched twice. */
     private static final int MOST_MISSING_ONE_IN = 25;
 
+    /** Of each priority, so that reads that yield cannot crowd out live ones. */
     private static final int MAX_READS = 8192;
-    private static final int MAX_THREADS = 8;
+
+    private static final Logger LOG = LoggerFactory.getLogger(PathService.class);
+
+    private static final class Read {
+        final PathQuestion question;
+        final ShardMachine machine;
+        final CompletableFuture<byte[]> reply = new CompletableFuture<>();
+        final long arrivedAt;
+        long lastSeenOpenAt;
+
+        Read(PathQuestion question, ShardMachine machine, long now) {
+            this.question = question;
+            this.machine = machine;
+            arrivedAt = now;
+            lastSeenOpenAt = now;
+        }
+
+        boolean isSealed() {
+            return machine.table().sealed() >= question.tick();
+        }
+
+        void refuse(PathAnswer.Kind kind) {
+            reply.complete(PathAnswer.of(kind).write());
+        }
+    }
+
+    private record LaneKey(int shard, Priority priority) {}
+
+    private static final class Lane {
+        final Priority priority;
+        final List<Read> ready = new ArrayList<>();
+        boolean working;
+
+        Lane(Priority priority) {
+            this.priority = priority;
+        }
+    }
 
     private final LocalReplicas replicas;
     private final Closings closings;
-    private final ThreadPoolExecutor pool;
-    private final Set<Read> held = ConcurrentHashMap.newKeySet();
-    private final Map<Integer, Long> sealedAt = new ConcurrentHashMap<>();
-    private final AtomicLong jobs = new AtomicLong();
-    private final LongAdder cpuNanos = new LongAdder();
+    private final Platform platform;
+    private final Loop loop;
 
-    @SuppressWarnings("ThreadPriorityCheck")
-    PathService(LocalReplicas replicas, Closings closings) {
+    /** Most reads come long before their seal, and wait here without waking the loop. */
+    private final Queue<Read> arrived = new ConcurrentLinkedQueue<>();
+
+    private final Map<Priority, AtomicInteger> unanswered = new EnumMap<>(Priority.class);
+    private final LongAdder cpuNanos = new LongAdder();
+    private final List<Read> held = new ArrayList<>();
+    private final Map<LaneKey, Lane> lanes = new HashMap<>();
+
+    PathService(LocalReplicas replicas, Closings closings, Platform platform, Loop loop) {
         this.replicas = replicas;
         this.closings = closings;
-        int threads = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MAX_THREADS);
-        pool = new ThreadPoolExecutor(
-                threads,
-                threads,
-                0,
-                TimeUnit.SECONDS,
-                new PriorityBlockingQueue<>(),
-                Thread.ofPlatform()
-                        .name("log-read-", 0)
-                        .daemon()
-                        .priority(Thread.NORM_PRIORITY - 1)
-                        .factory());
+        this.platform = platform;
+        this.loop = loop;
+        for (Priority priority : Priority.values()) {
+            unanswered.put(priority, new AtomicInteger());
+        }
     }
 
-    @SuppressWarnings("EnumOrdinal")
-    static byte[] request(int shard, long tick, Ask ask, byte[] request) {
-        return new ByteWriter(request.length + 16)
-                .unsigned(shard)
-                .signed(tick)
-                .unsigned(ask.ordinal())
-                .block(request)
-                .toArray();
-    }
-
-    @SuppressWarnings("EnumOrdinal")
+    /** From any thread. */
     CompletableFuture<byte[]> serve(byte[] bytes) {
-        var in = new ByteReader(bytes);
-        ShardMachine machine = replicas.get(in.unsignedInt());
-        if (machine == null || held.size() + pool.getQueue().size() >= MAX_READS) {
+        PathQuestion question = PathQuestion.read(bytes);
+        ShardMachine machine = replicas.get(question.shard());
+        AtomicInteger count = Objects.requireNonNull(unanswered.get(question.priority()));
+        if (machine == null || count.get() >= MAX_READS) {
             return CompletableFuture.completedFuture(
                     PathAnswer.of(PathAnswer.Kind.ELSEWHERE).write());
         }
-        var read = new Read(machine, in.signed(), Ask.values()[in.unsignedInt()], in.block());
+        count.incrementAndGet();
+        var read = new Read(question, machine, platform.nanos());
+        var _ = read.reply.whenComplete((_, _) -> count.decrementAndGet());
         // Added before looking at the seal, so that a seal in between finds it.
-        held.add(read);
-        answerIfSealed(read);
+        arrived.add(read);
+        if (read.isSealed()) {
+            loop.execute(this::review);
+        }
         return read.reply;
     }
 
-    /** Called on the machine's apply thread. */
-    void sealed(int shard, ShardMachine machine) {
-        sealedAt.put(shard, System.nanoTime());
-        for (Read read : held) {
-            if (read.machine == machine) {
-                answerIfSealed(read);
-            }
+    /** From the thread that has applied a seal. */
+    void sealed() {
+        if (unanswered.values().stream().anyMatch(count -> count.get() > 0)) {
+            loop.execute(this::review);
         }
     }
 
-    /** Called from one thread every few milliseconds. */
-    void tend() {
-        long now = System.nanoTime();
+    /** Moves every read on as far as it can go. On the loop, at each seal and every few milliseconds. */
+    void review() {
+        for (Read read = arrived.poll(); read != null; read = arrived.poll()) {
+            held.add(read);
+        }
+        if (held.isEmpty()) {
+            return;
+        }
+        long now = platform.nanos();
         long closed = closings.closed();
-        for (Read read : held) {
-            if (read.tick > closed) {
-                read.lastSeenOpenAt = now;
-            }
-            if (read.ask == Ask.PATHS_EARLY && isWorthADraft(read.machine.table(), read.tick)) {
-                release(read);
-            }
-            answerIfSealed(read);
-            if (read.machine.isClosed() || now - read.lastSeenOpenAt > OVERDUE_NANOS) {
-                turnAway(read, PathAnswer.Kind.ELSEWHERE);
+        var filled = new ArrayList<Lane>();
+        held.removeIf(read -> {
+            read.lastSeenOpenAt = read.question.tick() > closed ? now : read.lastSeenOpenAt;
+            if (read.isSealed() || isWorthADraft(read)) {
+                Priority priority = read.question.priority();
+                Lane lane =
+                        lanes.computeIfAbsent(new LaneKey(read.question.shard(), priority), _ -> new Lane(priority));
+                lane.ready.add(read);
+                filled.add(lane);
+            } else if (read.machine.isClosed() || now - read.lastSeenOpenAt > OVERDUE.toNanos()) {
+                read.refuse(PathAnswer.Kind.ELSEWHERE);
             } else if (now - read.arrivedAt > LONGEST_HOLD.toNanos()) {
-                turnAway(read, PathAnswer.Kind.OPEN);
+                read.refuse(PathAnswer.Kind.OPEN);
+            } else {
+                return false;
             }
-        }
-        sealedAt.forEach((shard, at) -> {
-            if (now - at > PREPARE_AFTER_NANOS && pool.getQueue().isEmpty() && sealedAt.remove(shard, at)) {
-                prepare(shard, closed);
-            }
+            return true;
         });
-    }
-
-    /** A replica that is still replaying its log has nothing worth preparing. */
-    private void prepare(int shard, long closed) {
-        ShardMachine machine = replicas.get(shard);
-        if (machine != null && machine.table().sealed() >= closed - 1) {
-            submit(Long.MIN_VALUE, () -> metered(() -> machine.paths().prepare(shard)));
-        }
+        filled.forEach(this::work);
     }
 
     long cpuNanos() {
         return cpuNanos.sum();
     }
 
+    /** On the loop. */
     void close() {
-        pool.shutdownNow();
-        held.forEach(read -> turnAway(read, PathAnswer.Kind.ELSEWHERE));
+        held.addAll(arrived);
+        held.forEach(read -> read.refuse(PathAnswer.Kind.ELSEWHERE));
     }
 
-    private void turnAway(Read read, PathAnswer.Kind kind) {
-        if (held.remove(read)) {
-            read.reply.complete(PathAnswer.of(kind).write());
-        }
-    }
-
-    private void answerIfSealed(Read read) {
-        if (read.machine.table().sealed() >= read.tick) {
-            release(read);
-        }
-    }
-
-    private boolean isWorthADraft(PositionTable table, long tick) {
-        return closings.isTimeForDraft(tick)
+    private boolean isWorthADraft(Read read) {
+        PositionTable table = read.machine.table();
+        long tick = read.question.tick();
+        return read.question.kind() == PathQuestion.Kind.PATHS_OR_DRAFT
+                && closings.isTimeForDraft(tick)
                 && table.canDraft(tick)
                 && seemsWhole(table.positionCount(tick), table.positionCount(tick - 1));
     }
@@ -205,59 +180,37 @@ final class PathService {
         return positions >= before - before / MOST_MISSING_ONE_IN && positions <= 2L * before;
     }
 
-    private void release(Read read) {
-        if (held.remove(read)) {
-            submit(read.tick, () -> answer(read));
+    /** The newest tick goes first, so that a region that is behind never delays those that are not. */
+    private void work(Lane lane) {
+        if (lane.working || lane.ready.isEmpty()) {
+            return;
         }
+        List<Read> reads = lane.ready.stream()
+                .sorted(Comparator.comparingLong(read -> -read.question.tick()))
+                .toList();
+        lane.ready.clear();
+        lane.working = true;
+        platform.workers(lane.priority).execute(() -> {
+            try {
+                long before = platform.threadCpuNanos();
+                reads.forEach(PathService::answer);
+                cpuNanos.add(platform.threadCpuNanos() - before);
+            } finally {
+                loop.execute(() -> {
+                    lane.working = false;
+                    work(lane);
+                });
+            }
+        });
     }
 
-    private void answer(Read read) {
+    private static void answer(Read read) {
         try {
-            long before = THREADS.getCurrentThreadCpuTime();
-            byte[] reply = pathsFor(read).write();
-            cpuNanos.add(THREADS.getCurrentThreadCpuTime() - before);
-            read.reply.complete(reply);
-        } catch (RuntimeException e) {
-            LOG.error("Could not read the paths of tick {}", read.tick, e);
+            read.reply.complete(read.question.answerFrom(read.machine).write());
+        } catch (RuntimeException | InternalError e) {
+            // The second is how the JVM reports a mapped page that the disk could not read.
+            LOG.error("Could not read the paths of tick {}", read.question.tick(), e);
             read.reply.completeExceptionally(e);
-        }
-    }
-
-    private static PathAnswer pathsFor(Read read) {
-        if (read.machine.isClosed()) {
-            return PathAnswer.of(PathAnswer.Kind.ELSEWHERE);
-        }
-        try {
-            PathServer paths = read.machine.paths();
-            return new PathAnswer(
-                    PathAnswer.Kind.PATHS,
-                    switch (read.ask) {
-                        case PATHS -> paths.answer(read.request);
-                        case PATHS_EARLY -> paths.answerEarly(read.request);
-                        case SILENCE ->
-                            new ByteWriter(0)
-                                    .unsigned(read.machine
-                                            .table()
-                                            .firstNotSilent(new ByteReader(read.request).unsigned()))
-                                    .toArray();
-                    });
-        } catch (PositionTable.ExpiredException e) {
-            return new PathAnswer(
-                    PathAnswer.Kind.EXPIRED, String.valueOf(e.getMessage()).getBytes(StandardCharsets.UTF_8));
-        }
-    }
-
-    private void metered(Runnable work) {
-        long before = THREADS.getCurrentThreadCpuTime();
-        work.run();
-        cpuNanos.add(THREADS.getCurrentThreadCpuTime() - before);
-    }
-
-    private void submit(long tick, Runnable work) {
-        try {
-            pool.execute(new Job(tick, jobs.getAndIncrement(), work));
-        } catch (RejectedExecutionException _) {
-            LOG.debug("Dropping a read of tick {}: the log has closed", tick);
         }
     }
 }

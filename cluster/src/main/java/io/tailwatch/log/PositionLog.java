@@ -1,5 +1,6 @@
 package io.tailwatch.log;
 
+import io.tailwatch.runtime.Priority;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -36,6 +37,11 @@ public interface PositionLog {
      * between replicas as needed until the future is cancelled. Fails only with {@link ExpiredException}.
      */
     CompletableFuture<byte[]> readPaths(int shard, long tick, byte[] request);
+
+    /** The same for a reader that is not live. The replica answers it at that priority, apart from live readers. */
+    default CompletableFuture<byte[]> readPaths(int shard, long tick, byte[] request, Priority priority) {
+        return readPaths(shard, tick, request);
+    }
 
     /** The same for a request that takes a draft, which it gets if the tick looks complete well before its close. */
     default CompletableFuture<byte[]> readPathsEarly(int shard, long tick, byte[] request) {

@@ -6,17 +6,22 @@ import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.net.ClusterConfig;
 import io.tailwatch.paths.PathServer;
 import io.tailwatch.paths.PositionTable;
+import io.tailwatch.paths.Scratch;
 import io.tailwatch.paths.Window;
 import io.tailwatch.roads.distance.Plane;
+import io.tailwatch.runtime.Platform;
+import io.tailwatch.runtime.Priority;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * One replica of a shard. Its checkpoint holds no positions: it marks the log just before the first entry of any tick
@@ -26,6 +31,8 @@ final class ShardMachine implements Machine {
     /** A place in the log, and how far the shard was sealed there. */
     private record Mark(long index, long sealed) {}
 
+    private record Serving(PathServer paths, long lastReadAtSeal) {}
+
     private record Stray(long index, PackedPositions batch) {}
 
     /**
@@ -34,10 +41,17 @@ final class ShardMachine implements Machine {
      */
     private static final long STRAY_TICKS = 1024;
 
+    /** A replica that is not read for this many seals has stopped leading, or its backfill is over. */
+    private static final int IDLE_SEALS = 8;
+
     private final PositionTable table;
-    private final PathServer paths;
+    private final Function<Priority, PathServer> newPathServer;
+
+    /** One for each priority, so that live reads never wait for others, nor lose what they remember to them. */
+    private final Map<Priority, Serving> serving = new ConcurrentSkipListMap<>();
+
     private final Retention retention;
-    private final Consumer<ShardMachine> onSeal;
+    private final Runnable onSeal;
     private final NavigableMap<Long, Mark> markOfTick = new TreeMap<>();
     private final List<Stray> strays = new ArrayList<>();
     private final AtomicLong strayBytes = new AtomicLong();
@@ -48,12 +62,14 @@ final class ShardMachine implements Machine {
     /** A checkpoint's retention is newer than its mark, so it already allows for the entries up to here. */
     private long retentionIndex = -1;
 
+    private final AtomicLong seals = new AtomicLong();
     private volatile boolean closed;
 
-    ShardMachine(ClusterConfig config, Plane plane, Consumer<ShardMachine> onSeal) {
+    ShardMachine(ClusterConfig config, Plane plane, Scratch scratch, Platform platform, Runnable onSeal) {
         var window = new Window(config.window());
-        table = new PositionTable(window);
-        paths = new PathServer(table, window, plane);
+        table = new PositionTable(window, scratch);
+        newPathServer = priority ->
+                new PathServer(table, window, plane, (count, task) -> platform.forEach(priority, count, task));
         retention = new Retention(config);
         this.onSeal = onSeal;
     }
@@ -62,25 +78,52 @@ final class ShardMachine implements Machine {
         return table;
     }
 
-    PathServer paths() {
-        return paths;
+    PathServer paths(Priority priority) {
+        return serving.compute(
+                        priority,
+                        (_, last) ->
+                                new Serving(last == null ? newPathServer.apply(priority) : last.paths, seals.get()))
+                .paths;
     }
 
     boolean isClosed() {
         return closed;
     }
 
+    /** All that it holds anything of, however rarely they report. Takes no lock. */
+    int vehicleCount() {
+        return table.vehicleCount();
+    }
+
+    boolean knows(long vehicle) {
+        return table.knows(vehicle);
+    }
+
+    /** Takes no lock. */
     long heapBytes() {
-        return table.storedBytes() + strayBytes.get();
+        return table.heapBytes()
+                + strayBytes.get()
+                + serving.values().stream()
+                        .mapToLong(lane -> lane.paths.heapBytes())
+                        .sum();
+    }
+
+    /** On disk and in the page cache. Takes no lock. */
+    long scratchBytes() {
+        return table.scratchBytes();
     }
 
     @Override
     public byte[] apply(long index, ByteBuffer bytes) {
+        // An entry after the seal, when the tick's reads no longer need the cores.
+        table.offload();
         Entry entry = read(bytes);
         var before = new Mark(applied, table.sealed());
         if (entry.sealThrough() > before.sealed()) {
             table.seal(entry.sealThrough());
-            onSeal.accept(this);
+            onSeal.run();
+            long idleSince = seals.incrementAndGet() - IDLE_SEALS;
+            serving.values().removeIf(lane -> lane.lastReadAtSeal < idleSince);
         }
         if (index > retentionIndex) {
             retentionIndex = index;
@@ -140,6 +183,7 @@ final class ShardMachine implements Machine {
     @Override
     public void close() {
         closed = true;
+        table.close();
     }
 
     private Entry read(ByteBuffer bytes) {

@@ -2,15 +2,17 @@ package io.tailwatch.log;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine;
-import io.tailwatch.model.wire.ByteReader;
-import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.net.ClusterConfig;
 import io.tailwatch.net.Deadlines;
 import io.tailwatch.net.Liveness;
 import io.tailwatch.net.Peers;
 import io.tailwatch.net.Topic;
+import io.tailwatch.paths.Scratch;
 import io.tailwatch.roads.distance.Plane;
 import io.tailwatch.roads.distance.RoadIndex;
+import io.tailwatch.runtime.Loop;
+import io.tailwatch.runtime.Platform;
+import io.tailwatch.runtime.Priority;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +22,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -37,6 +40,9 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
 
     private final ClusterConfig config;
     private final Plane plane;
+    private final Platform platform;
+    private final Loop loop;
+    private final IntFunction<Scratch> scratchOfShard;
     private final Peers peers;
     private final LocalReplicas replicas = new LocalReplicas();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
@@ -51,45 +57,56 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
     private final Room room;
     private final Forwarder forwarder;
     private final Proposer proposer;
-    private final PathReader pathReader;
-    private final PathService pathService;
-    private final VehicleReads vehicleReads;
+    private final LogReads reads;
 
     public ShardedLog(
             ClusterConfig config,
             RoadIndex roads,
+            Platform platform,
             Peers peers,
             Liveness liveness,
             Groups groups,
             ManualTicks manual,
             Path dataDir) {
-        this(config, roads, peers, liveness, groups, manual, () -> Room.Disk.of(dataDir));
+        this(
+                config,
+                roads,
+                platform,
+                peers,
+                liveness,
+                groups,
+                manual,
+                () -> Room.Disk.of(dataDir),
+                shard -> new ScratchFiles(dataDir.resolve("scratch").resolve("shard-" + shard)));
     }
 
     ShardedLog(
             ClusterConfig config,
             RoadIndex roads,
+            Platform platform,
             Peers peers,
             Liveness liveness,
             Groups groups,
             ManualTicks manual,
-            Supplier<Room.Disk> disk) {
+            Supplier<Room.Disk> disk,
+            IntFunction<Scratch> scratchOfShard) {
         this.config = config;
+        this.platform = platform;
+        this.scratchOfShard = scratchOfShard;
         this.peers = peers;
+        loop = platform.newLoop("log");
         plane = roads.plane();
         shards = new Shards(config.shards(), groups, liveness);
         closings = new Closings(config.schedule(), liveness, manual);
         room = new Room(shards, replicas, disk);
         forwarder = new Forwarder(shards, closings, peers);
         proposer = new Proposer(shards, closings, replicas, room, lookups, deadlines);
-        pathReader = new PathReader(shards, peers);
-        pathService = new PathService(replicas, closings);
-        vehicleReads = new VehicleReads(shards, closings, replicas, proposer, peers, lookups, config.window());
+        reads = new LogReads(shards, closings, replicas, proposer::barrier, peers, platform, loop, config.window());
     }
 
     /** A fresh replica of the shard, which is group {@code shard + 1}. It takes the place of any earlier one. */
     public Machine newMachine(int shard) {
-        var machine = new ShardMachine(config, plane, replica -> pathService.sealed(shard, replica));
+        var machine = new ShardMachine(config, plane, scratchOfShard.apply(shard), platform, reads::sealed);
         replicas.put(shard, machine);
         return machine;
     }
@@ -97,16 +114,11 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
     public void start() {
         peers.serve(Topic.SAVE_POSITIONS, proposer::serve);
         peers.serve(Topic.RELAY_POSITIONS, (_, request) -> forwarder.relay(request));
-        peers.serve(Topic.READ_PATHS, (_, request) -> pathService.serve(request));
-        peers.serve(Topic.READ_VEHICLE, (_, request) -> vehicleReads.serve(request));
+        reads.start();
         forwarder.start();
         proposer.start();
         repeat(ROOM_MILLIS, room::check);
-        repeat(TEND_MILLIS, () -> {
-            deadlines.check();
-            pathService.tend();
-            pathReader.tend();
-        });
+        repeat(TEND_MILLIS, deadlines::check);
     }
 
     @Override
@@ -116,31 +128,32 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
 
     @Override
     public CompletableFuture<List<Saved>> recent(long vehicle) {
-        return vehicleReads.recent(vehicle);
+        return reads.recent(vehicle);
     }
 
     @Override
     public CompletableFuture<byte[]> readPaths(int shard, long tick, byte[] request) {
-        return pathReader.read(shard, PathService.request(shard, tick, PathService.Ask.PATHS, request));
+        return readPaths(shard, tick, request, Priority.LIVE);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> readPaths(int shard, long tick, byte[] request, Priority priority) {
+        return reads.ask(new PathQuestion(shard, tick, PathQuestion.Kind.PATHS, priority, request));
     }
 
     @Override
     public CompletableFuture<byte[]> readPathsEarly(int shard, long tick, byte[] request) {
-        return pathReader.read(shard, PathService.request(shard, tick, PathService.Ask.PATHS_EARLY, request));
+        return reads.ask(new PathQuestion(shard, tick, PathQuestion.Kind.PATHS_OR_DRAFT, Priority.LIVE, request));
     }
 
     @Override
     public CompletableFuture<Long> firstNotSilent(int shard, long from, long closed) {
-        byte[] request = new ByteWriter(0).unsigned(from).toArray();
-        var read = pathReader.read(shard, PathService.request(shard, closed, PathService.Ask.SILENCE, request));
-        CompletableFuture<Long> tick = read.thenApply(reply -> new ByteReader(reply).unsigned());
-        var _ = tick.whenComplete((_, _) -> read.cancel(false));
-        return tick;
+        return reads.ask(PathQuestion.firstNotSilent(shard, from, closed), PathQuestion::tickIn);
     }
 
     @Override
     public long readCpuNanos() {
-        return pathService.cpuNanos();
+        return reads.cpuNanos();
     }
 
     /** The newest tick that this server's replica has sealed; -1 if none, or if it has no replica of the shard. */
@@ -172,8 +185,7 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
         forwarder.close();
         proposer.close();
         deadlines.close();
-        pathReader.close();
-        pathService.close();
+        reads.close();
         lookups.shutdownNow();
     }
 

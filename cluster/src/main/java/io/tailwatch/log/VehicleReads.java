@@ -5,25 +5,34 @@ import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.net.NotSentException;
 import io.tailwatch.net.Peers;
 import io.tailwatch.net.Topic;
+import io.tailwatch.runtime.Loop;
+import io.tailwatch.runtime.Platform;
+import io.tailwatch.runtime.Priority;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Reads one vehicle's positions from its shard's leader, after an entry has proved that it still leads. */
 final class VehicleReads {
-    private static final long RETRY_MILLIS = 25;
+    /** Commits an entry, after which this replica holds every position acknowledged before the call. */
+    interface Barrier {
+        CompletableFuture<?> commit(int shard, long closed);
+    }
+
+    /** A fraction of an election. */
+    private static final Duration RETRY = Duration.ofMillis(25);
     /** Each costs a Raft entry, so a flood of them must not crowd out the saves. */
     private static final int MAX_SERVED_AT_ONCE = 32;
 
     private final Shards shards;
     private final Closings closings;
     private final LocalReplicas replicas;
-    private final Proposer proposer;
+    private final Barrier barrier;
     private final Peers peers;
-    private final Executor lookups;
+    private final Platform platform;
+    private final Loop loop;
     private final int window;
     private final AtomicInteger serving = new AtomicInteger();
 
@@ -31,22 +40,24 @@ final class VehicleReads {
             Shards shards,
             Closings closings,
             LocalReplicas replicas,
-            Proposer proposer,
+            Barrier barrier,
             Peers peers,
-            Executor lookups,
+            Platform platform,
+            Loop loop,
             int window) {
         this.shards = shards;
         this.closings = closings;
         this.replicas = replicas;
-        this.proposer = proposer;
+        this.barrier = barrier;
         this.peers = peers;
-        this.lookups = lookups;
+        this.platform = platform;
+        this.loop = loop;
         this.window = window;
     }
 
     /** Fails if no leader answers within about a second. */
     CompletableFuture<List<PositionLog.Saved>> recent(long vehicle) {
-        return ask(vehicle, System.nanoTime() + Save.PATIENCE.toNanos()).thenApply(reply -> {
+        return ask(vehicle, platform.nanos() + Save.PATIENCE.toNanos()).thenApply(reply -> {
             var saved = new ArrayList<PositionLog.Saved>();
             for (var in = new ByteReader(reply); in.hasMore(); ) {
                 saved.add(new PositionLog.Saved(in.unsigned(), in.unsigned()));
@@ -66,15 +77,12 @@ final class VehicleReads {
                     new IllegalStateException("shard " + shard + " cannot be read here now"));
         }
         serving.incrementAndGet();
-        return proposer.barrier(shard, in.signed())
-                .thenApplyAsync(_ -> positions(machine, vehicle), lookups)
+        return barrier.commit(shard, in.signed())
+                .thenApplyAsync(_ -> positions(machine, vehicle), platform.workers(Priority.SAVING))
                 .whenComplete((_, _) -> serving.decrementAndGet());
     }
 
     private byte[] positions(ShardMachine machine, long vehicle) {
-        if (machine.isClosed()) {
-            throw new IllegalStateException("the replica is gone");
-        }
         var out = new ByteWriter(16 * window);
         long from = machine.table().sealed() - window + 1;
         machine.table()
@@ -83,6 +91,9 @@ final class VehicleReads {
                         from,
                         Long.MAX_VALUE,
                         (tick, point) -> out.unsigned(tick).unsigned(point));
+        if (machine.isClosed()) {
+            throw new IllegalStateException("the replica is gone");
+        }
         return out.toArray();
     }
 
@@ -96,9 +107,9 @@ final class VehicleReads {
                 ? CompletableFuture.failedFuture(new NotSentException("the vehicle's shard has no leader within reach"))
                 : peers.call(leader, Topic.READ_VEHICLE, request, Save.PATIENCE);
         return call.exceptionallyComposeAsync(
-                failure -> System.nanoTime() - giveUpAt < 0
+                failure -> platform.nanos() - giveUpAt < 0
                         ? ask(vehicle, giveUpAt)
                         : CompletableFuture.failedFuture(failure),
-                CompletableFuture.delayedExecutor(RETRY_MILLIS, TimeUnit.MILLISECONDS, Runnable::run));
+                retry -> loop.after(RETRY, retry));
     }
 }

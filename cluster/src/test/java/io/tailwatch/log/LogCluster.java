@@ -9,6 +9,9 @@ import io.tailwatch.net.Liveness;
 import io.tailwatch.net.LocalNetworks;
 import io.tailwatch.net.Member;
 import io.tailwatch.net.Network;
+import io.tailwatch.paths.Scratch;
+import io.tailwatch.runtime.Platform;
+import io.tailwatch.runtime.ThreadPlatform;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
@@ -76,6 +79,7 @@ final class LogCluster implements AutoCloseable {
 
     final ClusterConfig config;
     private final LocalNetworks networks;
+    private final Platform platform = new ThreadPlatform(2);
     private final Map<Integer, Server> running = new ConcurrentHashMap<>();
 
     LogCluster(Path folder, int servers, int shards, Schedule schedule) {
@@ -124,11 +128,13 @@ final class LogCluster implements AutoCloseable {
         var log = new ShardedLog(
                 config,
                 Town.ROADS,
+                platform,
                 network.peers(),
                 network.liveness(),
                 groups,
                 ticks,
-                () -> new Room.Disk(free.get(), DISK_BYTES));
+                () -> new Room.Disk(free.get(), DISK_BYTES),
+                _ -> Scratch.NONE);
         groups.start(group -> group == Groups.CONTROL ? new Idle() : log.newMachine(group - 1));
         log.start();
         running.put(id, new Server(network.liveness(), groups, log, ticks, free));
@@ -146,5 +152,6 @@ final class LogCluster implements AutoCloseable {
     public void close() {
         List.copyOf(running.keySet()).forEach(this::stop);
         networks.close();
+        platform.close();
     }
 }

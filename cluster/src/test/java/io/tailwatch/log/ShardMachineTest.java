@@ -7,8 +7,12 @@ import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.net.ClusterConfig;
 import io.tailwatch.paths.PositionTable;
+import io.tailwatch.paths.Scratch;
 import io.tailwatch.roads.Point;
+import io.tailwatch.runtime.Priority;
+import io.tailwatch.runtime.SimulatedTime;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -142,7 +146,7 @@ class ShardMachineTest {
         try {
             return tick > machine.table().sealed()
                     ? Optional.empty()
-                    : Optional.of(Arrays.toString(machine.paths().answer(Town.allPaths(config, 0, tick))));
+                    : Optional.of(Arrays.toString(machine.paths(Priority.LIVE).answer(Town.allPaths(config, 0, tick))));
         } catch (PositionTable.ExpiredException _) {
             return Optional.empty();
         }
@@ -169,7 +173,8 @@ class ShardMachineTest {
     }
 
     private static ShardMachine machine(ClusterConfig config) {
-        return new ShardMachine(config, Town.ROADS.plane(), _ -> {});
+        return new ShardMachine(
+                config, Town.ROADS.plane(), Scratch.NONE, new SimulatedTime(1, Instant.EPOCH), () -> {});
     }
 
     private static ClusterConfig config(Schedule schedule) {

@@ -12,8 +12,11 @@ import io.tailwatch.net.LocalNetworks;
 import io.tailwatch.net.Member;
 import io.tailwatch.net.Peers;
 import io.tailwatch.net.Topic;
+import io.tailwatch.paths.Scratch;
+import io.tailwatch.runtime.SimulatedTime;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -70,11 +73,13 @@ class UnexpectedFailuresTest {
             log = new ShardedLog(
                     config,
                     Town.ROADS,
+                    new SimulatedTime(1, Instant.EPOCH),
                     this,
                     this,
                     this,
                     new LogCluster.Ticks(),
-                    () -> new Room.Disk(LogCluster.DISK_BYTES, LogCluster.DISK_BYTES));
+                    () -> new Room.Disk(LogCluster.DISK_BYTES, LogCluster.DISK_BYTES),
+                    _ -> Scratch.NONE);
             machine = log.newMachine(0);
             log.start();
         }

@@ -1,13 +1,19 @@
 package io.tailwatch.paths;
 
 import io.tailwatch.roads.distance.Plane;
+import java.util.Arrays;
 import java.util.BitSet;
 
-/** Works out the curve keys of all of a shard's live paths, locating each position about once. Thread-safe. */
+/** Works out the curve keys of all of a shard's live paths, locating each position once. */
 final class Centres {
-    private static final long UNKNOWN = PeriodMeans.UNKNOWN;
+    private static final long SILENT = -1;
+
+    private interface Batch {
+        void run(int from, int count);
+    }
 
     private final PathKeys keys;
+    private final Workers workers;
     private final int period;
     private final int periods;
 
@@ -15,61 +21,121 @@ final class Centres {
      * By a period's first tick, the mean place of each slot that reported in that period. The period is filled from the
      * trip of those positions, which is the current trip while they are in the window, so the mean serves every epoch.
      */
-    private final Memo<Long, PeriodMeans> periodMeans;
+    private final Memo<Long, long[]> periodMeans;
 
-    Centres(Window window, PathKeys keys) {
+    Centres(Window window, PathKeys keys, Workers workers) {
         this.keys = keys;
+        this.workers = workers;
         period = window.period();
         periods = window.keyTicks() / period;
-        // Room for two readers at different ticks.
-        periodMeans = new Memo<>(2 * (periods + 1));
+        periodMeans = new Memo<>(periods + 1);
     }
 
     /** By slot, the key of each of the slots that are live at the tick, as an unsigned int. */
     int[] keys(SealedTicks ticks, BitSet live, long tick, long epoch) {
+        long firstKeyTick = epoch - (long) periods * period;
+        long[][] means = new long[periods][];
+        for (int i = 0; i < periods; i++) {
+            long firstTick = firstKeyTick + (long) i * period;
+            means[i] = periodMeans.get(firstTick, () -> meansOf(ticks, firstTick));
+        }
         int[] slots = SealedTicks.toArray(live);
-        long[] xSums = new long[slots.length];
-        long[] ySums = new long[slots.length];
-        // A path stands still through periods without a report, so one place serves until it reports again.
-        long[] standing = new long[ticks.slotLimit()];
-        BitSet silentBefore = new BitSet();
-        for (long firstTick = epoch - (long) periods * period; firstTick < epoch; firstTick += period) {
-            BitSet silent = SealedTicks.without(live, ticks.reporting(firstTick, firstTick + period - 1));
-            BitSet stopped = SealedTicks.without(silent, silentBefore);
-            ticks.pointsAt(stopped, firstTick, tick, standing);
-            keys.locate(SealedTicks.toArray(stopped), standing);
-            add(slots, meansOf(ticks, firstTick).all(ticks), standing, xSums, ySums);
-            silentBefore = silent;
-        }
         int[] keyBySlot = new int[ticks.slotLimit()];
-        for (int i = 0; i < slots.length; i++) {
-            keyBySlot[slots[i]] = (int) keys.key(keys.centreOfSums(xSums[i], ySums[i]));
-        }
+        inBatches(slots.length, (from, count) -> {
+            long[] places = new long[count];
+            long[] xSums = new long[count];
+            long[] ySums = new long[count];
+            for (int i = 0; i < periods; i++) {
+                readMeans(ticks, means[i], slots, from, firstKeyTick + (long) i * period, tick, places);
+                for (int n = 0; n < count; n++) {
+                    xSums[n] += Plane.x(places[n]);
+                    ySums[n] += Plane.y(places[n]);
+                }
+            }
+            for (int n = 0; n < count; n++) {
+                keyBySlot[slots[from + n]] = (int) keys.key(keys.centreOfSums(xSums[n], ySums[n]));
+            }
+        });
         return keyBySlot;
     }
 
-    private static void add(int[] slots, long[] means, long[] standing, long[] xSums, long[] ySums) {
-        for (int i = 0; i < slots.length; i++) {
-            int slot = slots[i];
-            long mean = slot < means.length && means[slot] != UNKNOWN ? means[slot] : standing[slot];
-            xSums[i] += Plane.x(mean);
-            ySums[i] += Plane.y(mean);
+    long heapBytes() {
+        return Long.BYTES
+                * periodMeans.values().stream().mapToLong(means -> means.length).sum();
+    }
+
+    /** A path stands still through a period without a report, so its place at the start is its mean. */
+    private void readMeans(
+            SealedTicks ticks, long[] means, int[] slots, int from, long firstTick, long tick, long[] places) {
+        int silent = 0;
+        for (int n = 0; n < places.length; n++) {
+            places[n] = slots[from + n] < means.length ? means[slots[from + n]] : SILENT;
+            silent += (int) (places[n] >>> 63);
+        }
+        if (silent == 0) {
+            return;
+        }
+        int[] standing = new int[silent];
+        for (int n = 0, next = 0; next < silent; n++) {
+            standing[next] = slots[from + n];
+            next += (int) (places[n] >>> 63);
+        }
+        long[] points = new long[silent];
+        ticks.pointsAt(standing, 0, silent, firstTick, tick, points);
+        for (int n = 0, next = 0; next < silent; n++) {
+            if (places[n] == SILENT) {
+                places[n] = keys.locate(points[next++]);
+            }
         }
     }
 
-    /** The readers that would all wait for the keys share the work instead. */
-    void helpWith(SealedTicks ticks, long epoch) {
-        for (int i = 0; i < periods; i++) {
-            long firstTick = epoch - (i + 1L) * period;
-            meansOf(ticks, firstTick).help(ticks);
+    private long[] meansOf(SealedTicks ticks, long firstTick) {
+        long lastTick = firstTick + period - 1;
+        int[] slots = SealedTicks.toArray(ticks.reporting(firstTick, lastTick));
+        long[] means = new long[slots.length == 0 ? 0 : slots[slots.length - 1] + 1];
+        Arrays.fill(means, SILENT);
+        inBatches(slots.length, (from, count) -> {
+            long[] points = new long[count];
+            long[] reported = new long[count];
+            long[] xSums = new long[count];
+            long[] ySums = new long[count];
+            ticks.pointsAt(slots, from, count, firstTick, lastTick, points);
+            addPlaces(points, xSums, ySums);
+            for (long tick = firstTick + 1; tick <= lastTick; tick++) {
+                ticks.column(tick).points(slots, from, count, reported, 0);
+                carry(reported, points);
+                addPlaces(points, xSums, ySums);
+            }
+            for (int n = 0; n < count; n++) {
+                means[slots[from + n]] = PathKeys.mean(xSums[n], ySums[n], period);
+            }
+        });
+        return means;
+    }
+
+    private static void carry(long[] reported, long[] points) {
+        for (int n = 0; n < points.length; n++) {
+            // All ones for Point.NONE. Gaps come at random, so a branch would often be mispredicted.
+            long gap = reported[n] >> 63;
+            points[n] = (points[n] & gap) | (reported[n] & ~gap);
         }
     }
 
-    private PeriodMeans meansOf(SealedTicks ticks, long firstTick) {
-        return periodMeans.get(firstTick, () -> new PeriodMeans(ticks, keys, firstTick));
+    /** A loop of nothing else lets the cache misses of different edges overlap. */
+    private void addPlaces(long[] points, long[] xSums, long[] ySums) {
+        for (int n = 0; n < points.length; n++) {
+            long place = keys.locate(points[n]);
+            xSums[n] += Plane.x(place);
+            ySums[n] += Plane.y(place);
+        }
     }
 
-    void forgetBefore(long tick) {
-        periodMeans.forget(firstTick -> firstTick < tick);
+    private void inBatches(int slots, Batch batch) {
+        int perTask = 16 * SealedTicks.BATCH;
+        workers.run(Math.ceilDiv(slots, perTask), task -> {
+            for (int from = task * perTask; from < Math.min(slots, (task + 1) * perTask); from += SealedTicks.BATCH) {
+                batch.run(from, Math.min(SealedTicks.BATCH, slots - from));
+            }
+        });
     }
 }

@@ -1,121 +1,105 @@
 package io.tailwatch.paths;
 
-import io.tailwatch.roads.Point;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayDeque;
-import java.util.Arrays;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.BitSet;
 
 /**
- * One tick's positions, by slot, in pages that exist only where they are needed. Not changed once its tick is sealed.
- * A position is a code of 32 bits, or of 40 on a graph whose edges would leave too few for the offset:
+ * One tick's positions by slot, as bytes that never change and may lie on the heap or in a mapped file. A slot without a
+ * position costs a bit and a half.
  *
  * <pre>
- * 0                          no position
- * 1 up to spilled            1 + (offset shifted left by edgeBits, plus the edge)
- * spilled + i                spill[i], for a point too wide for that
+ * for each word of 64 slots   int64 a bit for each slot that has a position, int32 the positions in earlier words
+ * one more such entry         zeros, which stand for all later slots
+ * for each position           its {@link PointCode}, in order of slot
  * </pre>
  */
-@SuppressWarnings("ReferenceEquality") // NO_PAGE is a marker.
 final class Column {
-    static final int PAGE_BITS = 10;
-    static final int PAGE_SLOTS = 1 << PAGE_BITS;
+    private static final VarHandle LONG = MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle INT = MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int ENTRY_BYTES = Long.BYTES + Integer.BYTES;
 
-    /** A tick without positions. Never written. */
-    static final Column EMPTY = new Column(0);
+    static final Column EMPTY = new Column(new BitSet(), PointCode.covering(0, 0));
 
-    /** A wide page has each slot's fifth byte after the ints, four to an int. */
-    private static final int WIDE_PAGE_INTS = PAGE_SLOTS + PAGE_SLOTS / 4;
+    private final PointCode code;
+    private final int words;
+    private final int size;
+    private final ByteBuffer bytes;
+    private final Runnable release;
 
-    private static final int MOST_NARROW_EDGE_BITS = 21;
-    private static final int[] NO_PAGE = new int[WIDE_PAGE_INTS];
-
-    private final int edgeBits;
-    private final boolean wide;
-    private final long spilled;
-    private int[][] pages = {};
-    private final LongArrayList spill = new LongArrayList();
-    private final BitSet filled = new BitSet();
-    private int pageCount;
-    private int size;
-
-    Column(int edgeBits) {
-        this.edgeBits = edgeBits;
-        wide = edgeBits > MOST_NARROW_EDGE_BITS;
-        spilled = (1L << (wide ? 40 : 32)) - VehicleSlots.MAX_SLOTS;
+    /** A column on the heap, to be {@link #fill filled} with a point for each of these slots before it is shared. */
+    Column(BitSet slots, PointCode code) {
+        long[] present = slots.toLongArray();
+        this.code = code;
+        words = present.length;
+        size = slots.cardinality();
+        bytes = ByteBuffer.allocate(codesStart() + size * code.bytes() + PointCode.SLACK);
+        release = () -> {};
+        for (int word = 0, earlier = 0; word < words; earlier += Long.bitCount(present[word++])) {
+            LONG.set(bytes, word * ENTRY_BYTES, present[word]);
+            INT.set(bytes, word * ENTRY_BYTES + Long.BYTES, earlier);
+        }
     }
 
-    /** A copy that later positions do not change. */
-    Column copy() {
-        Column copy = new Column(edgeBits);
-        copy.pages = Arrays.stream(pages)
-                .map(page -> page == NO_PAGE ? page : page.clone())
-                .toArray(int[][]::new);
-        copy.spill.addAll(spill);
-        copy.filled.or(filled);
-        copy.pageCount = pageCount;
-        copy.size = size;
-        return copy;
+    private Column(Column onHeap, Scratch.Copy copy) {
+        code = onHeap.code;
+        words = onHeap.words;
+        size = onHeap.size;
+        bytes = copy.bytes();
+        release = copy.release();
+    }
+
+    void fill(int[] slots, long[] points, int count) {
+        for (int i = 0; i < count; i++) {
+            int at = placeOf(slots[i]);
+            LONG.set(bytes, at, (long) LONG.get(bytes, at) | code.encode(points[i]));
+        }
+    }
+
+    /** An equal column in the scratch, or this one if the scratch declines. */
+    Column movedTo(Scratch scratch) {
+        Scratch.Copy copy = scratch.copy(bytes.array());
+        return copy == null ? this : new Column(this, copy);
+    }
+
+    /** The column must not be read again. */
+    void release() {
+        release.run();
     }
 
     /** The slot's point, or {@code Point.NONE}. */
     long point(int slot) {
-        return decode(code(slot));
+        return code.decode(codeOf(slot));
     }
 
-    /** The slot's point as stored. Loops that only fetch codes let the processor overlap their cache misses. */
-    long code(int slot) {
-        int index = slot >>> PAGE_BITS;
-        int[] page = index < pages.length ? pages[index] : NO_PAGE;
-        int at = slot & (PAGE_SLOTS - 1);
-        long low = Integer.toUnsignedLong(page[at]);
-        return wide ? (((page[PAGE_SLOTS + (at >>> 2)] >>> ((at & 3) * Byte.SIZE)) & 0xFFL) << 32) | low : low;
-    }
-
-    long decode(long code) {
-        if (code >= spilled) {
-            return spill.getLong((int) (code - spilled));
+    /** The same for {@code slots[from..from + count)}, into {@code points} from index {@code to}. */
+    void points(int[] slots, int from, int count, long[] points, int to) {
+        for (int i = 0; i < count; i++) {
+            points[to + i] = code.decode(codeOf(slots[from + i]));
         }
-        long packed = code - 1;
-        return code == 0 ? Point.NONE : Point.of((int) (packed & ((1L << edgeBits) - 1)), (int) (packed >>> edgeBits));
     }
 
-    /** Stores the point unless the slot has one, and says whether it did. New pages come from the spares first. */
-    boolean claim(int slot, long point, ArrayDeque<int[]> sparePages) {
-        if (filled.get(slot)) {
-            return false;
-        }
-        filled.set(slot);
-        long code = ((long) Point.offset(point) << edgeBits | Point.edge(point)) + 1;
-        if (code >= spilled || Point.edge(point) >>> edgeBits != 0) {
-            code = spilled + spill.size();
-            spill.add(point);
-        }
-        int[] page = writablePage(slot >>> PAGE_BITS, sparePages);
-        int at = slot & (PAGE_SLOTS - 1);
-        page[at] = (int) code;
-        if (wide) {
-            page[PAGE_SLOTS + (at >>> 2)] |= (int) (code >>> 32) << ((at & 3) * Byte.SIZE);
-        }
-        size++;
-        return true;
+    /** No branch depends on what is read, so the cache misses of a loop over slots overlap. */
+    long codeOf(int slot) {
+        long present = (word(slot >>> 6) >>> slot) & 1;
+        return (long) LONG.get(bytes, placeOf(slot)) & code.mask() & -present;
     }
 
-    boolean has(int slot) {
-        return filled.get(slot);
+    PointCode code() {
+        return code;
     }
 
-    /** Adds every slot that has a position to the set. */
-    void addSlotsTo(BitSet set) {
-        set.or(filled);
+    /** A bit for each of the slots from {@code 64 * word} on that has a position. */
+    long word(int word) {
+        return (long) LONG.get(bytes, Math.min(word, words) * ENTRY_BYTES);
     }
 
-    /** Gives up pages until there are that many spares. The column must not be used again. */
-    void recycle(ArrayDeque<int[]> sparePages, int maxSpares) {
-        for (int[] page : pages) {
-            if (page != NO_PAGE && sparePages.size() < maxSpares) {
-                sparePages.push(page);
-            }
+    /** Sets the bit of every slot that has a position. */
+    void addSlotsTo(long[] set) {
+        for (int word = 0; word < words; word++) {
+            set[word] |= (long) LONG.get(bytes, word * ENTRY_BYTES);
         }
     }
 
@@ -123,34 +107,22 @@ final class Column {
         return size;
     }
 
-    long bytes() {
-        return Integer.BYTES * ((long) pageCount * pageInts() + pages.length)
-                + (long) Long.BYTES * spill.size()
-                + filled.size() / Byte.SIZE;
+    long heapBytes() {
+        return bytes.hasArray() ? bytes.capacity() : 0;
     }
 
-    private int pageInts() {
-        return wide ? WIDE_PAGE_INTS : PAGE_SLOTS;
+    long scratchBytes() {
+        return bytes.capacity() - heapBytes();
     }
 
-    private int[] writablePage(int index, ArrayDeque<int[]> sparePages) {
-        return index < pages.length && pages[index] != NO_PAGE ? pages[index] : addPage(index, sparePages);
+    /** Where the slot's code is, or would be. */
+    private int placeOf(int slot) {
+        int entry = Math.min(slot >>> 6, words) * ENTRY_BYTES;
+        int earlierInWord = Long.bitCount((long) LONG.get(bytes, entry) & ((1L << slot) - 1));
+        return codesStart() + ((int) INT.get(bytes, entry + Long.BYTES) + earlierInWord) * code.bytes();
     }
 
-    private int[] addPage(int index, ArrayDeque<int[]> sparePages) {
-        int known = pages.length;
-        if (index >= known) {
-            pages = Arrays.copyOf(pages, Math.max(index + 1, known + known / 2));
-            Arrays.fill(pages, known, pages.length, NO_PAGE);
-        }
-        int[] page = sparePages.poll();
-        if (page == null || page.length != pageInts()) {
-            page = new int[pageInts()];
-        } else {
-            Arrays.fill(page, 0);
-        }
-        pages[index] = page;
-        pageCount++;
-        return page;
+    private int codesStart() {
+        return (words + 1) * ENTRY_BYTES;
     }
 }

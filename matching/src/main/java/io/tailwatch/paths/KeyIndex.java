@@ -14,15 +14,13 @@ final class KeyIndex {
     private static final int RANK_BITS = 30;
 
     private final int[] slotsByVehicle;
-    private final long[] vehicles;
 
     /** Sorted values of the key, followed by the path's rank in order of vehicle id. */
     private final long[] entries;
 
-    /** The earlier index, of any tick, saves sorting the vehicles that it shares with this one. */
+    /** The earlier index, whose slots must still stand for the same vehicles, saves sorting those that are still live. */
     KeyIndex(SealedTicks ticks, BitSet live, int[] keyBySlot, @Nullable KeyIndex earlier) {
         slotsByVehicle = orderByVehicle(ticks, live, earlier);
-        vehicles = ticks.vehicles(slotsByVehicle);
         entries = new long[slotsByVehicle.length];
         int[] ranks = new int[entries.length];
         for (int rank = 0; rank < entries.length; rank++) {
@@ -37,11 +35,11 @@ final class KeyIndex {
     }
 
     /** The slots of the paths within the bounds, in order of vehicle id. */
-    int[] slotsWithin(List<Cut> bounds) {
+    int[] slotsWithin(SealedTicks ticks, List<Cut> bounds) {
         BitSet ranks = new BitSet(entries.length);
         for (int range = 0; range < bounds.size(); range += 2) {
-            int end = countBefore(bounds.get(range + 1));
-            for (int i = countBefore(bounds.get(range)); i < end; i++) {
+            int end = countBefore(ticks, bounds.get(range + 1));
+            for (int i = countBefore(ticks, bounds.get(range)); i < end; i++) {
                 ranks.set((int) (entries[i] & ((1 << RANK_BITS) - 1)));
             }
         }
@@ -50,21 +48,22 @@ final class KeyIndex {
         return slots;
     }
 
-    private int countBefore(Cut cut) {
-        return countBelow(entries, cut.key() << RANK_BITS | countBelow(vehicles, cut.vehicle()));
+    long heapBytes() {
+        return (long) (Integer.BYTES + Long.BYTES) * entries.length;
     }
 
-    private static int countBelow(long[] distinctSorted, long value) {
-        int found = Arrays.binarySearch(distinctSorted, value);
+    private int countBefore(SealedTicks ticks, Cut cut) {
+        int rank = ticks.countBelow(slotsByVehicle, 0, slotsByVehicle.length, cut.vehicle());
+        int found = Arrays.binarySearch(entries, cut.key() << RANK_BITS | rank);
         return found < 0 ? ~found : found;
     }
 
     private static int[] orderByVehicle(SealedTicks ticks, BitSet live, @Nullable KeyIndex earlier) {
         BitSet known = new BitSet(ticks.slotLimit());
-        IntArrayList ordered = new IntArrayList(earlier == null ? 0 : earlier.vehicles.length);
-        for (int rank = 0; earlier != null && rank < earlier.vehicles.length; rank++) {
+        IntArrayList ordered = new IntArrayList(earlier == null ? 0 : earlier.entries.length);
+        for (int rank = 0; earlier != null && rank < earlier.entries.length; rank++) {
             int slot = earlier.slotsByVehicle[rank];
-            if (live.get(slot) && ticks.vehicle(slot) == earlier.vehicles[rank]) {
+            if (live.get(slot)) {
                 known.set(slot);
                 ordered.add(slot);
             }

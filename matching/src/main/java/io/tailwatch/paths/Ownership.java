@@ -2,32 +2,49 @@ package io.tailwatch.paths;
 
 import io.tailwatch.roads.distance.Plane;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Says which of a shard's paths are in a {@link Share}. Work that all readers need is done once. Everything it keeps is
- * a function of sealed ticks or a draft, and is looked up only by a caller that has those ticks open. Thread-safe.
+ * a function of sealed ticks or a draft, and is looked up only by a caller that has those ticks open.
  */
 final class Ownership {
     private record TickInEpoch(long tick, long epoch) {}
 
-    /** The trips that start in a tick, in order of vehicle id. */
-    private record NewTrips(int[] slots, long[] vehicles, long[] keys) {}
+    /** The trips that start in a tick, in order of vehicle id, and those that have ended by it. */
+    private record Turnover(int[] slots, long[] vehicles, long[] keys, BitSet ended) {
+        int[] stillLive(int[] members) {
+            IntArrayList gone = new IntArrayList();
+            for (int i = 0; i < members.length; i++) {
+                if (ended.get(members[i])) {
+                    gone.add(i);
+                }
+            }
+            if (gone.isEmpty()) {
+                return members;
+            }
+            int[] staying = new int[members.length - gone.size()];
+            RosterChange.copyWithout(gone.toIntArray(), members, members.length, staying);
+            return staying;
+        }
+    }
 
-    private static final int RECENT_TICKS = 8;
-    private static final int RECENT_INDEXES = 3;
+    private static final int RECENT_TICKS = 4;
+    private static final int RECENT_INDEXES = 2;
 
     private final PathKeys keys;
     private final Centres centres;
     private final Memo<Edition, BitSet> live = new Memo<>(RECENT_TICKS);
-    private final Memo<Edition, NewTrips> newTrips = new Memo<>(RECENT_TICKS);
+    private final Memo<Edition, Turnover> turnovers = new Memo<>(RECENT_TICKS);
     private final Memo<TickInEpoch, KeyIndex> indexes = new Memo<>(RECENT_INDEXES);
-    private volatile @Nullable KeyIndex latestIndex;
+    private @Nullable KeyIndex latestIndex;
+    private long latestIndexTick;
 
-    Ownership(Window window, Plane plane) {
+    Ownership(Window window, Plane plane, Workers workers) {
         keys = new PathKeys(window, plane);
-        centres = new Centres(window, keys);
+        centres = new Centres(window, keys, workers);
     }
 
     BitSet live(SealedTicks ticks, long tick) {
@@ -38,7 +55,7 @@ final class Ownership {
     int[] slots(SealedTicks ticks, Share share) {
         return share.bounds().isEmpty()
                 ? new int[0]
-                : index(ticks, share.tick(), share.epoch()).slotsWithin(share.bounds());
+                : index(ticks, share.tick(), share.epoch()).slotsWithin(ticks, share.bounds());
     }
 
     /**
@@ -46,48 +63,49 @@ final class Ownership {
      * ticks is on one trip, since a trip ends only after W ticks without a position, so its key has not changed.
      */
     int[] slotsAfter(SealedTicks ticks, int[] before, Share share) {
-        BitSet stillLive = live(ticks, share.tick());
-        int[] staying = new int[before.length];
-        int count = 0;
-        for (int slot : before) {
-            if (stillLive.get(slot)) {
-                staying[count++] = slot;
-            }
-        }
-        NewTrips started = newTrips(ticks, share.tick());
+        Turnover turnover = turnover(ticks, share.tick());
+        int[] staying = turnover.stillLive(before);
         IntArrayList joining = new IntArrayList();
-        for (int i = 0; i < started.slots.length; i++) {
-            if (share.owns(started.keys[i], started.vehicles[i])) {
-                joining.add(started.slots[i]);
+        for (int i = 0; i < turnover.slots.length; i++) {
+            if (share.owns(turnover.keys[i], turnover.vehicles[i])) {
+                joining.add(turnover.slots[i]);
             }
         }
-        return count == before.length && joining.isEmpty()
-                ? before
-                : ticks.mergeByVehicle(staying, count, joining.toIntArray());
+        return joining.isEmpty() ? staying : ticks.mergeByVehicle(staying, staying.length, joining.toIntArray());
     }
 
-    KeyIndex index(SealedTicks ticks, long tick, long epoch) {
-        centres.helpWith(ticks, epoch);
+    long heapBytes() {
+        return centres.heapBytes()
+                + indexes.values().stream().mapToLong(KeyIndex::heapBytes).sum()
+                + turnovers.values().stream()
+                        .mapToLong(turnover -> (Integer.BYTES + 2L * Long.BYTES) * turnover.slots.length)
+                        .sum();
+    }
+
+    private KeyIndex index(SealedTicks ticks, long tick, long epoch) {
         return indexes.get(new TickInEpoch(tick, epoch), () -> {
             BitSet slots = live(ticks, tick);
-            KeyIndex index = new KeyIndex(ticks, slots, centres.keys(ticks, slots, tick, epoch), latestIndex);
+            // A slot is sure to stand for the same vehicle only while its positions of that time are open.
+            boolean reusable = latestIndex != null
+                    && ticks.reachesBackTo(latestIndexTick - keys.window().size() + 1);
+            KeyIndex index =
+                    new KeyIndex(ticks, slots, centres.keys(ticks, slots, tick, epoch), reusable ? latestIndex : null);
             latestIndex = index;
+            latestIndexTick = tick;
             return index;
         });
     }
 
-    void forgetBefore(long tick) {
-        centres.forgetBefore(tick);
-        indexes.forget(key -> key.tick < tick);
-    }
-
-    private NewTrips newTrips(SealedTicks ticks, long tick) {
-        return newTrips.get(ticks.edition(tick), () -> {
-            int[] slots = SealedTicks.toArray(SealedTicks.without(live(ticks, tick), live(ticks, tick - 1)));
+    private Turnover turnover(SealedTicks ticks, long tick) {
+        return turnovers.get(ticks.edition(tick), () -> {
+            BitSet before = live(ticks, tick - 1);
+            BitSet now = live(ticks, tick);
+            int[] slots = SealedTicks.toArray(SealedTicks.without(now, before));
             ticks.sortByVehicle(slots);
-            long[] points = new long[slots.length];
-            ticks.gather(slots, 0, slots.length, tick, 1, points);
-            return new NewTrips(slots, ticks.vehicles(slots), keys.keysOfNewTrips(points));
+            long[] newKeys = new long[slots.length];
+            ticks.column(tick).points(slots, 0, slots.length, newKeys, 0);
+            Arrays.setAll(newKeys, i -> keys.keyOfNewTrip(newKeys[i]));
+            return new Turnover(slots, ticks.vehicles(slots), newKeys, SealedTicks.without(before, now));
         });
     }
 }

@@ -1,6 +1,5 @@
 package io.tailwatch.paths;
 
-import io.tailwatch.roads.Point;
 import io.tailwatch.roads.distance.Plane;
 import java.util.Arrays;
 
@@ -36,9 +35,15 @@ public final class PathKeys {
      */
     public long centre(long[] points, long tick, long epoch) {
         window.checkEpoch(tick, epoch);
-        long[] places = points.clone();
-        locate(places, 1, places.length);
-        return centreOfPlaces(places, tick, epoch);
+        int first = window.size() - 1 - (int) (tick - epoch) - periods * period;
+        long x = 0;
+        long y = 0;
+        for (int i = 0; i < periods; i++) {
+            long mean = periodMean(points, first + i * period);
+            x += Plane.x(mean);
+            y += Plane.y(mean);
+        }
+        return centreOfSums(x, y);
     }
 
     /** The same for an epoch whose last key ticks may be still to come, if the vehicle were to stay where it is. */
@@ -58,45 +63,13 @@ public final class PathKeys {
         return Curve.key(Curve.cell(Plane.x(centre), sideBits), Curve.cell(Plane.y(centre), sideBits));
     }
 
-    /**
-     * Turns rows of points into places, leaving {@code Point.NONE} as it is. It goes down the columns, since neighbours in
-     * a row are mostly on one edge, and the cache misses of different edges can overlap.
-     */
-    void locate(long[] rows, int count, int width) {
-        for (int column = 0; column < width; column++) {
-            for (int at = column; at < count * width; at += width) {
-                rows[at] = rows[at] == Point.NONE ? Point.NONE : plane.locate(rows[at]);
-            }
-        }
+    long locate(long point) {
+        return plane.locate(point);
     }
 
-    /** Turns the points at these indexes into places. A loop of nothing else lets their cache misses overlap. */
-    void locate(int[] indexes, long[] points) {
-        for (int index : indexes) {
-            points[index] = plane.locate(points[index]);
-        }
-    }
-
-    private long centreOfPlaces(long[] places, long tick, long epoch) {
-        int first = window.size() - 1 - (int) (tick - epoch) - periods * period;
-        long x = 0;
-        long y = 0;
-        for (int i = 0; i < periods; i++) {
-            long mean = periodMean(places, first + i * period);
-            x += Plane.x(mean);
-            y += Plane.y(mean);
-        }
-        return centreOfSums(x, y);
-    }
-
-    /** The keys of trips that start at these points, no earlier than the last key tick: every slot holds the point. */
-    long[] keysOfNewTrips(long[] points) {
-        long[] keys = points.clone();
-        locate(keys, keys.length, 1);
-        for (int i = 0; i < keys.length; i++) {
-            keys[i] = key(periods == 0 ? 0 : keys[i]);
-        }
-        return keys;
+    /** The key of a trip that starts at this point, no earlier than the last key tick: every slot holds the point. */
+    long keyOfNewTrip(long point) {
+        return key(periods == 0 ? 0 : plane.locate(point));
     }
 
     /** The centre, given the sums of the periods' means. A window of one tick has no periods, and one centre. */
@@ -104,20 +77,18 @@ public final class PathKeys {
         return periods == 0 ? 0 : mean(x, y, periods);
     }
 
-    /** The mean of one period's places, of which the first is real; {@code Point.NONE} repeats a place. */
-    long periodMean(long[] places, int from) {
+    private long periodMean(long[] points, int from) {
         long x = 0;
         long y = 0;
-        long place = 0;
         for (int i = from; i < from + period; i++) {
-            place = places[i] == Point.NONE ? place : places[i];
+            long place = plane.locate(points[i]);
             x += Plane.x(place);
             y += Plane.y(place);
         }
         return mean(x, y, period);
     }
 
-    private static long mean(long x, long y, int count) {
+    static long mean(long x, long y, int count) {
         return (x / count) << 32 | (y / count);
     }
 }

@@ -34,14 +34,17 @@ record PathReply(
         Amendments amendments,
         byte[] windows) {
 
+    /** The first byte of every reply. It is never 0, which leaves that for a refusal. */
+    private static final int VERSION = 3;
+
     static long digestOf(long vehicle) {
         return HashCommon.murmurHash3(vehicle + 1);
     }
 
     byte[] encode() {
-        int blocks = steps.codes().length + steps.edges().length + windows.length;
-        ByteWriter out = new ByteWriter(80 + 3 * departures.length + 9 * arrivals.length + blocks);
-        out.signed(tick)
+        ByteWriter out = new ByteWriter(80 + 3 * departures.length + 9 * arrivals.length);
+        out.unsigned(VERSION)
+                .signed(tick)
                 .signed(epoch - tick)
                 .signed(mapNumber)
                 .unsigned(positions)
@@ -55,15 +58,19 @@ record PathReply(
         for (int i = 0; i < arrivals.length; i++) {
             out.unsigned(arrivals[i] - (i == 0 ? 0 : arrivals[i - 1]));
         }
-        return out.unsigned(migrated)
-                .block(steps.codes())
-                .block(steps.edges())
-                .block(windows)
-                .toArray();
+        out.unsigned(migrated).unsigned(windows.length);
+        // The large parts are copied once, into an array of the right size.
+        ByteWriter whole = ByteWriter.ofSize(out.size() + windows.length + steps.bytes());
+        steps.write(whole.raw(out.array(), 0, out.size()).raw(windows, 0, windows.length));
+        return whole.toArray();
     }
 
     static PathReply decode(byte[] bytes) {
         ByteReader in = new ByteReader(bytes);
+        long version = in.unsigned();
+        if (version != VERSION) {
+            throw new IllegalArgumentException("a path reply has version " + version + ", not " + VERSION);
+        }
         long tick = in.signed();
         long epoch = tick + in.signed();
         long mapNumber = in.signed();
@@ -81,7 +88,8 @@ record PathReply(
             arrivals[i] = in.unsigned() + (i == 0 ? 0 : arrivals[i - 1]);
         }
         int migrated = in.unsignedInt();
-        Steps steps = new Steps(in.block(), in.block());
+        byte[] windows = in.block();
+        Steps steps = Steps.read(in);
         return new PathReply(
                 tick,
                 epoch,
@@ -95,6 +103,6 @@ record PathReply(
                 migrated,
                 steps,
                 amendments,
-                in.block());
+                windows);
     }
 }

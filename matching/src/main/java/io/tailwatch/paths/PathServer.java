@@ -1,16 +1,15 @@
 package io.tailwatch.paths;
 
 import io.tailwatch.roads.distance.Plane;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Answers regions' requests for one shard's paths. An answer depends only on the request and the sealed positions, so
  * any replica gives the same bytes, as often as it is asked. Drafts can differ, but any replica can amend any of
- * them. Thread-safe.
+ * them. It answers one request at a time, and shares out only the large parts of that.
  */
 public final class PathServer {
     private record Reader(long id, int server) {}
@@ -26,24 +25,43 @@ public final class PathServer {
         }
     }
 
+    /** Both ends of a reader's last request, for its next one starts from one of them, and what was sealed then. */
+    private record Asked(List<Members> ends, long sealed) {
+        long paths() {
+            return (long) ends.getFirst().slots.length + ends.getLast().slots.length;
+        }
+    }
+
     private static final int MAX_READERS = 4096;
     private static final int RECENT_TICKS = 4;
 
+    /** A reader that has not asked for this long has gone. If it comes back, its share is worked out again. */
+    private static final int REMEMBERED_TICKS = 16;
+
     private final PositionTable table;
     private final Window window;
+    private final Workers workers;
     private final Ownership ownership;
-
-    /** Both ends of each reader's last request: its next one starts from one of them. */
-    private final Map<Reader, List<Members>> lastAsked = new ConcurrentHashMap<>();
-
-    private final Memo<Edition, char[]> stepCodes = new Memo<>(RECENT_TICKS);
+    private final Map<Reader, Asked> lastAsked = new HashMap<>();
     private final Memo<Edition, Stragglers> stragglers = new Memo<>(RECENT_TICKS);
-    private final AtomicLong newestServed = new AtomicLong(Long.MIN_VALUE);
+    private long forgotAt = -1;
+    private long rememberedPaths;
+    private volatile long heapBytes;
 
     public PathServer(PositionTable table, Window window, Plane plane) {
+        this(table, window, plane, Workers.INLINE);
+    }
+
+    public PathServer(PositionTable table, Window window, Plane plane, Workers workers) {
         this.table = table;
         this.window = window;
-        ownership = new Ownership(window, plane);
+        this.workers = workers;
+        ownership = new Ownership(window, plane, workers);
+    }
+
+    /** What it remembers to make the next answers quick. Takes no lock. */
+    public long heapBytes() {
+        return heapBytes;
     }
 
     /**
@@ -64,14 +82,15 @@ public final class PathServer {
         return answer(asked, asked.takesDraft());
     }
 
-    private byte[] answer(PathRequest asked, boolean early) {
+    private synchronized byte[] answer(PathRequest asked, boolean early) {
         asked.check(window);
         Share heldShare = asked.held();
         Share want = asked.want();
         Reader reader = new Reader(asked.readerId(), asked.server());
         long first = heldShare == null ? want.tick() : heldShare.tick();
         try (SealedTicks ticks = early ? table.readDraft(first, want.tick()) : table.read(first, want.tick())) {
-            List<Members> known = lastAsked.getOrDefault(reader, List.of());
+            Asked last = lastAsked.get(reader);
+            List<Members> known = last == null ? List.of() : last.ends;
             Members held = heldShare == null ? Members.none(want) : members(ticks, heldShare, known);
             Members now = find(ticks, want, known).orElseGet(() -> {
                 int[] slots = heldShare == null ? ownership.slots(ticks, want) : slotsAfter(ticks, held, want);
@@ -99,9 +118,11 @@ public final class PathServer {
                 change.departures(),
                 ticks.vehicles(change.arrivals()),
                 asked.held() == null ? 0 : change.arrivalsAmong(ownership.live(ticks, held.share.tick())),
-                asked.advances() ? steps(ticks, change, tick) : Steps.NONE,
+                asked.advances() ? Steps.of(change.staying(), ticks.column(tick)) : Steps.NONE,
                 Amendments.NONE,
-                WindowCodec.writeAll(ticks, change.arrivals(), tick, window.size()));
+                asked.takesDraft()
+                        ? WindowCodec.writeNewTrips(ticks.column(tick), change.arrivals(), window.size())
+                        : WindowCodec.writeAll(ticks, change.arrivals(), tick, window.size(), workers));
     }
 
     private PathReply amendment(PathRequest asked, SealedTicks ticks, Members now) {
@@ -125,35 +146,8 @@ public final class PathServer {
                 0,
                 Steps.NONE,
                 change.amendments(),
-                WindowCodec.writeAll(ticks, change.arrivals(), tick, window.size()));
-    }
-
-    /**
-     * Works out keys before they are asked for, and is best called after each tick's reads. A replica that is answering
-     * does so when the last sealed tick ends an epoch. Any other does so once an epoch, in case it has to take over.
-     *
-     * @param turn spreads that second kind of work over an epoch's ticks: a server's replicas should each pass another
-     */
-    public void prepare(int turn) {
-        forgetExpired();
-        long tick = table.sealed();
-        boolean answering = newestServed.get() >= tick - 1;
-        int dueAt = answering ? window.period() - 1 : turn % Math.max(1, window.period() - 1);
-        if (tick < 0 || tick - window.epochOf(tick) != dueAt) {
-            return;
-        }
-        try (SealedTicks ticks = table.read(tick, tick)) {
-            ownership.index(ticks, tick, window.epochOf(tick + 1));
-        } catch (PositionTable.ExpiredException e) {
-            // The tick cannot be served from here, so there is nothing to prepare.
-        }
-    }
-
-    private Steps steps(SealedTicks ticks, RosterChange change, long tick) {
-        Column now = ticks.column(tick);
-        char[] codes =
-                stepCodes.get(ticks.edition(tick), () -> Steps.codes(ticks.column(tick - 1), now, ticks.slotLimit()));
-        return Steps.of(change.staying(), codes, now);
+                // Not all new trips: one that was silent for W - 1 ticks had left the draft.
+                WindowCodec.writeAll(ticks, change.arrivals(), tick, window.size(), workers));
     }
 
     private Members members(SealedTicks ticks, Share share, List<Members> known) {
@@ -180,24 +174,18 @@ public final class PathServer {
         return want.tick() == held.share.tick() ? held.slots : ownership.slotsAfter(ticks, held.slots, want);
     }
 
-    private void remember(Reader reader, List<Members> members) {
-        if (lastAsked.size() >= MAX_READERS) {
-            lastAsked.clear();
+    private void remember(Reader reader, List<Members> ends) {
+        long sealed = table.sealed();
+        if (sealed > forgotAt || lastAsked.size() >= MAX_READERS) {
+            boolean all = lastAsked.size() >= MAX_READERS;
+            lastAsked.values().removeIf(asked -> all || asked.sealed < sealed - REMEMBERED_TICKS);
+            rememberedPaths =
+                    lastAsked.values().stream().mapToLong(Asked::paths).sum();
+            forgotAt = sealed;
         }
-        lastAsked.put(reader, members);
-        long tick = members.getLast().share.tick();
-        if (newestServed.getAndAccumulate(tick, Math::max) < tick) {
-            forgetExpired();
-        }
-    }
-
-    /** Only frees memory: a request for an expired tick fails before it looks at anything remembered. */
-    private void forgetExpired() {
-        long from = table.retainedFrom();
-        if (from > 0) {
-            long firstServable = from + 2L * window.size() - 2;
-            lastAsked.values().removeIf(members -> members.getLast().share.tick() < firstServable);
-            ownership.forgetBefore(firstServable - window.size());
-        }
+        Asked asked = new Asked(ends, sealed);
+        Asked replaced = lastAsked.put(reader, asked);
+        rememberedPaths += asked.paths() - (replaced == null ? 0 : replaced.paths());
+        heapBytes = Integer.BYTES * rememberedPaths + ownership.heapBytes();
     }
 }

@@ -2,18 +2,20 @@ package io.tailwatch.paths;
 
 import io.tailwatch.model.Outcome;
 import io.tailwatch.roads.Point;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One shard's saved positions: a column for each tick that has any, indexed by vehicle slot. Thread-safe. Sealed
- * columns never change, so a {@link PathServer} reads them without the lock and never holds up the writer.
+ * One shard's saved positions: an {@link OpenTick} for each tick that still takes them, and a {@link Column} for each
+ * sealed one that has any. Thread-safe. Columns never change, so a {@link PathServer} reads them without the lock and
+ * never holds up the writer, and they can leave the heap.
  */
 public final class PositionTable {
     /** Ticks that were asked for have been dropped. */
@@ -37,17 +39,20 @@ public final class PositionTable {
 
     private static final byte ACCEPTED = Outcome.ACCEPTED.code();
 
-    /** Unused slots are looked for each time one in this many positions has gone, which spreads the search's cost. */
-    private static final int SWEEP_EVERY = 16;
+    /** Slots are freed by spans of 16 ticks, so that finding the unused ones reads few sets, and no column. */
+    private static final int SPAN_BITS = 4;
 
-    /** Learning costs about as much as one tick's lookups without it, and a fleet changes little in this time. */
-    private static final int LEARN_ORDER_EVERY = 8;
+    /** A draft is amended as soon as its tick is sealed. A region that is later than this reads all its paths again. */
+    private static final int AMENDABLE_TICKS = 3;
 
     private final Window window;
-    private final TreeMap<Long, Column> columns = new TreeMap<>();
+    private final Scratch scratch;
     private final VehicleSlots slots = new VehicleSlots();
-    private final ArrayDeque<int[]> sparePages = new ArrayDeque<>();
-    private final SaveOrder order = new SaveOrder();
+    private final OpenTick.Spares spares = new OpenTick.Spares();
+    private final TreeMap<Long, OpenTick> open = new TreeMap<>();
+    private final TreeMap<Long, OpenTick> amendable = new TreeMap<>();
+    private final TreeMap<Long, Column> columns = new TreeMap<>();
+    private final TreeMap<Long, BitSet> slotsBySpan = new TreeMap<>();
 
     /** The tick after the sealed one as its first reader found it, so that all readers get the same. */
     private @Nullable Column draft;
@@ -60,18 +65,24 @@ public final class PositionTable {
 
     private long lastReadFrom;
     private int[] batchSlots = {};
+    private boolean closed;
 
-    /** All valid points so far, ORed together: a new column leaves room for the widest edge among them. */
-    private long pointBitsSeen;
-
-    private long positionCount;
-    private long droppedSinceSweep;
-    private long columnBytes;
     private volatile long sealed = -1;
+    private volatile long offloadedThrough = -1;
     private volatile long retainedFrom;
+    private volatile int vehicleCount;
+    private final AtomicLong columnHeapBytes = new AtomicLong();
+    private final AtomicLong scratchBytes = new AtomicLong();
+    private final AtomicLong otherBytes = new AtomicLong();
 
+    /** A table that stays on the heap. */
     public PositionTable(Window window) {
+        this(window, Scratch.NONE);
+    }
+
+    public PositionTable(Window window, Scratch scratch) {
         this.window = window;
+        this.scratch = scratch;
     }
 
     /**
@@ -80,7 +91,7 @@ public final class PositionTable {
      */
     public synchronized void store(long tick, long[] vehicles, long[] points, int count, byte[] outcomes) {
         findSlots(vehicles, count);
-        if (tick > sealed && tick >= retainedFrom) {
+        if (tick > sealed && tick >= retainedFrom && !closed) {
             storeOpen(tick, vehicles, points, count, outcomes);
             return;
         }
@@ -88,8 +99,8 @@ public final class PositionTable {
         for (int i = 0; i < count; i++) {
             if (vehicles[i] < 0 || points[i] < 0) {
                 outcomes[i] = Outcome.INVALID.code();
-            } else if (tick < retainedFrom) {
-                outcomes[i] = Outcome.EXPIRED.code();
+            } else if (closed || tick < retainedFrom) {
+                outcomes[i] = (closed ? Outcome.UNAVAILABLE : Outcome.EXPIRED).code();
             } else {
                 long stored = batchSlots[i] == VehicleSlots.ABSENT ? Point.NONE : column.point(batchSlots[i]);
                 outcomes[i] = stored == Point.NONE ? Outcome.LATE.code() : repeat(stored, points[i]);
@@ -99,10 +110,34 @@ public final class PositionTable {
 
     /** Closes every tick up to this one. */
     public synchronized void seal(long throughTick) {
-        if (throughTick > sealed) {
-            sealed = throughTick;
-            draft = null;
-            order.sealed(sealed);
+        if (throughTick <= sealed) {
+            return;
+        }
+        Map<Long, OpenTick> closing = open.headMap(throughTick, true);
+        closing.forEach((tick, positions) -> {
+            boolean drafted = draft != null && tick == sealed + 1 && draft.size() == positions.size();
+            Column column = drafted ? Objects.requireNonNull(draft) : positions.pack();
+            columns.put(tick, column);
+            count(column, 1);
+            positions.addSlotsTo(slotsBySpan.computeIfAbsent(tick >> SPAN_BITS, _ -> new BitSet()));
+            positions.releasePoints();
+        });
+        amendable.putAll(closing);
+        closing.clear();
+        release(amendable.headMap(throughTick - AMENDABLE_TICKS, true));
+        spares.trim(slots.size());
+        draft = null;
+        sealed = throughTick;
+        measure();
+    }
+
+    /** Moves the ticks that were sealed since the last call into the scratch. It holds no lock while it writes. */
+    public void offload() {
+        if (offloadedThrough == sealed) {
+            return;
+        }
+        for (var column : takeUnmoved()) {
+            replace(column.getKey(), column.getValue().movedTo(scratch));
         }
     }
 
@@ -110,6 +145,12 @@ public final class PositionTable {
     public synchronized void dropBefore(long tick) {
         retainedFrom = Math.max(retainedFrom, tick);
         reclaim();
+    }
+
+    /** Expires everything, and gives the scratch back as soon as no reader is left. */
+    public synchronized void close() {
+        closed = true;
+        dropBefore(Long.MAX_VALUE);
     }
 
     /** The last closed tick; -1 at first. */
@@ -122,31 +163,61 @@ public final class PositionTable {
         return retainedFrom;
     }
 
-    /** The memory in use. */
-    public synchronized long storedBytes() {
-        return columnBytes + slots.bytes() + order.bytes();
+    /** Takes no lock. */
+    public long heapBytes() {
+        return columnHeapBytes.get() + otherBytes.get();
     }
 
-    /** The vehicles that have a slot: those with positions, and for a short while those whose last one expired. */
-    public synchronized int vehicleCount() {
-        return slots.size();
+    /** Takes no lock. */
+    public long scratchBytes() {
+        return scratchBytes.get();
+    }
+
+    /** The vehicles with positions, and for up to 16 ticks those whose last one has expired. Takes no lock. */
+    public int vehicleCount() {
+        return vehicleCount;
+    }
+
+    /** Whether the vehicle is among those that {@link #vehicleCount} counts. */
+    public synchronized boolean knows(long vehicle) {
+        return slots.find(vehicle) != VehicleSlots.ABSENT;
     }
 
     /** How many positions a tick has so far. */
     public synchronized int positionCount(long tick) {
-        return columns.getOrDefault(tick, Column.EMPTY).size();
+        OpenTick positions = open.get(tick);
+        return positions == null ? columns.getOrDefault(tick, Column.EMPTY).size() : positions.size();
     }
 
     /** Whether each of the first {@code count} vehicles' positions would be a {@link Novelty#NEXT_POSITION}. */
     public synchronized boolean areNextPositions(long tick, long[] vehicles, int count) {
         findSlots(vehicles, count);
+        OpenTick positions = open.get(tick);
         Column column = columns.getOrDefault(tick, Column.EMPTY);
         for (int i = 0; i < count; i++) {
-            if (batchSlots[i] == VehicleSlots.ABSENT || column.has(batchSlots[i])) {
+            if (novelty(batchSlots[i], positions, column) != Novelty.NEXT_POSITION) {
                 return false;
             }
         }
         return true;
+    }
+
+    /** What positions of these vehicles for this tick would be to the table. */
+    public synchronized Novelty[] novelties(long tick, long[] vehicles) {
+        findSlots(vehicles, vehicles.length);
+        OpenTick positions = open.get(tick);
+        Column column = columns.getOrDefault(tick, Column.EMPTY);
+        Novelty[] novelties = new Novelty[vehicles.length];
+        Arrays.setAll(novelties, i -> novelty(batchSlots[i], positions, column));
+        return novelties;
+    }
+
+    private static Novelty novelty(int slot, @Nullable OpenTick positions, Column column) {
+        if (slot == VehicleSlots.ABSENT) {
+            return Novelty.NEW_VEHICLE;
+        }
+        boolean has = positions == null ? column.point(slot) != Point.NONE : positions.has(slot);
+        return has ? Novelty.REPEAT : Novelty.NEXT_POSITION;
     }
 
     /** The first tick from this one on that has a position, or may have: one that is still open, or has expired. */
@@ -154,26 +225,11 @@ public final class PositionTable {
         if (from < retainedFrom || from > sealed) {
             return from;
         }
-        return columns.subMap(from, true, sealed, true).entrySet().stream()
+        return columns.tailMap(from).entrySet().stream()
                 .filter(column -> column.getValue().size() > 0)
                 .mapToLong(Map.Entry::getKey)
                 .findFirst()
                 .orElse(sealed + 1);
-    }
-
-    /** What positions of these vehicles for this tick would be to the table. */
-    public synchronized Novelty[] novelties(long tick, long[] vehicles) {
-        findSlots(vehicles, vehicles.length);
-        Column column = columns.getOrDefault(tick, Column.EMPTY);
-        Novelty[] novelties = new Novelty[vehicles.length];
-        for (int i = 0; i < vehicles.length; i++) {
-            if (batchSlots[i] == VehicleSlots.ABSENT) {
-                novelties[i] = Novelty.NEW_VEHICLE;
-            } else {
-                novelties[i] = column.has(batchSlots[i]) ? Novelty.REPEAT : Novelty.NEXT_POSITION;
-            }
-        }
-        return novelties;
     }
 
     /** A vehicle's saved positions, sealed or not, from one tick through another, oldest first. */
@@ -189,6 +245,11 @@ public final class PositionTable {
                 consumer.accept(tick, point);
             }
         });
+        open.subMap(first, true, throughTick, true).forEach((tick, positions) -> {
+            if (positions.has(slot)) {
+                consumer.accept(tick, positions.point(slot));
+            }
+        });
     }
 
     /** Opens everything that the paths of ticks {@code first..last} are made from. */
@@ -196,35 +257,6 @@ public final class PositionTable {
         if (last > sealed) {
             throw new IllegalStateException("tick " + last + " is not sealed; the last sealed tick is " + sealed);
         }
-        return open(first, last);
-    }
-
-    /** The same, but the last tick may be the one that {@link #canDraft}, and is then a draft. */
-    synchronized SealedTicks readDraft(long first, long last) {
-        if (!canDraft(last)) {
-            return read(first, last);
-        }
-        if (draft == null) {
-            draft = columns.getOrDefault(last, Column.EMPTY).copy();
-        }
-        return open(first, last - 1).withDraft(draft);
-    }
-
-    /** Whether this is the tick after the sealed one, and what is stored after a draft of it could be told apart. */
-    public synchronized boolean canDraft(long tick) {
-        return tick - 1 == sealed && (order.of(tick) != null || !columns.containsKey(tick));
-    }
-
-    /** The slots whose positions came after a draft. The caller must have the sealed tick open. */
-    synchronized int[] savedAfter(Edition drafted) {
-        IntArrayList stored = order.of(drafted.tick());
-        if (stored == null || stored.size() < drafted.positions()) {
-            throw new ExpiredException("the draft of tick " + drafted.tick() + " can no longer be amended");
-        }
-        return Arrays.copyOfRange(stored.elements(), drafted.positions(), stored.size());
-    }
-
-    private SealedTicks open(long first, long last) {
         long from = first - 2L * window.size() + 2;
         if (Math.max(from, 0) < retainedFrom) {
             throw new ExpiredException("the paths of tick " + first + " need positions from tick " + Math.max(from, 0)
@@ -241,6 +273,31 @@ public final class PositionTable {
         return new SealedTicks(window, from, lastRead, slots.vehicles(), slots.limit(), () -> unpin(from));
     }
 
+    /** The same, but the last tick may be the one that {@link #canDraft}, and is then a draft. */
+    synchronized SealedTicks readDraft(long first, long last) {
+        if (!canDraft(last)) {
+            return read(first, last);
+        }
+        if (draft == null) {
+            OpenTick positions = open.get(last);
+            draft = positions == null ? Column.EMPTY : positions.pack();
+        }
+        return read(first, last - 1).withDraft(draft);
+    }
+
+    public boolean canDraft(long tick) {
+        return tick - 1 == sealed;
+    }
+
+    /** The slots whose positions came after a draft. The caller must have the sealed tick open. */
+    synchronized int[] savedAfter(Edition drafted) {
+        OpenTick order = amendable.get(drafted.tick());
+        if (order == null || order.size() < drafted.positions()) {
+            throw new ExpiredException("the draft of tick " + drafted.tick() + " can no longer be amended");
+        }
+        return order.slotsAfter(drafted.positions());
+    }
+
     private void findSlots(long[] vehicles, int count) {
         if (batchSlots.length < count) {
             batchSlots = new int[count];
@@ -248,78 +305,95 @@ public final class PositionTable {
         slots.findAll(vehicles, count, batchSlots);
     }
 
-    private synchronized void unpin(long tick) {
-        pinned.rem(tick);
-    }
-
-    private Column openColumn(long tick, long[] points, int count) {
-        long bits = pointBitsSeen;
-        for (int i = 0; i < count; i++) {
-            bits |= points[i] & ~(points[i] >> 63);
-        }
-        pointBitsSeen = bits;
-        return columns.computeIfAbsent(tick, _ -> {
-            order.open(tick, sealed);
-            learnOrderBefore(tick);
-            return new Column(Integer.SIZE - Integer.numberOfLeadingZeros(Point.edge(pointBitsSeen)));
-        });
-    }
-
-    /** Done as a tick starts, when nothing is waiting for a seal. */
-    private void learnOrderBefore(long tick) {
-        long whole = tick - 2;
-        IntArrayList stored = order.of(whole);
-        // The slots of an expired tick may have been freed.
-        if (stored != null && whole >= retainedFrom && tick % LEARN_ORDER_EVERY == 0) {
-            slots.expect(stored);
-        }
-    }
-
     private void storeOpen(long tick, long[] vehicles, long[] points, int count, byte[] outcomes) {
-        Column column = openColumn(tick, points, count);
-        IntArrayList stored = order.of(tick);
-        columnBytes -= column.bytes();
-        positionCount -= column.size();
+        OpenTick positions = open.computeIfAbsent(tick, _ -> new OpenTick(spares));
+        long before = positions.bytes() + spares.bytes() + slots.bytes();
         for (int i = 0; i < count; i++) {
             if ((vehicles[i] | points[i]) < 0) {
                 outcomes[i] = Outcome.INVALID.code();
                 continue;
             }
             int slot = batchSlots[i] == VehicleSlots.ABSENT ? slots.findOrAdd(vehicles[i]) : batchSlots[i];
-            boolean claimed = column.claim(slot, points[i], sparePages);
-            outcomes[i] = claimed ? ACCEPTED : repeat(column.point(slot), points[i]);
-            if (claimed && stored != null) {
-                stored.add(slot);
-            }
+            outcomes[i] = positions.claim(slot, points[i]) ? ACCEPTED : repeat(positions.point(slot), points[i]);
         }
-        columnBytes += column.bytes();
-        positionCount += column.size();
+        otherBytes.addAndGet(positions.bytes() + spares.bytes() + slots.bytes() - before);
+        vehicleCount = slots.size();
     }
 
     private static byte repeat(long stored, long offered) {
         return stored == offered ? ACCEPTED : Outcome.CONFLICT.code();
     }
 
+    private synchronized List<Map.Entry<Long, Column>> takeUnmoved() {
+        var unmoved = columns.tailMap(offloadedThrough, false).entrySet().stream()
+                .map(Map.Entry::copyOf)
+                .toList();
+        offloadedThrough = sealed;
+        return unmoved;
+    }
+
+    private synchronized void replace(long tick, Column moved) {
+        Column onHeap = columns.replace(tick, moved);
+        if (onHeap == null) {
+            moved.release();
+            return;
+        }
+        count(onHeap, -1);
+        count(moved, 1);
+        lastRead = new Column[0];
+    }
+
+    private synchronized void unpin(long tick) {
+        pinned.rem(tick);
+        if (closed) {
+            reclaim();
+        }
+    }
+
     /** Frees what has expired and has no reader. The rest waits for the next call. */
     private void reclaim() {
         long keepFrom = Math.min(retainedFrom, pinned.longStream().min().orElse(Long.MAX_VALUE));
-        int maxSpares = 2 * Math.ceilDiv(slots.limit(), Column.PAGE_SLOTS);
         Map<Long, Column> expired = columns.headMap(keepFrom);
         for (Column column : expired.values()) {
-            columnBytes -= column.bytes();
-            positionCount -= column.size();
-            droppedSinceSweep += column.size();
-            column.recycle(sparePages, maxSpares);
+            count(column, -1);
+            column.release();
         }
         expired.clear();
         if (lastReadFrom < keepFrom) {
             lastRead = new Column[0];
         }
-        if (droppedSinceSweep * SWEEP_EVERY > positionCount) {
+        Map<Long, BitSet> spans =
+                slotsBySpan.headMap(columns.isEmpty() ? Long.MAX_VALUE : columns.firstKey() >> SPAN_BITS);
+        Map<Long, OpenTick> neverSealed = open.headMap(keepFrom);
+        if (!spans.isEmpty() || !neverSealed.isEmpty()) {
+            spans.clear();
+            release(neverSealed);
             BitSet used = new BitSet(slots.limit());
-            columns.values().forEach(column -> column.addSlotsTo(used));
+            slotsBySpan.values().forEach(used::or);
+            open.values().forEach(positions -> positions.addSlotsTo(used));
             slots.keepOnly(used);
-            droppedSinceSweep = 0;
+            vehicleCount = slots.size();
         }
+        measure();
+    }
+
+    private static void release(Map<Long, OpenTick> ticks) {
+        ticks.values().forEach(OpenTick::release);
+        ticks.clear();
+    }
+
+    private void measure() {
+        long bytes = slots.bytes() + spares.bytes() + (long) slotsBySpan.size() * slots.limit() / Byte.SIZE;
+        for (var ticks : List.of(open, amendable)) {
+            for (OpenTick positions : ticks.values()) {
+                bytes += positions.bytes();
+            }
+        }
+        otherBytes.set(bytes);
+    }
+
+    private void count(Column column, int sign) {
+        columnHeapBytes.addAndGet(sign * column.heapBytes());
+        scratchBytes.addAndGet(sign * column.scratchBytes());
     }
 }

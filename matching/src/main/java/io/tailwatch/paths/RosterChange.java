@@ -33,6 +33,9 @@ final class RosterChange {
 
     /** The slots in both lists, in order of vehicle id. */
     int[] staying() {
+        if (departures.length == 0) {
+            return before;
+        }
         int[] staying = new int[before.length - departures.length];
         copyWithout(departures, before, before.length, staying);
         return staying;

@@ -56,6 +56,10 @@ final class SealedTicks implements AutoCloseable {
         return new Edition(tick, column(tick).size());
     }
 
+    boolean reachesBackTo(long tick) {
+        return tick >= firstTick;
+    }
+
     Column column(long tick) {
         return columns[(int) (tick - firstTick)];
     }
@@ -78,11 +82,11 @@ final class SealedTicks implements AutoCloseable {
 
     /** The slots with a position in any of these ticks. */
     BitSet reporting(long fromTick, long throughTick) {
-        BitSet set = new BitSet(slotLimit);
+        long[] set = new long[Math.ceilDiv(slotLimit, Long.SIZE)];
         for (long tick = fromTick; tick <= throughTick; tick++) {
             column(tick).addSlotsTo(set);
         }
-        return set;
+        return BitSet.valueOf(set);
     }
 
     BitSet live(long tick) {
@@ -129,7 +133,7 @@ final class SealedTicks implements AutoCloseable {
     }
 
     /** The first index in {@code [from, to]} of a list in order of vehicle id whose id is not below the given one. */
-    private int countBelow(int[] slots, int from, int to, long vehicle) {
+    int countBelow(int[] slots, int from, int to, long vehicle) {
         int low = from;
         int high = to;
         while (low < high) {
@@ -143,122 +147,59 @@ final class SealedTicks implements AutoCloseable {
         return low;
     }
 
-    /** Copies {@code ticks} positions of some slots, one row after another, gaps and all. */
-    void gather(int[] slots, int from, int count, long fromTick, int ticks, long[] rows) {
-        long[] codes = new long[count];
-        Arrays.fill(rows, 0, count * ticks, Point.NONE);
-        for (int t = 0; t < ticks; t++) {
-            Column column = column(fromTick + t);
-            if (column.size() == 0) {
+    /**
+     * The path rule: the points that the paths at {@code tick} have for the tick {@code at} of their window. It works on
+     * 64 slots at a time, and reads one position for each.
+     *
+     * @param slots ascending from index {@code from}, and live at {@code tick}
+     */
+    void pointsAt(int[] slots, int from, int count, long at, long tick, long[] points) {
+        column(at).points(slots, from, count, points, 0);
+        long[] sources = new long[Long.SIZE];
+        for (int start = 0, end = 0; start < count; start = end) {
+            int word = slots[from + start] >>> 6;
+            long gaps = 0;
+            for (; end < count && slots[from + end] >>> 6 == word; end++) {
+                gaps |= (points[end] >>> 63) << slots[from + end];
+            }
+            if (gaps == 0) {
                 continue;
             }
-            for (int i = 0; i < count; i++) {
-                codes[i] = column.code(slots[from + i]);
+            findSources(word, gaps, at, tick, sources);
+            for (int i = start; i < end; i++) {
+                if (points[i] == Point.NONE) {
+                    points[i] = column(sources[slots[from + i] & 63]).point(slots[from + i]);
+                }
             }
-            for (int i = 0; i < count; i++) {
-                rows[i * ticks + t] = column.decode(codes[i]);
-            }
-        }
-    }
-
-    /** Receives the paths of {@code slots[from..from + count)} as rows of W points, which it may overwrite. */
-    interface PathsConsumer {
-        void accept(int from, int count, long[] rows, int[] silentTicks);
-    }
-
-    /** Gives the paths of slots that are live at the tick, a batch at a time. Ascending slots are much the quickest. */
-    void forEachBatch(int[] slots, long tick, PathsConsumer consumer) {
-        int[] silentTicks = new int[Math.min(slots.length, BATCH)];
-        long[] rows = new long[silentTicks.length * size];
-        // Among many paths, one pass over the earlier ticks is quicker than a look back for each new trip.
-        BitSet before = slots.length > slotLimit / Long.SIZE ? reporting(tick - 2L * size + 2, tick - size) : null;
-        for (int from = 0; from < slots.length; from += BATCH) {
-            int count = Math.min(BATCH, slots.length - from);
-            gather(slots, from, count, tick - size + 1, size, rows);
-            for (int i = 0; i < count; i++) {
-                silentTicks[i] = fillGaps(
-                        slots[from + i],
-                        tick - size + 1,
-                        rows,
-                        i * size,
-                        before == null || before.get(slots[from + i]));
-            }
-            consumer.accept(from, count, rows, silentTicks);
         }
     }
 
     /**
-     * Fills the slots before a gathered row's first position, and returns how many there were.
-     *
-     * @param mayHaveEarlier false if the slot is known to have no position in the W - 1 ticks before the row
+     * For each of a word's slots that has a gap at {@code at}, the tick whose position fills it: the one before the gap,
+     * or the one after if that is more than W later and so starts a trip. A slot with nothing after the gap is live by
+     * the position before it, which is then less than W before {@code at}.
      */
-    int fillStart(int slot, long oldestTick, long[] rows, int start, boolean mayHaveEarlier) {
-        int first = 0;
-        while (rows[start + first] == Point.NONE) {
-            first++;
-        }
-        if (first > 0) {
-            long earlier = mayHaveEarlier ? earlierInTrip(slot, oldestTick, oldestTick + first) : Point.NONE;
-            Arrays.fill(rows, start, start + first, earlier == Point.NONE ? rows[start + first] : earlier);
-        }
-        return first;
-    }
-
-    /** A slot's latest position before a gap that reaches back to {@code oldestTick}, unless the gap ended its trip. */
-    private long earlierInTrip(int slot, long oldestTick, long tickAfterGap) {
-        long earlier = Point.NONE;
-        for (long tick = oldestTick - 1; earlier == Point.NONE && tick >= tickAfterGap - size; tick--) {
-            earlier = column(tick).point(slot);
-        }
-        return earlier;
-    }
-
-    /**
-     * Writes, by slot, the points that paths at {@code tick} have for an earlier tick of their window. It reads only
-     * those positions, where whole paths would take W each.
-     *
-     * @param slots live at {@code tick}
-     */
-    void pointsAt(BitSet slots, long at, long tick, long[] bySlot) {
-        long oldestTick = tick - size + 1;
-        BitSet unfound = (BitSet) slots.clone();
-        for (long before = at; before >= oldestTick && !unfound.isEmpty(); before--) {
-            for (int slot : takeReporting(unfound, before)) {
-                bySlot[slot] = column(before).point(slot);
+    private void findSources(int word, long gaps, long at, long tick, long[] sources) {
+        long unfound = gaps;
+        for (long after = at + 1; after <= tick && unfound != 0; after++) {
+            long found = column(after).word(word) & unfound;
+            unfound ^= found;
+            for (; found != 0; found &= found - 1) {
+                sources[Long.numberOfTrailingZeros(found)] = after;
             }
         }
-        if (unfound.isEmpty()) {
-            return;
-        }
-        BitSet reportedEarlier = reporting(oldestTick - size + 1, oldestTick - 1);
-        for (long after = at + 1; after <= tick && !unfound.isEmpty(); after++) {
-            for (int slot : takeReporting(unfound, after)) {
-                long earlier = reportedEarlier.get(slot) ? earlierInTrip(slot, oldestTick, after) : Point.NONE;
-                bySlot[slot] = earlier == Point.NONE ? column(after).point(slot) : earlier;
+        long stillSilent = unfound;
+        unfound = gaps;
+        for (long before = at - 1; before > at - size && unfound != 0; before--) {
+            long found = column(before).word(word) & unfound;
+            unfound ^= found;
+            for (; found != 0; found &= found - 1) {
+                int bit = Long.numberOfTrailingZeros(found);
+                if ((stillSilent >>> bit & 1) != 0 || sources[bit] - before <= size) {
+                    sources[bit] = before;
+                }
             }
         }
-    }
-
-    /** Removes from the set, and lists, the slots with a position in the tick. */
-    private int[] takeReporting(BitSet slots, long tick) {
-        BitSet taken = reporting(tick, tick);
-        taken.and(slots);
-        slots.andNot(taken);
-        return toArray(taken);
-    }
-
-    /** Applies the path rule to one gathered row, and returns the ticks since its latest position. */
-    private int fillGaps(int slot, long oldestTick, long[] rows, int start, boolean mayHaveEarlier) {
-        int first = fillStart(slot, oldestTick, rows, start, mayHaveEarlier);
-        int latest = first;
-        for (int i = first + 1; i < size; i++) {
-            if (rows[start + i] == Point.NONE) {
-                rows[start + i] = rows[start + i - 1];
-            } else {
-                latest = i;
-            }
-        }
-        return size - 1 - latest;
     }
 
     @Override

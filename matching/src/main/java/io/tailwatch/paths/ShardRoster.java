@@ -6,16 +6,16 @@ import java.util.List;
 
 /** The paths that a region holds from one shard, in order of vehicle id. One thread at a time. */
 final class ShardRoster {
+    /** Few enough to stay in cache between being decoded and being stored. */
+    private static final int APPENDED_AT_ONCE = 512;
+
     private final int windowSize;
     private long[] vehicles = {};
     private int[] sinkSlots = {};
-    private long[] latestPoints = {};
     private int count;
     private long idDigest;
     private int positions;
     private boolean draft;
-
-    private long[] newPoints = {};
 
     ShardRoster(int windowSize) {
         this.windowSize = windowSize;
@@ -63,18 +63,12 @@ final class ShardRoster {
     /** Applies the rest of a reply that fits. */
     void load(PathReply reply, PathSink sink) {
         if (reply.departures().length > 0) {
-            for (Object array : List.of(vehicles, sinkSlots, latestPoints)) {
+            for (Object array : List.of(vehicles, sinkSlots)) {
                 RosterChange.copyWithout(reply.departures(), array, count, array);
             }
             count -= reply.departures().length;
         }
-        if (reply.steps().count() > 0) {
-            if (newPoints.length < count) {
-                newPoints = new long[vehicles.length];
-            }
-            reply.steps().decode(latestPoints, newPoints);
-            sink.append(sinkSlots, newPoints, count);
-        }
+        append(reply.steps(), sink);
         amend(reply.amendments(), sink);
         addArrivals(reply, sink);
         idDigest = reply.digest();
@@ -82,12 +76,22 @@ final class ShardRoster {
         draft = reply.draft();
     }
 
+    private void append(Steps steps, PathSink sink) {
+        int[] slots = new int[Math.min(steps.count(), APPENDED_AT_ONCE)];
+        long[] points = new long[slots.length];
+        for (int from = 0; from < steps.count(); from += slots.length) {
+            int length = Math.min(slots.length, steps.count() - from);
+            System.arraycopy(sinkSlots, from, slots, 0, length);
+            steps.decode(from, length, points);
+            sink.append(slots, points, length);
+        }
+    }
+
     private void amend(Amendments amendments, PathSink sink) {
         if (amendments.count() > 0) {
             int[] slots = new int[amendments.count()];
             for (int i = 0; i < slots.length; i++) {
                 slots[i] = sinkSlots[amendments.indexes()[i]];
-                latestPoints[amendments.indexes()[i]] = amendments.points()[i];
             }
             sink.amend(slots, amendments.points(), slots.length);
         }
@@ -99,7 +103,6 @@ final class ShardRoster {
             int capacity = reply.count() + reply.count() / 8;
             vehicles = Arrays.copyOf(vehicles, capacity);
             sinkSlots = Arrays.copyOf(sinkSlots, capacity);
-            latestPoints = Arrays.copyOf(latestPoints, capacity);
         }
         int[] places = makeRoom(arrivals);
         ByteReader windows = new ByteReader(reply.windows());
@@ -107,7 +110,6 @@ final class ShardRoster {
         for (int i = 0; i < arrivals.length; i++) {
             int silentTicks = WindowCodec.read(windows, points);
             vehicles[places[i]] = arrivals[i];
-            latestPoints[places[i]] = points[windowSize - 1];
             sinkSlots[places[i]] = sink.add(new VehiclePath(arrivals[i], points, silentTicks));
         }
         count = reply.count();
@@ -118,13 +120,9 @@ final class ShardRoster {
         int[] places = new int[arrivals.length];
         int end = count;
         for (int i = arrivals.length - 1; i >= 0; i--) {
-            int from = end;
-            while (from > 0 && vehicles[from - 1] > arrivals[i]) {
-                from--;
-            }
+            int from = ~Arrays.binarySearch(vehicles, 0, end, arrivals[i]);
             System.arraycopy(vehicles, from, vehicles, from + i + 1, end - from);
             System.arraycopy(sinkSlots, from, sinkSlots, from + i + 1, end - from);
-            System.arraycopy(latestPoints, from, latestPoints, from + i + 1, end - from);
             places[i] = from + i;
             end = from;
         }

@@ -115,7 +115,7 @@ class HandoffTest {
     @Test
     void readersOnOtherThreadsAreUndisturbedByTheWriter() throws Exception {
         Window window = new Window(6);
-        PositionTable table = new PositionTable(window);
+        PositionTable table = new PositionTable(window, new Samples.ReusedScratch());
         PathServer server = new PathServer(table, window, new Samples.Grid(1 << 16));
         AtomicLong readThrough = new AtomicLong();
         AtomicBoolean done = new AtomicBoolean();
@@ -132,6 +132,7 @@ class HandoffTest {
                         300,
                         new byte[300]);
                 table.seal(tick);
+                table.offload();
                 table.dropBefore(tick - 2L * window.size() - 4);
                 while (tick > readThrough.get() + 20 && !done.get()) {
                     Thread.onSpinWait();
@@ -199,7 +200,7 @@ class HandoffTest {
             nextReport = new long[ids.length];
             for (int shard = 0; shard < SHARDS; shard++) {
                 for (int replica = 0; replica < 2; replica++) {
-                    tables[shard][replica] = new PositionTable(window);
+                    tables[shard][replica] = new PositionTable(window, new Samples.ReusedScratch());
                     servers[shard][replica] = new PathServer(tables[shard][replica], window, plane);
                 }
             }
@@ -250,8 +251,7 @@ class HandoffTest {
                     tables[shard][replica].seal(tick);
                     tables[shard][replica].dropBefore(tick - LAG - 2L * window.size() + 1);
                 }
-                servers[shard][0].prepare(shard);
-                servers[shard][1].prepare(shard);
+                tables[shard][0].offload();
                 if (random.nextInt(10) == 0) {
                     servers[shard][1] = new PathServer(tables[shard][1], window, plane);
                 }

@@ -18,7 +18,7 @@ class PositionTableTest {
     void outcomesAndSavedPositionsMatchTheContract() {
         for (long seed = 0; seed < 20; seed++) {
             SplittableRandom random = new SplittableRandom(seed);
-            PositionTable table = new PositionTable(WINDOW);
+            PositionTable table = new PositionTable(WINDOW, new Samples.ReusedScratch());
             NaiveLog naive = new NaiveLog(WINDOW);
             long[] somePoints =
                     LongStream.generate(() -> Samples.anyPoint(random)).limit(3).toArray();
@@ -41,6 +41,7 @@ class PositionTableTest {
                 naive.sealed = now - 5;
                 naive.retainedFrom = now - 10;
                 table.seal(naive.sealed);
+                table.offload();
                 table.dropBefore(naive.retainedFrom);
                 long vehicle = 40 * now + random.nextInt(1000);
                 assertThat(saved(table, vehicle))
@@ -50,29 +51,51 @@ class PositionTableTest {
     }
 
     @Test
-    void farApartTicksCostAPageAndABitASlot() {
+    void farApartTicksCostAFewBitsASlot() {
         PositionTable table = new PositionTable(WINDOW);
         fill(table, 0, 0, 100_000);
-        long before = table.storedBytes();
+        long before = table.heapBytes();
         for (long i = 1; i <= 1000; i++) {
             fill(table, i * 1_000_000_000L, 97 * i, 1);
         }
+        assertThat(table.heapBytes() - before).as("open").isLessThan(1000 * (4500 + 100_000 / 8));
         table.seal(1000 * 1_000_000_000L);
-        assertThat(table.storedBytes() - before)
-                .as("a page, and a bit for each slot, not four bytes")
-                .isLessThan(1000 * (4500 + 100_000 / 8));
+        assertThat(table.heapBytes() - before).as("sealed").isLessThan(1000 * (3 * 100_000 / 8));
         assertThat(saved(table, 97)).containsOnlyKeys(0L, 1_000_000_000L);
     }
 
     @Test
-    void aCityPositionTakesAboutFourBytes() {
-        PositionTable table = new PositionTable(WINDOW);
-        for (long tick = 0; tick < 100; tick++) {
-            fill(table, tick, 0, 10_240);
+    void theHeapHoldsUnderAHundredBytesAVehicleAndShrinksWithTheFleet() {
+        PositionTable table = new PositionTable(WINDOW, new Samples.ReusedScratch());
+        for (long tick = 0; tick < 400; tick++) {
+            fill(table, tick + 1, 0, tick < 200 ? 10_000 : 100);
+            table.seal(tick);
+            table.offload();
+            table.dropBefore(tick - 100);
+            if (tick == 199) {
+                assertThat(table.heapBytes() / 10_000).isBetween(40L, 100L);
+                assertThat(table.scratchBytes() / (101 * 10_000.0)).isBetween(4.0, 4.5);
+            }
         }
-        assertThat(table.storedBytes() / (100 * 10_240.0))
-                .as("with the index of vehicles")
-                .isBetween(4.0, 5.0);
+        assertThat(table.vehicleCount()).isEqualTo(100);
+        assertThat(table.heapBytes()).isLessThan(30_000);
+    }
+
+    @Test
+    void aClosedTableVouchesForNothingAndGivesItsScratchBackAfterItsLastReader() {
+        var scratch = new Samples.ReusedScratch();
+        PositionTable table = new PositionTable(WINDOW, scratch);
+        fill(table, 0, 0, 100);
+        table.seal(0);
+        table.offload();
+        try (SealedTicks reading = table.read(0, 0)) {
+            table.close();
+            assertThat(reading.column(0).point(7)).isEqualTo(pointOf(7));
+        }
+        assertThat(scratch.copies).hasValue(0);
+        byte[] outcome = new byte[1];
+        table.store(0, new long[] {7}, new long[] {pointOf(7)}, 1, outcome);
+        assertThat(outcome).containsExactly(Outcome.UNAVAILABLE.code());
     }
 
     @Test

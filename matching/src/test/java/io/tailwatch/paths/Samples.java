@@ -2,10 +2,12 @@ package io.tailwatch.paths;
 
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.distance.Plane;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Random inputs for this package's tests. */
 final class Samples {
@@ -16,6 +18,21 @@ final class Samples {
         @Override
         public long locate(long point) {
             return Point.of(Point.edge(point) & (side - 1), Point.offset(point) & (side - 1));
+        }
+    }
+
+    /** Copies out of the heap, and spoils what is released, as using its room again would. */
+    static final class ReusedScratch implements Scratch {
+        final AtomicInteger copies = new AtomicInteger();
+
+        @Override
+        public Copy copy(byte[] bytes) {
+            copies.incrementAndGet();
+            ByteBuffer copy = ByteBuffer.allocateDirect(bytes.length).put(0, bytes);
+            return new Copy(copy, () -> {
+                copies.decrementAndGet();
+                copy.put(0, new byte[bytes.length]);
+            });
         }
     }
 

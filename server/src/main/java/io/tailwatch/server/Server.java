@@ -104,7 +104,7 @@ public final class Server implements AutoCloseable {
             groups.setRetiring(membership.retiring());
             groups.setWarmingUp(view.layout().withoutRegion());
         });
-        ShardedLog log = own(new ShardedLog(config, roads, peers, liveness, groups, view, data));
+        ShardedLog log = own(new ShardedLog(config, roads, platform, peers, liveness, groups, view, data));
         log.onShortOfDisk(groups::setAvoided);
         Steering steering = own(
                 new Steering(config.schedule(), roads, new Window(config.window()), peers, liveness, groups, control));

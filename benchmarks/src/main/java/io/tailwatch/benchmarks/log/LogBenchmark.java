@@ -13,6 +13,7 @@ import io.tailwatch.roads.Point;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.roads.distance.RoadIndexes;
+import io.tailwatch.runtime.ThreadPlatform;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -120,7 +121,14 @@ public final class LogBenchmark implements Callable<Integer> {
             Path data = loopback.dataOf(member);
             var groups = new RatisGroups(config, member, data, network.peers(), network.liveness());
             var log = new ShardedLog(
-                    config, roads, network.peers(), network.liveness(), groups, new WallClock(-1, -1), data);
+                    config,
+                    roads,
+                    new ThreadPlatform(Runtime.getRuntime().availableProcessors()),
+                    network.peers(),
+                    network.liveness(),
+                    groups,
+                    new WallClock(-1, -1),
+                    data);
             groups.start(group -> log.newMachine(group == Groups.CONTROL ? shards : group - 1));
             log.start();
             logs.add(log);

@@ -47,7 +47,7 @@ public final class ShardSet {
     }
 
     public long storedBytes() {
-        return Stream.of(tables).mapToLong(PositionTable::storedBytes).sum();
+        return Stream.of(tables).mapToLong(PositionTable::heapBytes).sum();
     }
 
     /** As when replicas that have not been serving take over. */

@@ -1,0 +1,71 @@
+package io.tailwatch.log;
+
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.paths.PositionTable;
+import io.tailwatch.runtime.Priority;
+import java.nio.charset.StandardCharsets;
+
+/** Something that any replica of the shard can answer once it has sealed the tick, at the priority of whoever asks. */
+record PathQuestion(int shard, long tick, Kind kind, Priority priority, byte[] request) {
+    private static final Kind[] KINDS = Kind.values();
+    private static final Priority[] PRIORITIES = Priority.values();
+
+    /** Ordinals are part of the wire format. */
+    enum Kind {
+        PATHS,
+        PATHS_OR_DRAFT,
+        FIRST_NOT_SILENT
+    }
+
+    static PathQuestion firstNotSilent(int shard, long from, long closed) {
+        byte[] request = new ByteWriter(0).unsigned(from).toArray();
+        return new PathQuestion(shard, closed, Kind.FIRST_NOT_SILENT, Priority.LIVE, request);
+    }
+
+    /** The answer to {@link #firstNotSilent}. */
+    static long tickIn(byte[] body) {
+        return new ByteReader(body, 1).unsigned();
+    }
+
+    static PathQuestion read(byte[] bytes) {
+        var in = new ByteReader(bytes);
+        return new PathQuestion(
+                in.unsignedInt(), in.signed(), KINDS[in.unsignedInt()], PRIORITIES[in.unsignedInt()], in.block());
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    byte[] write() {
+        return new ByteWriter(request.length + 16)
+                .unsigned(shard)
+                .signed(tick)
+                .unsigned(kind.ordinal())
+                .unsigned(priority.ordinal())
+                .block(request)
+                .toArray();
+    }
+
+    /** A replica that closes drops its ticks, which says nothing of the others'. */
+    PathAnswer answerFrom(ShardMachine machine) {
+        PathAnswer answer;
+        try {
+            answer = new PathAnswer(PathAnswer.Kind.BODY, body(machine));
+        } catch (PositionTable.ExpiredException e) {
+            answer = new PathAnswer(
+                    PathAnswer.Kind.EXPIRED, String.valueOf(e.getMessage()).getBytes(StandardCharsets.UTF_8));
+        }
+        return machine.isClosed() ? PathAnswer.of(PathAnswer.Kind.ELSEWHERE) : answer;
+    }
+
+    private byte[] body(ShardMachine machine) {
+        return switch (kind) {
+            case PATHS -> machine.paths(priority).answer(request);
+            case PATHS_OR_DRAFT -> machine.paths(priority).answerEarly(request);
+            case FIRST_NOT_SILENT ->
+                new ByteWriter(1)
+                        .unsigned(1)
+                        .unsigned(machine.table().firstNotSilent(new ByteReader(request).unsigned()))
+                        .toArray();
+        };
+    }
+}
