@@ -27,7 +27,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The cluster's groups on Apache Ratis. docs/replication.md describes how they are placed, trusted and repaired. */
-public final class RatisGroups implements Groups, AutoCloseable {
+public final class RatisGroups implements HostedGroups, AutoCloseable {
     private interface Chore {
         void run() throws IOException;
     }
@@ -91,7 +91,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
         layout = new TargetPlacement(local);
     }
 
-    /** Returns at once. A machine is made, on some other thread, whenever this server opens a replica of a group. */
+    @Override
     public void start(IntFunction<Machine> newMachine) {
         AtomicBoolean feeding = new AtomicBoolean();
         Path acceptLoss = folder.resolve("accept-loss");
@@ -108,22 +108,22 @@ public final class RatisGroups implements Groups, AutoCloseable {
         repeat(chores, "save checkpoints", local.tuning().checkpointEvery().toMillis(), this::checkpoint);
     }
 
-    /** Moves every replica off these servers. Every server must be told. */
+    @Override
     public void setRetiring(Set<Integer> servers) {
         layout.setRetiring(servers);
     }
 
-    /** Moves replicas off these servers, if three others are up to hold them. Every server must be told. */
+    @Override
     public void setAvoided(Set<Integer> servers) {
         layout.setAvoided(servers);
     }
 
-    /** These servers are not handed a lead just to even the load. They can still win an election. */
+    @Override
     public void setWarmingUp(Set<Integer> servers) {
         layout.setWarmingUp(servers);
     }
 
-    /** False once every group's leader has said that the server is not one of its voters. */
+    @Override
     public boolean holdsReplicas(int server) {
         return IntStream.range(0, local.groups()).anyMatch(group -> directory.involves(group, server));
     }
@@ -166,7 +166,7 @@ public final class RatisGroups implements Groups, AutoCloseable {
         return directory.replicas(group);
     }
 
-    /** Whether every group has a leader and this server's replicas have caught up, so that another server may stop. */
+    @Override
     public boolean ready() {
         return IntStream.rangeClosed(CONTROL, local.config().shards())
                 .allMatch(group -> directory.isSound(group, local.self()));

@@ -136,7 +136,7 @@ class ForcedMapsTest {
     private Optional<Long> rotateRegions(long fromTick) {
         // A server that has just started again may not have heard of any map yet.
         Control control = running.values().stream()
-                .map(Server::control)
+                .map(server -> server.core().control())
                 .filter(each -> !each.view().layout().plans().isEmpty())
                 .findFirst()
                 .orElseThrow();

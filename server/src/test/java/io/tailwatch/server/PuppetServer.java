@@ -30,9 +30,10 @@ final class PuppetServer {
     private static boolean obey(Server server, String[] words) throws InterruptedException {
         long[] numbers = Arrays.stream(words).skip(1).mapToLong(Long::parseLong).toArray();
         return switch (words[0]) {
-            case "rotate" -> ForcedMaps.rotate(server.control(), numbers[0]).isPresent();
+            case "rotate" ->
+                ForcedMaps.rotate(server.core().control(), numbers[0]).isPresent();
             case "give" ->
-                ForcedMaps.give(server.control(), numbers[0], (int) numbers[1], (int) numbers[2])
+                ForcedMaps.give(server.core().control(), numbers[0], (int) numbers[1], (int) numbers[2])
                         .isPresent();
             case "await-handoff" -> awaitHandoff(server, numbers[0], numbers[1]);
             default -> throw new IllegalArgumentException(words[0]);
@@ -43,7 +44,7 @@ final class PuppetServer {
     private static boolean awaitHandoff(Server server, long fromMillis, long untilMillis) throws InterruptedException {
         Thread.sleep(Math.max(0, fromMillis - System.currentTimeMillis()));
         while (System.currentTimeMillis() < untilMillis) {
-            if (server.ticks().livePhase() == Phase.HANDING_OVER) {
+            if (server.core().ticks().livePhase() == Phase.HANDING_OVER) {
                 return true;
             }
             LockSupport.parkNanos(POLL_NANOS);

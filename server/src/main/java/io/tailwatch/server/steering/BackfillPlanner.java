@@ -4,66 +4,76 @@ import io.tailwatch.control.Backfill;
 import io.tailwatch.control.Command;
 import io.tailwatch.control.Layout;
 import io.tailwatch.control.MapPlan;
+import io.tailwatch.model.Schedule;
 import io.tailwatch.net.Liveness;
 import io.tailwatch.server.steering.MissingTicks.Span;
 import io.tailwatch.server.tick.Progress;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
-import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 
 /** Orders a backfill when a gateway misses results, and withdraws it when it has ended or cannot end. */
 final class BackfillPlanner {
     /** After a loss the live run searches its tick again, which is usually all that gateways were missing. */
-    private static final long AFTER_RECOVERY_NANOS = Duration.ofSeconds(1).toNanos();
+    static final Duration AFTER_RECOVERY = Duration.ofSeconds(1);
 
     private final Liveness liveness;
-    private final boolean hasDeadlines;
+    private final Clocking clock;
+    private final RandomGenerator random;
     private final MissingTicks missing;
+    private long quietSinceNanos;
 
-    private long quietSinceNanos = System.nanoTime();
-
-    BackfillPlanner(Liveness liveness, boolean hasDeadlines) {
-        this.hasDeadlines = hasDeadlines;
+    BackfillPlanner(Liveness liveness, Clocking clock, RandomGenerator random, long nowNanos) {
         this.liveness = liveness;
-        missing = new MissingTicks(hasDeadlines, System.nanoTime());
+        this.clock = clock;
+        this.random = random;
+        missing = new MissingTicks(clock.hasDeadlines(), nowNanos);
+        quietSinceNanos = nowNanos;
     }
 
-    void request(long tick) {
-        missing.request(tick, System.nanoTime());
+    /** The log outlasts the oldest tick that is taken by longer than a request is kept. */
+    void request(long tick, Layout layout, long nowNanos) {
+        if (tick >= oldestWorthDoing(layout)) {
+            missing.request(tick, nowNanos);
+        }
     }
 
-    void recovered() {
-        quietSinceNanos = System.nanoTime();
+    void recovered(long nowNanos) {
+        quietSinceNanos = nowNanos;
     }
 
-    Optional<Command.SetBackfill> next(Layout layout, long currentTick) {
-        long now = System.nanoTime();
+    Optional<Command.SetBackfill> next(Layout layout, long nowNanos) {
         Backfill running = layout.backfill();
-        if (running != null && isOver(running)) {
+        if (running != null && isOver(running, layout)) {
             missing.clear();
             return Optional.of(new Command.SetBackfill(null));
         }
-        Optional<MapPlan> plan = layout.planFor(currentTick);
-        if (plan.isEmpty() || now - quietSinceNanos < AFTER_RECOVERY_NANOS || isOverloaded(plan.get(), currentTick)) {
+        long passed = clock.passedTick(layout);
+        Optional<MapPlan> plan = layout.planFor(passed + 1);
+        // A backfill doubles the regions' memory and reads, so it waits until the live run has caught up.
+        if (plan.isEmpty()
+                || nowNanos - quietSinceNanos < AFTER_RECOVERY.toNanos()
+                || (clock.hasDeadlines() && Progress.lags(liveness, plan.get().map(), passed))) {
             return Optional.empty();
         }
         Span underWay = running == null ? null : new Span(running.fromTick(), running.toTick());
-        return missing.choose(underWay, currentTick - 1, now).map(span -> {
-            long id = 1 + new SplittableRandom().nextLong(Long.MAX_VALUE - 1);
-            return new Command.SetBackfill(
-                    new Backfill(id, span.from(), span.to(), plan.get().map()));
-        });
+        return missing.choose(underWay, passed, nowNanos)
+                .map(span -> new Command.SetBackfill(new Backfill(
+                        random.nextLong(1, Long.MAX_VALUE),
+                        span.from(),
+                        span.to(),
+                        plan.get().map())));
     }
 
-    /** A backfill doubles the regions' work, so it waits until the live run has caught up. */
-    private boolean isOverloaded(MapPlan plan, long currentTick) {
-        return hasDeadlines && Progress.lags(liveness, plan.map(), currentTick - 1);
+    private long oldestWorthDoing(Layout layout) {
+        return clock.newestTick(layout) - Schedule.RECOMPUTABLE_TICKS;
     }
 
-    private boolean isOver(Backfill order) {
+    private boolean isOver(Backfill order, Layout layout) {
         int[] servers = order.map().servers();
-        return !Arrays.stream(servers).allMatch(liveness::isUp)
+        return order.toTick() < oldestWorthDoing(layout)
+                || !Arrays.stream(servers).allMatch(liveness::isUp)
                 || Arrays.stream(servers)
                         .allMatch(server -> Progress.of(liveness, server).endedBackfill() == order.id());
     }

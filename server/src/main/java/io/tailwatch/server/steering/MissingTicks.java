@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The ticks that gateways are waiting for, and which of them to compute next. After an outage all live streams wait for
- * the same few, and must not wait behind a subscriber that reads from long before. Thread-safe.
+ * the same few, and must not wait behind a subscriber that reads from long before.
  */
 final class MissingTicks {
     /** Both ends included. */
@@ -45,7 +45,7 @@ final class MissingTicks {
         chosenNanos = nowNanos - SETTLING_NANOS;
     }
 
-    synchronized void request(long tick, long nowNanos) {
+    void request(long tick, long nowNanos) {
         forgetOld(nowNanos);
         if (requests.isEmpty()) {
             askedSinceNanos = nowNanos;
@@ -53,12 +53,12 @@ final class MissingTicks {
         requests.add(new Request(tick, nowNanos));
     }
 
-    synchronized void clear() {
+    void clear() {
         requests.clear();
     }
 
     /** What to compute in place of the running backfill, if anything. It may go as far as the last tick given. */
-    synchronized Optional<Span> choose(@Nullable Span running, long lastTick, long nowNanos) {
+    Optional<Span> choose(@Nullable Span running, long lastTick, long nowNanos) {
         forgetOld(nowNanos);
         NavigableMap<Long, Integer> waiting = new TreeMap<>();
         requests.forEach(request -> waiting.merge(request.tick, 1, Integer::sum));

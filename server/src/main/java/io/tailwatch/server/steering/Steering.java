@@ -1,194 +1,218 @@
 package io.tailwatch.server.steering;
 
 import io.tailwatch.consensus.Groups;
-import io.tailwatch.consensus.RatisGroups;
+import io.tailwatch.consensus.HostedGroups;
 import io.tailwatch.control.Command;
-import io.tailwatch.control.Control;
 import io.tailwatch.control.Layout;
+import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
-import io.tailwatch.model.wire.Json;
+import io.tailwatch.net.Failures;
 import io.tailwatch.net.Liveness;
 import io.tailwatch.net.Peers;
 import io.tailwatch.net.Topic;
 import io.tailwatch.paths.Window;
 import io.tailwatch.roads.distance.RoadIndex;
-import io.tailwatch.server.tick.Progress;
+import io.tailwatch.runtime.Loop;
+import io.tailwatch.runtime.Platform;
+import io.tailwatch.runtime.Priority;
 import io.tailwatch.server.tick.RegionReport;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.stream.LongStream;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Runs on every server and acts on the one that leads the control group. Others send it their reports. */
-public final class Steering implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(Steering.class);
-    private static final long PERIOD_MILLIS = 15;
-    private static final Duration TIMEOUT = Duration.ofSeconds(2);
-
-    private final Schedule schedule;
-    private final Peers peers;
-    private final Liveness liveness;
-    private final RatisGroups groups;
-    private final Control control;
-    private final MapPlanner maps;
-    private final BackfillPlanner backfills;
-    private final Thread thread = Thread.ofPlatform().name("steering").daemon().unstarted(this::loop);
-    private boolean leading;
-
-    public Steering(
+public final class Steering {
+    /** {@code commit} completes once this server's {@code layout} shows the command. */
+    public record Parts(
+            Platform platform,
             Schedule schedule,
             RoadIndex roads,
             Window window,
             Peers peers,
             Liveness liveness,
-            RatisGroups groups,
-            Control control) {
-        this.schedule = schedule;
-        this.peers = peers;
-        this.liveness = liveness;
-        this.groups = groups;
-        this.control = control;
-        maps = new MapPlanner(liveness, roads, window, !schedule.manual());
-        backfills = new BackfillPlanner(liveness, !schedule.manual());
-        peers.serve(
-                Topic.REGION_REPORT,
-                (server, report) -> CompletableFuture.supplyAsync(() -> {
-                    maps.report(server, Json.read(report, RegionReport.class));
-                    return new byte[0];
-                }));
-        peers.serve(Topic.BACKFILL, (_, tick) -> {
-            backfills.request(new ByteReader(tick).unsigned());
-            return CompletableFuture.completedFuture(new byte[0]);
-        });
+            HostedGroups groups,
+            Supplier<Layout> layout,
+            Function<Command, CompletableFuture<Void>> commit) {}
+
+    /**
+     * FOLLOWING goes to TAKING_OVER when this server leads the group, and that to LEADING once its layout shows all that
+     * earlier leaders decided. Losing the lead, or a commit that fails, goes back to FOLLOWING.
+     */
+    private enum Role {
+        FOLLOWING,
+        TAKING_OVER,
+        LEADING
+    }
+
+    /** Each has one decision under way at most, and none waits for another's. */
+    private enum Duty {
+        TICKS,
+        MAPS,
+        BACKFILLS,
+        MEMBERS
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(Steering.class);
+
+    /** Between looks at heartbeats and leadership, which send no events. It adds to the time of a recovery. */
+    private static final Duration PERIOD = Duration.ofMillis(20);
+
+    /** Reports and requests are repeated, so one that is lost needs no handling. */
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    private static final CompletableFuture<byte[]> NOTED = CompletableFuture.completedFuture(new byte[0]);
+
+    private final Parts parts;
+    private final Loop loop;
+    private final Clocking clock;
+    private final MapPlanner maps;
+    private final BackfillPlanner backfills;
+    private final Set<Duty> busy = EnumSet.noneOf(Duty.class);
+    private Role role = Role.FOLLOWING;
+
+    public Steering(Parts parts) {
+        this.parts = parts;
+        loop = parts.platform.newLoop("steering");
+        clock = Clocking.of(parts.schedule, parts.liveness);
+        maps = new MapPlanner(parts.liveness, new MapMaker(parts.roads, parts.window), parts.window, clock);
+        backfills = new BackfillPlanner(parts.liveness, clock, loop.random(), parts.platform.nanos());
+        parts.peers.serve(Topic.REGION_REPORT, (server, report) -> note(() -> maps.report(server, report)));
+        parts.peers.serve(
+                Topic.BACKFILL,
+                (_, tick) -> note(() -> backfills.request(new ByteReader(tick).unsigned(), layout(), nanos())));
     }
 
     public void start() {
-        thread.start();
+        loop.every(PERIOD, this::step);
     }
 
     /** Every voter gets the report, so that one which takes over from a dead leader can share out its region well. */
     public void report(RegionReport report) {
-        byte[] message = Json.write(report);
-        groups.replicas(Groups.CONTROL).forEach(voter -> tell(voter, Topic.REGION_REPORT, message));
+        byte[] message = report.encode();
+        parts.groups.replicas(Groups.CONTROL).forEach(voter -> tell(voter, Topic.REGION_REPORT, message));
     }
 
     public void requestBackfill(long tick) {
-        groups.leader(Groups.CONTROL)
+        parts.groups
+                .leader(Groups.CONTROL)
                 .ifPresent(leader -> tell(
                         leader, Topic.BACKFILL, new ByteWriter(0).unsigned(tick).toArray()));
     }
 
-    /** These messages are repeated, so a lost one needs no handling. */
-    private void tell(int server, Topic topic, byte[] message) {
-        var _ = peers.call(server, topic, message, TIMEOUT);
-    }
-
-    /** The newest tick whose results may have been published. */
+    /** The newest tick whose results may have been published. For any thread. */
     public long newestTick() {
-        return schedule.manual() ? control.view().published() : schedule.lastClosedAt(liveness.nowMillis());
+        return clock.newestTick(layout());
     }
 
-    private void loop() {
-        try {
-            while (true) {
-                Thread.sleep(PERIOD_MILLIS);
-                try {
-                    steer();
-                } catch (ExecutionException notCommitted) {
-                    LOG.debug("A control decision was not committed", notCommitted);
-                    leading = false;
-                } catch (RuntimeException bug) {
-                    LOG.error("Could not steer the cluster", bug);
-                    Thread.sleep(TIMEOUT);
-                }
-            }
-        } catch (InterruptedException stopped) {
-            Thread.currentThread().interrupt();
-        }
-    }
-
-    private void steer() throws InterruptedException, ExecutionException {
-        if (!groups.leads(Groups.CONTROL) || !liveness.hasMajority()) {
-            leading = false;
+    private void step() {
+        if (!parts.groups.leads(Groups.CONTROL) || !parts.liveness.hasMajority()) {
+            role = Role.FOLLOWING;
             return;
         }
-        if (!leading) {
-            commit(Command.NOTHING);
-            leading = true;
-        }
-        Optional<Command.Plan> plan = maps.next(layout(), schedule.manual() ? furthestRegion() : newestTick());
-        if (plan.isPresent()) {
-            commit(plan.get());
-            if (plan.get().recovery()) {
-                backfills.recovered();
-                LOG.info(
-                        "Regions are now on servers {}",
-                        Arrays.toString(plan.get().plan().map().servers()));
+        switch (role) {
+            case FOLLOWING -> {
+                if (busy.isEmpty()) {
+                    role = Role.TAKING_OVER;
+                    attend(Duty.TICKS, () -> Optional.of(commit(Command.NOTHING)));
+                }
             }
-        }
-        advance();
-        Optional<Command.SetBackfill> order =
-                backfills.next(layout(), schedule.manual() ? furthestRegion() + 1 : newestTick());
-        if (order.isPresent()) {
-            commit(order.get());
-            Optional.ofNullable(order.get().backfill())
-                    .ifPresent(backfill ->
-                            LOG.info("Computing ticks {} to {} again", backfill.fromTick(), backfill.toTick()));
-        }
-        for (int server : layout().membership().retiring()) {
-            if (!groups.holdsReplicas(server)
-                    && !layout().planFor(newestTick() - MapPlanner.LAGGING_TICKS)
-                            .orElseThrow()
-                            .includes(server)
-                    && !layout().plans().getLast().includes(server)) {
-                commit(new Command.RemoveMember(server));
-            }
+            case TAKING_OVER -> {}
+            case LEADING -> lead(layout());
         }
     }
 
-    private void advance() throws InterruptedException, ExecutionException {
-        if (!schedule.manual()) {
-            // Fixing a tick as it starts leaves more than a tick for an election before regions need its queries.
-            long now = schedule.tickAt(liveness.nowMillis());
-            if (layout().fixedThrough() < now) {
-                commit(new Command.Fix(now));
-            }
-        } else if (layout().backfill() == null) {
-            // The log keeps what the published tick needs, so that stands still while old ticks are being read.
-            long finished =
-                    Math.min(layout().fixedThrough(), regionProgress().min().orElse(-1));
-            if (finished > layout().published()) {
-                commit(new Command.Publish(finished));
-            }
+    private void lead(Layout layout) {
+        attend(Duty.MAPS, () -> maps.next(layout, nanos()).map(this::makeMap));
+        attend(Duty.TICKS, () -> clock.advance(layout).map(this::commit));
+        attend(Duty.BACKFILLS, () -> backfills.next(layout, nanos()).map(this::commit));
+        attend(Duty.MEMBERS, () -> retired(layout).map(this::commit));
+    }
+
+    private void attend(Duty duty, Supplier<Optional<CompletableFuture<Void>>> decide) {
+        if (!busy.contains(duty)) {
+            decide.get().ifPresent(decision -> {
+                busy.add(duty);
+                var _ = decision.whenCompleteAsync((_, failure) -> decided(duty, Optional.ofNullable(failure)), loop);
+            });
         }
     }
 
-    private long furthestRegion() {
-        return Math.max(layout().published(), regionProgress().max().orElse(-1));
+    private void decided(Duty duty, Optional<Throwable> failure) {
+        busy.remove(duty);
+        if (failure.isPresent()) {
+            Throwable cause = Failures.cause(failure.get());
+            LOG.atLevel(cause instanceof ChangeException ? Level.DEBUG : Level.ERROR)
+                    .setCause(cause)
+                    .log("A control decision was not committed");
+            role = Role.FOLLOWING;
+        } else if (role == Role.TAKING_OVER) {
+            role = Role.LEADING;
+            step();
+        }
     }
 
-    private LongStream regionProgress() {
-        return layout().planFor(layout().published() + 1).stream()
-                .flatMapToInt(plan -> Arrays.stream(plan.map().servers()))
-                .mapToLong(server -> Progress.of(liveness, server).finishedThrough());
+    /** A recovery may be next in line, so no map is made on a thread that can starve. */
+    private CompletableFuture<Void> makeMap(Supplier<Optional<Command.Plan>> making) {
+        return CompletableFuture.supplyAsync(making, parts.platform.workers(Priority.LIVE))
+                .thenComposeAsync(
+                        plan -> plan.map(this::commit).orElseGet(() -> CompletableFuture.completedFuture(null)), loop);
+    }
+
+    private CompletableFuture<Void> commit(Command command) {
+        return parts.commit.apply(command).thenRunAsync(() -> committed(command), loop);
+    }
+
+    private void committed(Command command) {
+        if (command instanceof Command.Plan plan && plan.recovery()) {
+            backfills.recovered(nanos());
+            LOG.info(
+                    "Regions are now on servers {}",
+                    Arrays.toString(plan.plan().map().servers()));
+        } else if (command instanceof Command.SetBackfill order && order.backfill() != null) {
+            LOG.info(
+                    "Computing ticks {} to {} again",
+                    order.backfill().fromTick(),
+                    order.backfill().toTick());
+        }
+    }
+
+    /** A retiring server is removed once it has no replica, and no region that anyone may still probe. */
+    private Optional<Command> retired(Layout layout) {
+        return layout.membership().retiring().stream()
+                .sorted()
+                .filter(server -> !parts.groups.holdsReplicas(server)
+                        && layout.planFor(clock.newestTick(layout) - MapPlanner.LAGGING_TICKS)
+                                .filter(plan -> !plan.includes(server))
+                                .isPresent()
+                        && !layout.plans().getLast().includes(server))
+                .findFirst()
+                .map(Command.RemoveMember::new);
+    }
+
+    private CompletableFuture<byte[]> note(Runnable news) {
+        loop.execute(news);
+        return NOTED;
+    }
+
+    private void tell(int server, Topic topic, byte[] message) {
+        var _ = parts.peers.call(server, topic, message, TIMEOUT);
     }
 
     private Layout layout() {
-        return control.view().layout();
+        return parts.layout.get();
     }
 
-    private void commit(Command command) throws InterruptedException, ExecutionException {
-        control.submit(command).get();
-    }
-
-    @Override
-    public void close() {
-        thread.interrupt();
+    private long nanos() {
+        return parts.platform.nanos();
     }
 }

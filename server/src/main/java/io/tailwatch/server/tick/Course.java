@@ -28,10 +28,11 @@ interface Course {
         return NEVER;
     }
 
-    default void loaded(Task task) {}
+    /** The tick is in the region, and had that many positions in all. */
+    default void loaded(Task task, long positions) {}
 
     /** The search has ended, either with work of its own left over or not. */
-    default void searched(Task task, long positions, boolean overloaded) {}
+    default void searched(Task task, boolean overloaded) {}
 
     /** The results are stored, and other regions no longer need the tick. */
     default void finished(Task task) {}

@@ -6,6 +6,7 @@ import io.tailwatch.paths.Workers;
 import io.tailwatch.region.QuerySet;
 import io.tailwatch.region.Region;
 import io.tailwatch.runtime.Loop;
+import io.tailwatch.runtime.Priority;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HeldRegion {
     private final TickParts parts;
+    private final Priority readPriority;
     private final Loop loop;
     private final Runnable onReplies;
     private final Region region;
@@ -24,9 +26,10 @@ final class HeldRegion {
     private @Nullable Holding wanted;
     private QuerySet queries = QuerySet.EMPTY;
 
-    HeldRegion(TickParts parts, Loop loop, Runnable onReplies) {
+    HeldRegion(TickParts parts, Priority priority, Loop loop, Runnable onReplies) {
         this.parts = parts;
         this.loop = loop;
+        readPriority = priority == Priority.MATCHING ? Priority.LIVE : priority;
         this.onReplies = onReplies;
         region = new Region(
                 parts.roads(),
@@ -43,13 +46,13 @@ final class HeldRegion {
     /** Asks for what the region lacks of that holding, if anything. With {@code early}, a draft will do. */
     void read(Holding want, boolean early) {
         wanted = want;
-        boolean takesDraft = early && region.takesDraft(want);
+        boolean takesDraft = early && readPriority == Priority.LIVE && region.takesDraft(want);
         int shards = holds(want) ? 0 : parts.config().shards();
         await(new ShardReads<>(
                 IntStream.range(0, shards),
                 shard -> takesDraft
                         ? parts.log().readPathsEarly(shard, want.tick(), region.request(shard, want))
-                        : parts.log().readPaths(shard, want.tick(), region.request(shard, want))));
+                        : parts.log().readPaths(shard, want.tick(), region.request(shard, want), readPriority)));
     }
 
     /** Asks for what the drafts lack, if the last load brought any. */

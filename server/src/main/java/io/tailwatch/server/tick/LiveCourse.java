@@ -6,6 +6,7 @@ import io.tailwatch.log.PositionLog;
 import io.tailwatch.paths.Holding;
 import io.tailwatch.paths.RegionMap;
 import io.tailwatch.region.Region;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +21,8 @@ final class LiveCourse implements Course {
     /** A tick is searched no longer than until this many later ones have closed. */
     private static final int MOST_TICKS_LATE = 3;
 
+    final CompletableFuture<Void> busy = new CompletableFuture<>();
+
     private final TickParts parts;
     private final TickSource source;
     private final TickMeter meter;
@@ -27,6 +30,7 @@ final class LiveCourse implements Course {
     private long map;
     private long resultsFrom = Long.MIN_VALUE;
     private long loadedMs;
+    private boolean hasPositions;
     private boolean overloaded;
     private boolean keepsUp;
     private int punctualRehearsals;
@@ -39,7 +43,7 @@ final class LiveCourse implements Course {
     }
 
     Progress progress(long endedBackfill) {
-        return new Progress(tick, map, endedBackfill, rehearsedMap);
+        return new Progress(tick, map, overloaded, endedBackfill, rehearsedMap);
     }
 
     @Override
@@ -51,6 +55,7 @@ final class LiveCourse implements Course {
         tick = source.skipFrom(held == null ? source.first() : held.tick() + (isReplanned(held, layout) ? 0 : 1));
         map = layout.planFor(tick).orElseThrow().map().number();
         Task task = taskAt(tick, layout);
+        overloaded &= task != null && !task.rehearsal();
         // A server without a region has nothing to add until a plan gives it one, which takes two ticks.
         long joins = layout.latestPlan().orElseThrow().fromTick();
         resultsFrom(task == null ? tick + 2 : task.rehearsal() ? Math.min(joins, tick + 2) : tick);
@@ -114,7 +119,11 @@ final class LiveCourse implements Course {
     }
 
     @Override
-    public void loaded(Task task) {
+    public void loaded(Task task, long positions) {
+        hasPositions = positions > 0;
+        if (hasPositions) {
+            busy.complete(null);
+        }
         loadedMs = sinceClose(task);
     }
 
@@ -132,8 +141,8 @@ final class LiveCourse implements Course {
     }
 
     @Override
-    public void searched(Task task, long positions, boolean overloaded) {
-        keepsUp = positions > 0 && !overloaded;
+    public void searched(Task task, boolean overloaded) {
+        keepsUp = hasPositions && !overloaded;
         this.overloaded = overloaded;
     }
 

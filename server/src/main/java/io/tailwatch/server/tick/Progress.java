@@ -11,16 +11,18 @@ import java.util.Arrays;
  *
  * @param tick the tick that the live run is at, having finished or skipped all before it
  * @param map the map that it is doing that tick under
+ * @param overloaded whether it had to leave work undone in its last search
  * @param endedBackfill the id of the last backfill that has ended here
  * @param rehearsedMap the map under which this server, about to join, has shown that it keeps up
  */
-public record Progress(long tick, long map, long endedBackfill, long rehearsedMap) {
+public record Progress(long tick, long map, boolean overloaded, long endedBackfill, long rehearsedMap) {
     public static final String SUBJECT = "tick";
 
     public byte[] encode() {
         return new ByteWriter(24)
                 .signed(tick)
                 .unsigned(map)
+                .unsigned(overloaded ? 1 : 0)
                 .unsigned(endedBackfill)
                 .unsigned(rehearsedMap)
                 .toArray();
@@ -36,10 +38,15 @@ public record Progress(long tick, long map, long endedBackfill, long rehearsedMa
                 .anyMatch(server -> of(liveness, server).finishedThrough() < tick);
     }
 
+    public static boolean isOverloaded(Liveness liveness, RegionMap map) {
+        return Arrays.stream(map.servers())
+                .anyMatch(server -> of(liveness, server).overloaded());
+    }
+
     public static Progress of(Liveness liveness, int server) {
         return liveness.announced(server, SUBJECT)
                 .map(ByteReader::new)
-                .map(in -> new Progress(in.signed(), in.unsigned(), in.unsigned(), in.unsigned()))
-                .orElse(new Progress(0, 0, 0, 0));
+                .map(in -> new Progress(in.signed(), in.unsigned(), in.unsigned() == 1, in.unsigned(), in.unsigned()))
+                .orElse(new Progress(0, 0, false, 0, 0));
     }
 }

@@ -23,6 +23,7 @@ final class Run {
 
     private final long id;
     private final Course course;
+    private final Priority priority;
     private final TickParts parts;
     private final Loop loop;
     private final Barrier barrier;
@@ -50,6 +51,7 @@ final class Run {
     Run(long id, Course course, Priority priority, TickParts parts, Loop loop, Barrier barrier) {
         this.id = id;
         this.course = course;
+        this.priority = priority;
         this.parts = parts;
         this.loop = loop;
         this.barrier = barrier;
@@ -138,7 +140,7 @@ final class Run {
             return Phase.IDLE;
         }
         if (held == null) {
-            held = new HeldRegion(parts, loop, this::step);
+            held = new HeldRegion(parts, priority, loop, this::step);
         }
         if (held.isDraft()) {
             // Nothing else can be loaded onto a draft.
@@ -179,7 +181,7 @@ final class Run {
                         ? region.search(holder.queriesAt(now.tick()), jobs.workers())
                         : region.revise(onDraft, holder.queriesAt(now.tick()), jobs.workers()));
         answers.open(stage, region);
-        course.loaded(now);
+        course.loaded(now, stage.edition());
         return Phase.SEARCHING;
     }
 
@@ -217,7 +219,7 @@ final class Run {
     private Phase finish(Task now, Search own) {
         boolean givesUp = !own.ended();
         boolean overloaded = givesUp && (own.nextCost() != Search.NO_WORK || !jobs.idle());
-        course.searched(now, held().region().edition(), overloaded);
+        course.searched(now, overloaded);
         own.close();
         jobs.start(
                 _ -> {
@@ -240,6 +242,7 @@ final class Run {
 
     private Phase rehearse(Task now) {
         HeldRegion holder = held();
+        course.loaded(now, holder.region().edition());
         jobs.startAlone(hurry -> holder.region().rehearse(holder.queriesAt(now.tick()), jobs.workers(), hurry));
         return Phase.REHEARSING;
     }

@@ -54,6 +54,11 @@ public final class TickDriver implements AutoCloseable {
         return meter.recent();
     }
 
+    /** Completes once this server's region has had positions. */
+    public CompletableFuture<Void> whenBusy() {
+        return course.busy;
+    }
+
     public Phase livePhase() {
         return live.phase();
     }

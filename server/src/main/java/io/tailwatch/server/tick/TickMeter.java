@@ -62,8 +62,7 @@ final class TickMeter {
             // A tick that was cut short says nothing of its speed.
             long nanos =
                     times.overloaded() ? 0 : nanosPerTick() / parts.platform().width(Priority.MATCHING);
-            reports.accept(new RegionReport(
-                    held.tick(),
+            reports.accept(RegionReport.of(
                     region.profile(nanos, parts.config().partition().equals("count"))));
         }
     }

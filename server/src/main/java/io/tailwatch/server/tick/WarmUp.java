@@ -19,11 +19,12 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * Matches made-up traffic before a server joins, so that the first real ticks and the first recovery run compiled code.
+ * Matches made-up traffic while a new server has none, so that the first real ticks and the first recovery run compiled code.
  * It shares nothing with the real run but the read-only index.
  */
 public final class WarmUp {
@@ -64,21 +65,27 @@ public final class WarmUp {
                 .toList());
     }
 
-    /** Returns how many results it computed. */
-    public static long run(RoadIndex roads, Window window, Platform platform) {
+    /** Gives how many results it computed. It ends early once {@code realWork} is done, as that warms the code better. */
+    public static CompletableFuture<Long> start(
+            RoadIndex roads, Window window, Platform platform, CompletableFuture<?> realWork) {
         int vehicles = Math.min(MOST_VEHICLES, roads.graph().nodeCount() / NODES_PER_VEHICLE);
         if (vehicles < VEHICLES_PER_QUERY) {
-            return 0;
+            return CompletableFuture.completedFuture(0L);
         }
-        return new WarmUp(roads, window, vehicles, (count, task) -> platform.forEach(Priority.MATCHING, count, task))
-                .play(platform);
+        Workers workers = (count, task) -> platform.forEach(Priority.CATCHING_UP, count, task);
+        return CompletableFuture.supplyAsync(
+                () -> new WarmUp(roads, window, vehicles, workers).play(platform, realWork),
+                platform.workers(Priority.CATCHING_UP));
     }
 
-    private long play(Platform platform) {
+    private long play(Platform platform, CompletableFuture<?> realWork) {
         long endNanos = platform.nanos() + LONGEST.toNanos();
         long results = 0;
         RegionMap map = dividing(1, SERVERS);
-        for (long tick = 0; tick < window.size() + 2L * window.period() && platform.nanos() - endNanos < 0; tick++) {
+        for (long tick = 0; tick < window.size() + 2L * window.period(); tick++) {
+            if (realWork.isDone() || platform.nanos() - endNanos > 0) {
+                break;
+            }
             traffic.report(tick, table);
             table.seal(tick);
             results += search(tick, map);

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.paths.Window;
 import io.tailwatch.roads.city.CityGenerator;
+import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.roads.distance.RoadIndexes;
 import io.tailwatch.runtime.SimulatedTime;
 import io.tailwatch.simulator.OddGraphs;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -16,18 +19,30 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WarmUpTest {
     private final SimulatedTime time = new SimulatedTime(1, Instant.EPOCH);
 
+    private long warmUp(RoadIndex roads, int window, CompletableFuture<?> realWork) {
+        CompletableFuture<Long> results = WarmUp.start(roads, new Window(window), time, realWork);
+        time.advance(Duration.ZERO);
+        return results.resultNow();
+    }
+
+    @Test
+    void makesWayForRealWork() {
+        RoadIndex roads = RoadIndexes.build(CityGenerator.generate(3000, 1));
+        assertThat(warmUp(roads, 60, CompletableFuture.completedFuture(null))).isZero();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 7, 60})
     void matchesOnCitiesAndOddGraphs(int window) {
-        assertThat(WarmUp.run(RoadIndexes.build(CityGenerator.generate(3000, window)), new Window(window), time))
+        assertThat(warmUp(RoadIndexes.build(CityGenerator.generate(3000, window)), window, new CompletableFuture<>()))
                 .isPositive();
-        assertThat(WarmUp.run(RoadIndexes.build(OddGraphs.random(window, 1200)), new Window(window), time))
+        assertThat(warmUp(RoadIndexes.build(OddGraphs.random(window, 1200)), window, new CompletableFuture<>()))
                 .isPositive();
     }
 
     @Test
     void skipsASmallGraph() {
-        assertThat(WarmUp.run(RoadIndexes.build(OddGraphs.random(1, 80)), new Window(60), time))
+        assertThat(warmUp(RoadIndexes.build(OddGraphs.random(1, 80)), 60, new CompletableFuture<>()))
                 .isZero();
     }
 }

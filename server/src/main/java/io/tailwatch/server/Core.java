@@ -1,0 +1,147 @@
+package io.tailwatch.server;
+
+import io.tailwatch.consensus.Groups;
+import io.tailwatch.consensus.HostedGroups;
+import io.tailwatch.control.Command;
+import io.tailwatch.control.Control;
+import io.tailwatch.control.ControlView;
+import io.tailwatch.control.Membership;
+import io.tailwatch.control.QueryBook;
+import io.tailwatch.control.QueryLimit;
+import io.tailwatch.control.ReplicatedQueryBook;
+import io.tailwatch.log.PositionLog;
+import io.tailwatch.log.ShardedLog;
+import io.tailwatch.net.ClusterConfig;
+import io.tailwatch.net.Liveness;
+import io.tailwatch.net.Member;
+import io.tailwatch.net.Peers;
+import io.tailwatch.paths.Window;
+import io.tailwatch.roads.distance.RoadIndex;
+import io.tailwatch.runtime.Platform;
+import io.tailwatch.runtime.Priority;
+import io.tailwatch.server.http.Admin;
+import io.tailwatch.server.results.ResultCollector;
+import io.tailwatch.server.results.ResultSource;
+import io.tailwatch.server.results.ResultStore;
+import io.tailwatch.server.steering.Growth;
+import io.tailwatch.server.steering.Steering;
+import io.tailwatch.server.tick.TickDriver;
+import io.tailwatch.server.tick.TickParts;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** All of a server but its sockets, Raft and HTTP. It knows the world only by what it is given, so it can be simulated. */
+public final class Core implements Admin, AutoCloseable {
+    private final int self;
+    private final Liveness liveness;
+    private final HostedGroups groups;
+    private final Control control;
+    private final ControlView view;
+    private final ShardedLog log;
+    private final Steering steering;
+    private final TickDriver ticks;
+    private final QueryBook queries;
+    private final ResultSource results;
+
+    public Core(
+            Platform platform,
+            Peers peers,
+            Liveness liveness,
+            HostedGroups groups,
+            ClusterConfig config,
+            RoadIndex roads,
+            Path data) {
+        self = peers.self();
+        this.liveness = liveness;
+        this.groups = groups;
+        control = new Control(platform, config, peers, liveness, groups);
+        view = control.view();
+        view.onChange(this::applyMembership);
+        log = new ShardedLog(config, roads, platform, peers, liveness, groups, view, data);
+        log.onShortOfDisk(groups::setAvoided);
+        steering = new Steering(new Steering.Parts(
+                platform,
+                config.schedule(),
+                roads,
+                new Window(config.window()),
+                peers,
+                liveness,
+                groups,
+                view::layout,
+                control::submit));
+        Executor resultThreads = platform.workers(Priority.SAVING);
+        ResultStore store = new ResultStore(peers, resultThreads);
+        ticks = new TickDriver(
+                new TickParts(platform, config, roads, peers, liveness, log, view, store), steering::report);
+        queries = new ReplicatedQueryBook(platform, config.schedule(), liveness, control, () -> QueryLimit.NONE);
+        results = new ResultCollector(peers, liveness, steering::newestTick, steering::requestBackfill, resultThreads);
+    }
+
+    public void start() {
+        groups.start(group -> group == Groups.CONTROL ? control.newMachine() : log.newMachine(group - 1));
+        control.start();
+        log.start();
+        steering.start();
+        ticks.start();
+    }
+
+    public PositionLog log() {
+        return log;
+    }
+
+    public QueryBook queries() {
+        return queries;
+    }
+
+    public ResultSource results() {
+        return results;
+    }
+
+    public Control control() {
+        return control;
+    }
+
+    public TickDriver ticks() {
+        return ticks;
+    }
+
+    /** Whether it serves at full speed, and another server may stop. */
+    public boolean ready() {
+        return liveness.hasMajority()
+                && groups.ready()
+                && !isReplaying()
+                && !view.layout().plans().isEmpty();
+    }
+
+    @Override
+    public CompletableFuture<Void> addMember(Member member) {
+        Growth.requireRoomFor(member, liveness.members(), liveness::isUp, groups::holdsReplicas);
+        return control.submit(new Command.AddMember(member));
+    }
+
+    @Override
+    public CompletableFuture<Void> retireMember(int id) {
+        return control.submit(new Command.RetireMember(id));
+    }
+
+    private void applyMembership() {
+        Membership membership = view.layout().membership();
+        liveness.setMembers(membership.version(), membership.members());
+        groups.setRetiring(membership.retiring());
+        groups.setWarmingUp(view.layout().withoutRegion());
+    }
+
+    /** A returning server has its log well before it has applied it, and answers positions slowly meanwhile. */
+    private boolean isReplaying() {
+        return view.layout().withoutRegion().contains(self) && log.isBehind();
+    }
+
+    /** Its loops stop with the platform. */
+    @Override
+    public void close() {
+        ticks.close();
+        log.close();
+        control.close();
+    }
+}
