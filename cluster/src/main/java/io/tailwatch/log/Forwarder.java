@@ -1,254 +1,175 @@
 package io.tailwatch.log;
 
+import io.tailwatch.log.Splitter.Part;
+import io.tailwatch.log.Splitter.Split;
 import io.tailwatch.model.Outcome;
-import io.tailwatch.net.Failures;
-import io.tailwatch.net.NotSentException;
+import io.tailwatch.net.Liveness;
 import io.tailwatch.net.Peers;
 import io.tailwatch.net.Topic;
+import io.tailwatch.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
+import java.util.function.LongSupplier;
 
-/** The gateway's side of saving: sends each leader one message for many requests, and retries through its changes. */
-final class Forwarder implements Coalescer.Work<List<Parcel>> {
-    /** A message that waits for its reply. It counts as answered once it has left {@link #flights}. */
-    private static final class Flight {
-        final int server;
-        final List<Parcel> parts;
-        final CompletableFuture<Void> landed = new CompletableFuture<>();
-        final long sentAt = System.nanoTime();
-        volatile boolean copied;
+/**
+ * Takes requests to the shards' leaders. Its state is on one loop.
+ *
+ * <pre>
+ * save ──▶ passed to the round's relay ──▶ held there until the round ends ──▶ split by shard ──▶ sent to the leaders
+ *   │            │ the relay fails                                              ▲                  │ a leader fails
+ *   │            ▼                                                              │                  ▼
+ *   └──────▶ held here ─────────────────────────────────────────────────────────┘        sent again, for a while
+ * </pre>
+ */
+final class Forwarder {
+    /** Splitting this many keeps the loop for about 10 ms, so they go without waiting for more. */
+    private static final int MOST_HELD = 500_000;
 
-        Flight(int server, List<Parcel> parts) {
-            this.server = server;
-            this.parts = parts;
-        }
-    }
-
-    /** Another gateway's part. It gets one attempt: that gateway does the retrying. */
-    private record Relayed(int shard, PackedPositions batch, CompletableFuture<Verdict> verdict) implements Parcel {
-        @Override
-        public boolean settle(Verdict outcome, boolean lastChance) {
-            verdict.complete(outcome);
-            return true;
-        }
-    }
-
-    /** How long a leader's word that it is crowded holds. */
-    private static final long CROWDED_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
-    private static final long OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
-    private static final long TEND_MILLIS = 20;
-    private static final Duration TIMEOUT = Save.PATIENCE.multipliedBy(2);
-    /** A whole tick of the city through one gateway, in about 40 MB. */
-    private static final long MAX_WAITING_POSITIONS = 2_500_000;
-    /** A request's bookkeeping, in positions. */
-    private static final int REQUEST_WEIGHT = 50;
+    /** Bounds, to about 60 MB, what others can make a relay keep. Its own clients are bounded by their HTTP budget. */
+    private static final int MOST_RELAYED = 2_000_000;
 
     private final Shards shards;
+    private final Liveness liveness;
     private final Closings closings;
-    private final Peers peers;
-    private final Slots slots;
-    private final Coalescer<List<Parcel>> coalescer = new Coalescer<>("log-forward", this);
-    private final AtomicLong waiting = new AtomicLong();
-    private final Set<Flight> flights = ConcurrentHashMap.newKeySet();
-    private final ConcurrentLinkedQueue<Parcel> retries = new ConcurrentLinkedQueue<>();
-    private volatile long crowdedUntil = System.nanoTime();
-    private volatile boolean closed;
+    private final int self;
+    private final Loop loop;
+    private final LongSupplier nanos;
+    private final Rounds rounds;
+    private final Relays relays;
+    private final SaveCalls calls;
+    private final Splitter splitter;
+    private final Batcher<Save, Verdict> toRelay;
+    private final Batcher<Save, Verdict> toLeaders;
+    private int positionsHeld;
+    private int positionsRelayed;
 
-    Forwarder(Shards shards, Closings closings, Peers peers) {
+    Forwarder(Shards shards, Closings closings, Peers peers, Loop loop, LongSupplier nanos) {
         this.shards = shards;
         this.closings = closings;
-        this.peers = peers;
-        slots = new Slots(shards.liveness(), closings.schedule().manual(), peers.self());
+        this.loop = loop;
+        this.nanos = nanos;
+        liveness = shards.liveness();
+        self = peers.self();
+        rounds = new Rounds(closings);
+        relays = new Relays(shards, rounds, self);
+        calls = new SaveCalls(peers, liveness, loop);
+        splitter = new Splitter(shards);
+        toRelay = new Batcher<>(loop, nanos, this::sendToRelay);
+        toLeaders = new Batcher<>(loop, nanos, this::sendToLeaders);
     }
 
-    void start() {
-        coalescer.start();
+    /** From any thread. */
+    CompletableFuture<Verdict> save(Save save) {
+        if (closings.isEarly(save.tick())) {
+            return CompletableFuture.completedFuture(Verdict.all(Outcome.EARLY.code()));
+        }
+        long giveUpAt = giveUpAt();
+        return Futures.on(loop, () -> route(save))
+                .exceptionally(_ -> Verdict.HIDDEN)
+                .thenCompose(first -> first.isWorthRetrying() && nanos.getAsLong() < giveUpAt
+                        ? Futures.on(loop, () -> hold(save, Rounds.RELAY_SPACING))
+                                .exceptionally(_ -> Verdict.HIDDEN)
+                                .thenApply(first::then)
+                        : CompletableFuture.completedFuture(first));
     }
 
-    CompletableFuture<byte[]> save(long tick, long[] vehicles, long[] points) {
-        if (vehicles.length > PackedPositions.MAX_COUNT) {
-            throw new IllegalArgumentException(vehicles.length + " positions in one request");
-        }
-        if (closings.isEarly(tick)) {
-            return CompletableFuture.completedFuture(Save.invalidOr(Outcome.EARLY, vehicles, points));
-        }
-        long weight = (long) vehicles.length + REQUEST_WEIGHT;
-        // The larger a request, the sooner it is refused, so a flood of large ones leaves room for the rest.
-        if (waiting.addAndGet(weight) > MAX_WAITING_POSITIONS - 4 * weight) {
-            waiting.addAndGet(-weight);
-            return CompletableFuture.failedFuture(
-                    new PositionLog.OverloadedException("too many positions are waiting at this server"));
-        }
-        var save = new Save(shards, tick, vehicles, points);
-        var _ = save.result().whenComplete((_, _) -> waiting.addAndGet(-weight));
-        boolean urgent = closings.isClosing(tick);
-        int[] relays = !urgent && !closed && expectsCompany() ? slots.relays() : new int[0];
-        if (relays.length == 0) {
-            enqueue(save.parts(), urgent);
-        } else {
-            passOn(save.parts(), relays);
-        }
-        return save.result();
+    /** Takes another gateway's requests to the leaders. From any thread. */
+    CompletableFuture<byte[]> relay(byte[] message) {
+        SaveRequest request = SaveRequest.read(message);
+        closings.hearOfClose(request.toldClosed());
+        return Futures.on(
+                        loop,
+                        () -> Futures.all(request.items().stream()
+                                .map(item -> relay(item.batch(), request.sendByMillis()))
+                                .toList()))
+                .thenApply(Verdict::writeAll);
     }
 
-    private void passOn(List<Parcel> parts, int[] relays) {
-        var byRelay = new HashMap<Integer, List<Parcel>>();
-        for (Parcel part : parts) {
-            int relay = relays[Math.floorMod(shards.leader(part.shard()), relays.length)];
-            byRelay.computeIfAbsent(relay, _ -> new ArrayList<>()).add(part);
+    void poll() {
+        calls.poll();
+    }
+
+    private CompletableFuture<Verdict> route(Save save) {
+        relays.count(save.count());
+        long now = liveness.nowMillis();
+        Duration wait = Duration.ofMillis(rounds.sendByMillis(save.tick(), now) - now);
+        if (relays.at(now) == self) {
+            return hold(save, wait);
         }
-        byRelay.forEach((relay, hand) -> {
-            if (relay == peers.self()) {
-                enqueue(hand, false);
-            } else {
-                var _ = fly(new Flight(relay, hand), Topic.RELAY_POSITIONS);
+        Duration spacing = Rounds.RELAY_SPACING.minus(toRelay.sinceLastBatch());
+        return toRelay.add(save, wait.compareTo(Rounds.RELAY_SPACING) <= 0 ? Duration.ZERO : spacing);
+    }
+
+    private CompletableFuture<List<Verdict>> sendToRelay(List<Save> saves) {
+        long now = liveness.nowMillis();
+        long sendBy = Long.MAX_VALUE;
+        var items = new ArrayList<SaveRequest.Item>();
+        for (Save save : saves) {
+            sendBy = Math.min(sendBy, rounds.sendByMillis(save.tick(), now));
+            items.add(new SaveRequest.Item(SaveRequest.ANY_SHARD, save.pack()));
+        }
+        return calls.call(relays.at(now), Topic.RELAY_POSITIONS, new SaveRequest(closings.toldClosed(), sendBy, items));
+    }
+
+    /** What has missed its round waits for the next, since going alone would cost an entry in every shard. */
+    private CompletableFuture<Verdict> relay(PackedPositions batch, long sendByMillis) {
+        int count = batch.count();
+        if (positionsRelayed > MOST_RELAYED) {
+            return CompletableFuture.completedFuture(Verdict.NOT_PROPOSED);
+        }
+        long now = liveness.nowMillis();
+        long sendBy = sendByMillis >= now ? sendByMillis : rounds.sendByMillis(batch.tick(), now);
+        CompletableFuture<Verdict> verdict = hold(Save.unpack(batch), Duration.ofMillis(sendBy - now));
+        positionsRelayed += count;
+        return verdict.whenComplete((_, _) -> positionsRelayed -= count);
+    }
+
+    private CompletableFuture<Verdict> hold(Save save, Duration wait) {
+        positionsHeld += save.count();
+        return toLeaders.add(save, positionsHeld < MOST_HELD ? wait : Duration.ZERO);
+    }
+
+    private CompletableFuture<List<Verdict>> sendToLeaders(List<Save> saves) {
+        positionsHeld = 0;
+        Split split = splitter.split(saves);
+        return deliver(split.parts, giveUpAt()).thenApply(_ -> split.verdicts());
+    }
+
+    private CompletableFuture<?> deliver(List<Part> parts, long giveUpAt) {
+        var byLeader = new TreeMap<Integer, List<Part>>();
+        parts.forEach(part -> byLeader.computeIfAbsent(shards.leader(part.item.shard()), _ -> new ArrayList<>())
+                .add(part));
+        return Futures.all(byLeader.entrySet().stream()
+                .map(leader -> attempt(leader.getKey(), leader.getValue(), giveUpAt))
+                .toList());
+    }
+
+    private CompletableFuture<Object> attempt(int leader, List<Part> parts, long giveUpAt) {
+        var request = new SaveRequest(
+                closings.toldClosed(),
+                liveness.nowMillis(),
+                parts.stream().map(part -> part.item).toList());
+        return calls.call(leader, Topic.SAVE_POSITIONS, request).thenCompose(verdicts -> {
+            var again = new ArrayList<Part>();
+            for (int i = 0; i < parts.size(); i++) {
+                Part part = parts.get(i);
+                part.known = part.known.then(verdicts.get(i));
+                if (verdicts.get(i).isWorthRetrying() && nanos.getAsLong() < giveUpAt) {
+                    again.add(part);
+                }
             }
+            if (again.isEmpty()) {
+                return CompletableFuture.completedFuture(verdicts);
+            }
+            Duration pause = verdicts.stream().anyMatch(Verdict::isBusy) ? Rounds.LONGEST : Rounds.POLL;
+            return Futures.after(loop, pause, () -> deliver(again, giveUpAt).thenApply(done -> done));
         });
     }
 
-    /** Takes another gateway's batches to their leaders, along with this one's. */
-    CompletableFuture<byte[]> relay(byte[] request) {
-        List<Relayed> parcels = SaveRequest.read(request).items().stream()
-                .map(item -> new Relayed(item.shard(), item.batch(), new CompletableFuture<>()))
-                .toList();
-        // A position takes more than four bytes.
-        long weight = request.length / 4L + REQUEST_WEIGHT;
-        if (waiting.addAndGet(weight) > MAX_WAITING_POSITIONS) {
-            parcels.forEach(parcel -> parcel.settle(Verdict.NOT_PROPOSED, true));
-        } else {
-            enqueue(List.copyOf(parcels), parcels.stream().anyMatch(parcel -> closings.isClosing(parcel.batch.tick())));
-        }
-        return CompletableFuture.allOf(parcels.stream().map(Relayed::verdict).toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> {
-                    waiting.addAndGet(-weight);
-                    return new SaveRequest.Reply(
-                                    expectsCompany(),
-                                    parcels.stream()
-                                            .map(parcel -> parcel.verdict.join())
-                                            .toList())
-                            .write();
-                });
-    }
-
-    private void enqueue(List<Parcel> parts, boolean urgent) {
-        if (!coalescer.add(parts, urgent)) {
-            parts.forEach(part -> part.settle(Verdict.NOT_PROPOSED, true));
-        }
-    }
-
-    @Override
-    public CompletableFuture<?> send(List<List<Parcel>> lot) {
-        int[] leaders = IntStream.range(0, shards.count()).map(shards::leader).toArray();
-        boolean majority = shards.liveness().hasMajority();
-        var byLeader = new HashMap<Integer, List<Parcel>>();
-        for (List<Parcel> parts : lot) {
-            for (Parcel part : parts) {
-                int leader = leaders[part.shard()];
-                if (majority && leader != Shards.NOBODY) {
-                    byLeader.computeIfAbsent(leader, _ -> new ArrayList<>()).add(part);
-                } else {
-                    settle(part, Verdict.NOT_PROPOSED);
-                }
-            }
-        }
-        return CompletableFuture.allOf(byLeader.entrySet().stream()
-                .map(leader -> fly(new Flight(leader.getKey(), leader.getValue()), Topic.SAVE_POSITIONS))
-                .toArray(CompletableFuture<?>[]::new));
-    }
-
-    /** Only finding the leaders can throw, and by then nothing of the lot has gone. */
-    @Override
-    public void fail(List<List<Parcel>> lot) {
-        lot.forEach(parts -> parts.forEach(part -> settle(part, Verdict.NOT_PROPOSED)));
-    }
-
-    @Override
-    public long holdNanos(long sinceLastLotNanos) {
-        return slots.nanosLeft();
-    }
-
-    @Override
-    public boolean expectsCompany() {
-        return System.nanoTime() - crowdedUntil < 0;
-    }
-
-    @Override
-    public long tend() {
-        for (Flight flight : flights) {
-            // A paused or cut-off server breaks no connection, so its silence is the only sign.
-            if (!shards.liveness().isUp(flight.server)) {
-                land(flight, _ -> Verdict.HIDDEN);
-            } else if (System.nanoTime() - flight.sentAt > OVERDUE_NANOS) {
-                peers.suspect(flight.server);
-            }
-        }
-        var again = new ArrayList<Parcel>();
-        for (Parcel part = retries.poll(); part != null; part = retries.poll()) {
-            again.add(part);
-        }
-        if (!again.isEmpty()) {
-            enqueue(again, true);
-        }
-        return TEND_MILLIS;
-    }
-
-    void close() {
-        closed = true;
-        coalescer.close().forEach(parts -> parts.forEach(part -> settle(part, Verdict.NOT_PROPOSED)));
-        flights.forEach(flight -> land(flight, _ -> Verdict.HIDDEN));
-        for (Parcel part = retries.poll(); part != null; part = retries.poll()) {
-            settle(part, Verdict.NOT_PROPOSED);
-        }
-    }
-
-    private CompletableFuture<Void> fly(Flight flight, Topic topic) {
-        flights.add(flight);
-        var _ = CompletableFuture.completedFuture(flight.parts)
-                .thenCompose(parts -> {
-                    List<SaveRequest.Item> items = parts.stream()
-                            .map(part -> new SaveRequest.Item(part.shard(), part.batch()))
-                            .toList();
-                    byte[] request = new SaveRequest(closings.toldClosed(), items).write();
-                    return peers.callRepeatable(flight.server, topic, request, TIMEOUT, () -> flight.copied = true);
-                })
-                .thenAccept(reply -> {
-                    SaveRequest.Reply answer = SaveRequest.Reply.read(reply);
-                    if (answer.crowded()) {
-                        crowdedUntil = System.nanoTime() + CROWDED_NANOS;
-                    }
-                    land(flight, answer.verdicts()::get);
-                })
-                .exceptionally(failure -> {
-                    boolean notSent = Failures.cause(failure) instanceof NotSentException;
-                    land(flight, _ -> notSent ? Verdict.NOT_PROPOSED : Verdict.HIDDEN);
-                    return null;
-                });
-        return flight.landed;
-    }
-
-    private void land(Flight flight, IntFunction<Verdict> verdicts) {
-        if (flights.remove(flight)) {
-            flight.landed.complete(null);
-            for (int i = 0; i < flight.parts.size(); i++) {
-                settle(flight.parts.get(i), flight.copied ? verdicts.apply(i).ofOneCopy() : verdicts.apply(i));
-            }
-        }
-    }
-
-    private void settle(Parcel part, Verdict verdict) {
-        if (!part.settle(verdict, closed)) {
-            retries.add(part);
-        }
+    private long giveUpAt() {
+        return nanos.getAsLong() + Rounds.PATIENCE.toNanos();
     }
 }

@@ -7,41 +7,37 @@ import io.tailwatch.roads.Point;
 import java.util.Arrays;
 
 /**
- * The positions of one request for one shard, packed once at the gateway and unpacked only by the replicas. It is a view
- * of {@code length} bytes of the message or entry that brought it.
+ * Positions of one tick as they travel and as the log stores them. It is a view of {@code length} bytes of the message
+ * or entry that brought it.
  *
- * <p>Vehicles, edges and offsets are a {@link BitColumn} each. Rising vehicle ids are stored as gaps. The city takes 5
- * to 7 bytes a position, and nothing takes more than 125 bits, so the largest request takes under 1 MiB.
+ * <p>Vehicles, edges and offsets are a {@link BitColumn} each. Rising vehicle ids are stored as gaps. The city takes 7
+ * bytes a position, or 12 with 63-bit ids, and nothing takes more than 125 bits, so the largest request takes under 1 MiB.
  */
 record PackedPositions(long tick, int count, byte[] source, int from, int length) {
     static final int MAX_COUNT = 65_536;
 
-    /** Packs the positions at the given indexes, of which there is at least one. */
-    static PackedPositions pack(long tick, long[] vehicles, long[] points, int[] indexes) {
-        int count = indexes.length;
+    /** Packs the first {@code count} positions, of which there is at least one. */
+    static PackedPositions pack(long tick, long[] vehicles, long[] points, int count) {
         Workspace space = Workspace.ofThisThread(count);
-        var out = new ByteWriter(32 + 8 * count);
+        var out = new ByteWriter(64 + 25 * count / 2);
         long[] values = space.values;
         boolean rising = true;
         values[0] = 0;
         for (int i = 1; i < count && rising; i++) {
-            values[i] = vehicles[indexes[i]] - vehicles[indexes[i - 1]];
+            values[i] = vehicles[i] - vehicles[i - 1];
             rising = values[i] >= 0;
         }
         out.unsigned(rising ? 1 : 0);
         if (rising) {
-            out.unsigned(vehicles[indexes[0]]);
+            out.unsigned(vehicles[0]);
         }
-        for (int i = 0; i < count && !rising; i++) {
-            values[i] = vehicles[indexes[i]];
+        BitColumn.write(out, rising ? values : vehicles, count, space.bytes);
+        for (int i = 0; i < count; i++) {
+            values[i] = Point.edge(points[i]);
         }
         BitColumn.write(out, values, count, space.bytes);
         for (int i = 0; i < count; i++) {
-            values[i] = Point.edge(points[indexes[i]]);
-        }
-        BitColumn.write(out, values, count, space.bytes);
-        for (int i = 0; i < count; i++) {
-            values[i] = Point.offset(points[indexes[i]]);
+            values[i] = Point.offset(points[i]);
         }
         BitColumn.write(out, values, count, space.bytes);
         return new PackedPositions(tick, count, out.array(), 0, out.size());
@@ -79,25 +75,7 @@ record PackedPositions(long tick, int count, byte[] source, int from, int length
         return Verdict.decided(space.bytes, count);
     }
 
-    /** Whether every position is the next one of a vehicle that the table knows. */
-    boolean continues(PositionTable table) {
-        long[] vehicles = Workspace.ofThisThread(count).vehicles;
-        unpackVehicles(vehicles);
-        return table.areNextPositions(tick, vehicles, count);
-    }
-
     void unpack(long[] vehicles, long[] points) {
-        ByteReader in = unpackVehicles(vehicles);
-        long[] edges = Workspace.ofThisThread(count).values;
-        BitColumn.read(in, edges, count);
-        BitColumn.read(in, points, count);
-        for (int i = 0; i < count; i++) {
-            points[i] |= edges[i] << Integer.SIZE;
-        }
-    }
-
-    /** Returns the reader, at the next column. */
-    private ByteReader unpackVehicles(long[] vehicles) {
         var in = new ByteReader(source, from);
         boolean rising = in.unsigned() == 1;
         long vehicle = rising ? in.unsigned() : 0;
@@ -106,6 +84,11 @@ record PackedPositions(long tick, int count, byte[] source, int from, int length
             vehicle += vehicles[i];
             vehicles[i] = vehicle;
         }
-        return in;
+        long[] edges = Workspace.ofThisThread(count).values;
+        BitColumn.read(in, edges, count);
+        BitColumn.read(in, points, count);
+        for (int i = 0; i < count; i++) {
+            points[i] |= edges[i] << Integer.SIZE;
+        }
     }
 }

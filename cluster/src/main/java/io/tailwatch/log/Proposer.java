@@ -1,272 +1,249 @@
 package io.tailwatch.log;
 
 import io.tailwatch.consensus.Groups;
-import io.tailwatch.net.Deadlines;
+import io.tailwatch.log.Verdict.Refusal;
 import io.tailwatch.net.Failures;
+import io.tailwatch.runtime.Loop;
+import io.tailwatch.runtime.Platform;
+import io.tailwatch.runtime.Priority;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
-import java.util.TreeMap;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** The leader's side of saving: turns many gateways' batches into few Raft entries, and seals each tick on time. */
-final class Proposer implements Coalescer.Work<List<Proposer.Offer>> {
-    record Offer(int shard, PackedPositions batch, CompletableFuture<Verdict> verdict) {}
+/**
+ * The leader's side of saving: turns a round's messages into one entry for each shard, and seals each tick on time. A
+ * position is in time if its message reached this server before the close. Its state is on one loop.
+ */
+final class Proposer {
+    /** A message, and the newest tick that was closed when it came. */
+    private record Arrival(List<SaveRequest.Item> items, long closed) {}
 
-    /** The longest wait for the rest of the messages that the gateways sent at the same moment. */
-    private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
-    /** On the manual clock a client waits for its replies, so every wait slows it. */
-    private static final long MANUAL_GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-    /** A relay's message is all that a slot brings. Only those that come directly need spacing out. */
-    private static final long RELAYED_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
-    /** Bounds what stragglers can cost: an entry takes far more CPU than its bytes do. */
-    private static final long SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(14);
-    /** How soon a new leader seals what is overdue. */
-    private static final long TEND_MILLIS = 15;
-    /** A larger batch has an entry to itself. */
-    private static final int ENTRY_BYTES = 512 << 10;
-    /** A seal queues behind this much at worst, so a flood is refused before it makes a tick late. */
-    private static final long MAX_WAITING_BYTES = 4 << 20;
-    /** On the manual clock, publishing alone is worth an entry once it lets this many ticks go. */
+    /** With the largest batch on top, an entry stays well below the most that a group takes. */
+    private static final int FULL_ENTRY_BYTES = 1 << 20;
+
+    /** A seal queues behind this much at worst. Senders keep the rest, and try again. */
+    private static final long MOST_BYTES_IN_FLIGHT = 16 << 20;
+
+    /** Publishing alone is worth an entry once it lets this many ticks go. */
     private static final long RELEASE_TICKS = 8;
 
     private final Shards shards;
     private final Closings closings;
     private final LocalReplicas replicas;
-    private final Room room;
+    private final DiskWatch disks;
+    private final Loop loop;
     private final Executor lookups;
-    private final Deadlines deadlines;
-    private final Coalescer<List<Offer>> coalescer;
-    private final List<Progress> progress;
-    private final List<FloodGate> gates;
-    private final RollCall rollCall = new RollCall(System.nanoTime());
-    private final AtomicLong toldClosed = new AtomicLong(-1);
-
-    /** What this server has proposed to one shard. Forgotten when a proposal fails. */
-    private static final class Progress {
-        final AtomicLong waitingBytes = new AtomicLong();
-        volatile long sealed = -1;
-        volatile long published = -1;
-    }
+    private final Batcher<Arrival, List<Verdict>> arrivals;
+    private final List<Shard> all;
 
     Proposer(
             Shards shards,
             Closings closings,
             LocalReplicas replicas,
-            Room room,
-            Executor lookups,
-            Deadlines deadlines) {
+            DiskWatch disks,
+            LongSupplier shardVehicles,
+            Platform platform,
+            Loop loop) {
         this.shards = shards;
         this.closings = closings;
         this.replicas = replicas;
-        this.room = room;
-        this.lookups = lookups;
-        this.deadlines = deadlines;
-        coalescer = new Coalescer<>("log-propose", this);
-        progress = Stream.generate(Progress::new).limit(shards.count()).toList();
-        gates = Stream.generate(
-                        () -> FloodGate.forCluster(shards.liveness().members().size(), shards.count()))
-                .limit(shards.count())
+        this.disks = disks;
+        this.loop = loop;
+        lookups = platform.workers(Priority.SAVING);
+        arrivals = new Batcher<>(loop, platform::nanos, this::propose);
+        all = IntStream.range(0, shards.count())
+                .mapToObj(shard -> new Shard(shard, new ShardAdmission(shardVehicles, platform::nanos)))
                 .toList();
     }
 
-    void start() {
-        closings.manual().onChange(() -> {
-            if (closings.schedule().manual()) {
-                coalescer.nudge();
-            }
-        });
-        coalescer.start();
-    }
-
-    void close() {
-        coalescer.close().forEach(offers -> offers.forEach(offer -> offer.verdict.complete(Verdict.NOT_PROPOSED)));
-    }
-
-    CompletableFuture<byte[]> serve(int gateway, byte[] bytes) {
-        SaveRequest request = SaveRequest.read(bytes);
-        toldClosed.accumulateAndGet(request.toldClosed(), Math::max);
-        var verdicts = new ArrayList<CompletableFuture<Verdict>>();
-        var queued = new ArrayList<Offer>();
-        boolean urgent = false;
-        for (SaveRequest.Item item : request.items()) {
-            var offer = new Offer(item.shard(), item.batch(), new CompletableFuture<>());
-            verdicts.add(offer.verdict);
-            if (admit(offer)) {
-                queued.add(offer);
-                urgent |= closings.isClosing(item.batch().tick());
-            }
-        }
-        boolean relays = Slots.hasRelays(shards.liveness());
-        boolean last = !relays
-                && !closings.schedule().manual()
-                && !queued.isEmpty()
-                && rollCall.completedBy(gateway, System.nanoTime());
-        if (!queued.isEmpty() && !coalescer.add(queued, urgent || last)) {
-            queued.forEach(offer -> offer.verdict.complete(Verdict.NOT_PROPOSED));
-        }
-        var decided = CompletableFuture.allOf(verdicts.toArray(CompletableFuture<?>[]::new));
-        // One shard that cannot commit must not hide what the others have decided.
-        deadlines.add(decided::isDone, Save.PATIENCE, () -> decided.complete(null));
-        boolean merged = relays && request.isMerged();
-        return decided.thenApply(_ -> new SaveRequest.Reply(
-                        merged || coalescer.crowded(),
-                        verdicts.stream()
-                                .map(verdict -> verdict.getNow(Verdict.HIDDEN))
-                                .toList())
-                .write());
-    }
-
-    /** Commits an entry, after which this replica holds every position acknowledged before the call. */
-    CompletableFuture<byte[]> barrier(int shard, long closed) {
-        toldClosed.accumulateAndGet(closed, Math::max);
-        return commit(shard, List.of());
-    }
-
-    @Override
-    public CompletableFuture<?> send(List<List<Offer>> lot) {
-        rollCall.restart(System.nanoTime());
-        sealWhatIsDue();
-        var byShard = new TreeMap<Integer, List<Offer>>();
-        lot.forEach(offers -> offers.stream()
-                .flatMap(offer -> throughGate(offer).stream())
-                .forEach(offer -> byShard.computeIfAbsent(offer.shard, _ -> new ArrayList<>())
-                        .add(offer)));
-        var proposals = new ArrayList<CompletableFuture<?>>();
-        byShard.forEach((shard, offers) -> {
-            for (int from = 0, to = 0; from < offers.size(); from = to) {
-                int bytes = offers.get(to++).batch.bytes();
-                while (to < offers.size() && bytes + offers.get(to).batch.bytes() <= ENTRY_BYTES) {
-                    bytes += offers.get(to++).batch.bytes();
-                }
-                proposals.add(propose(shard, offers.subList(from, to)));
-            }
-        });
-        return CompletableFuture.allOf(proposals.toArray(CompletableFuture<?>[]::new));
-    }
-
-    @Override
-    public void fail(List<List<Offer>> lot) {
-        lot.forEach(offers -> offers.forEach(offer -> offer.verdict.complete(Verdict.HIDDEN)));
-    }
-
-    @Override
-    public long holdNanos(long sinceLastLotNanos) {
-        if (closings.schedule().manual()) {
-            return MANUAL_GATHER_NANOS;
-        }
-        return Slots.hasRelays(shards.liveness())
-                ? RELAYED_SPACING_NANOS - sinceLastLotNanos
-                : Math.max(GATHER_NANOS, SPACING_NANOS - sinceLastLotNanos);
-    }
-
-    @Override
-    public long tend() {
-        long closed = sealWhatIsDue();
-        return Math.clamp(closings.millisUntilCloseOf(closed + 1), 0, TEND_MILLIS);
-    }
-
-    /** Seals get entries of their own, as an empty entry commits soonest. */
-    private long sealWhatIsDue() {
-        long closed = closed();
-        long published = closings.published(closed);
-        for (int shard = 0; shard < shards.count(); shard++) {
-            ShardMachine machine = replicas.get(shard);
-            Progress proposed = progress.get(shard);
-            if (machine != null
-                    && (closed > Math.max(proposed.sealed, machine.table().sealed())
-                            || (closings.schedule().manual() && published - RELEASE_TICKS >= proposed.published))
-                    && mayPropose(shard)
-                    && proposed.waitingBytes.get() < 2 * MAX_WAITING_BYTES) {
-                var _ = commit(shard, List.of());
-            }
-        }
-        return closed;
-    }
-
-    /** True if the offer needs an entry. Otherwise its verdict is on its way. */
-    private boolean admit(Offer offer) {
-        ShardMachine machine = replicas.get(offer.shard);
-        if (machine == null || !mayPropose(offer.shard)) {
-            offer.verdict.complete(Verdict.NOT_PROPOSED);
-            return false;
-        }
-        AtomicLong waiting = progress.get(offer.shard).waitingBytes;
-        if (waiting.get() >= MAX_WAITING_BYTES) {
-            offer.verdict.complete(Verdict.BUSY);
-            return false;
-        }
-        int bytes = offer.batch.bytes();
-        waiting.addAndGet(bytes);
-        var _ = offer.verdict.whenComplete((_, _) -> waiting.addAndGet(-bytes));
-        if (offer.batch.tick() <= machine.table().sealed()) {
-            // A sealed tick never changes, so late positions and repeats need no entry and cannot fill the disk.
-            if (closings.schedule().manual()
-                    || gates.get(offer.shard).admitsRepeats(offer.batch.count(), machine.table())) {
-                var _ = offer.verdict.completeAsync(() -> offer.batch.storeIn(machine.table()), lookups);
-            } else {
-                offer.verdict.complete(Verdict.TOO_MANY_REPEATS);
-            }
-            return false;
-        }
-        if (room.isShort(offer.shard)) {
-            offer.verdict.complete(Verdict.FULL);
-            return false;
-        }
-        return true;
-    }
-
-    /** Asked here and not on the network's thread, since it waits for the table's lock. Only deadlines need it. */
-    private Optional<Offer> throughGate(Offer offer) {
-        ShardMachine machine = replicas.get(offer.shard);
-        return machine == null || closings.schedule().manual()
-                ? Optional.of(offer)
-                : gates.get(offer.shard).admit(offer, machine.table());
-    }
-
-    private CompletableFuture<?> propose(int shard, List<Offer> offers) {
-        return commit(shard, offers.stream().map(Offer::batch).toList())
-                .thenAccept(reply -> {
-                    List<Verdict> verdicts = Verdict.readAll(reply);
-                    for (int i = 0; i < offers.size(); i++) {
-                        offers.get(i).verdict.complete(verdicts.get(i));
-                    }
-                })
-                .exceptionally(failure -> {
-                    boolean notProposed = Failures.cause(failure) instanceof Groups.NotProposedException;
-                    offers.forEach(
-                            offer -> offer.verdict.complete(notProposed ? Verdict.NOT_PROPOSED : Verdict.HIDDEN));
-                    return null;
-                });
-    }
-
-    private CompletableFuture<byte[]> commit(int shard, List<PackedPositions> batches) {
+    /** From any thread. */
+    CompletableFuture<byte[]> serve(byte[] message) {
+        SaveRequest request = SaveRequest.read(message);
+        closings.hearOfClose(request.toldClosed());
         // The time is read first: if the majority holds after that, the reading was the majority's.
-        long closed = closed();
-        if (!mayPropose(shard)) {
-            return CompletableFuture.failedFuture(new Groups.NotProposedException("not the leader, or no majority"));
+        var arrival = new Arrival(request.items(), closings.closed());
+        if (!shards.liveness().hasMajority()) {
+            return CompletableFuture.completedFuture(
+                    Verdict.writeAll(Collections.nCopies(request.items().size(), Verdict.NOT_PROPOSED)));
         }
-        var entry = new Entry(closed, closings.published(closed), batches);
-        Progress proposed = progress.get(shard);
-        proposed.sealed = entry.sealThrough();
-        proposed.published = entry.published();
-        return shards.groups().propose(Shards.group(shard), entry.write()).whenComplete((_, failure) -> {
-            if (failure != null) {
-                proposed.sealed = -1;
-                proposed.published = -1;
-            }
+        return Futures.on(loop, () -> arrivals.add(arrival, Rounds.GATHERING)).thenApply(Verdict::writeAll);
+    }
+
+    /** Commits an entry, after which this replica holds every position acknowledged before the call. From any thread. */
+    CompletableFuture<byte[]> barrier(int shard, long toldClosed) {
+        closings.hearOfClose(toldClosed);
+        return Futures.on(loop, () -> {
+            arrivals.flush();
+            return all.get(shard).commit(closings.closed(), List.of());
         });
     }
 
-    private long closed() {
-        return Math.max(closings.closed(), toldClosed.get());
+    /** Seals get entries of their own, as an empty entry commits soonest. What came before the close goes before them. */
+    void sealWhatIsDue() {
+        long closed = closings.closed();
+        if (all.stream().anyMatch(shard -> shard.owesEntry(closed))) {
+            loop.execute(() -> {
+                arrivals.flush();
+                all.stream().filter(shard -> shard.owesEntry(closed)).forEach(shard -> shard.seal(closed));
+            });
+        }
     }
 
-    private boolean mayPropose(int shard) {
-        return shards.liveness().hasMajority() && shards.groups().leads(Shards.group(shard));
+    private CompletableFuture<List<List<Verdict>>> propose(List<Arrival> batch) {
+        var verdicts = new ArrayList<List<CompletableFuture<Verdict>>>();
+        try {
+            for (Arrival arrival : batch) {
+                verdicts.add(arrival.items().stream()
+                        .map(item -> all.get(item.shard()).offer(item.batch(), arrival.closed()))
+                        .toList());
+            }
+        } finally {
+            all.forEach(Shard::proposeEntry);
+        }
+        var decided =
+                CompletableFuture.allOf(verdicts.stream().flatMap(List::stream).toArray(CompletableFuture<?>[]::new));
+        Loop.Timer patience = loop.after(Rounds.LEADER_ANSWERS_WITHIN, () -> decided.complete(null));
+        return decided.thenApply(_ -> {
+            patience.cancel();
+            return verdicts.stream()
+                    .map(ofArrival -> ofArrival.stream()
+                            .map(verdict -> verdict.getNow(Verdict.HIDDEN))
+                            .toList())
+                    .toList();
+        });
+    }
+
+    /** An entry that is being filled. */
+    private static final class Draft {
+        final long closed;
+        final List<PackedPositions> batches = new ArrayList<>();
+        final CompletableFuture<List<Verdict>> verdicts = new CompletableFuture<>();
+        int bytes;
+
+        Draft(long closed) {
+            this.closed = closed;
+        }
+    }
+
+    /** What this server has under way for one shard. */
+    private final class Shard {
+        private final int number;
+        private final ShardAdmission admission;
+        private @Nullable Draft draft;
+        private long bytesInFlight;
+
+        // What has been proposed. Forgotten when a proposal fails.
+        private long sealed = -1;
+        private long published = -1;
+
+        Shard(int number, ShardAdmission admission) {
+            this.number = number;
+            this.admission = admission;
+        }
+
+        boolean owesEntry(long closed) {
+            ShardMachine machine = replicas.get(number);
+            return machine != null
+                    && (closed > Math.max(sealed, machine.table().sealed())
+                            || closings.published(closed) - RELEASE_TICKS >= published)
+                    && bytesInFlight < 2 * MOST_BYTES_IN_FLIGHT
+                    && mayPropose();
+        }
+
+        void seal(long closed) {
+            var _ = commit(closed, List.of());
+        }
+
+        CompletableFuture<Verdict> offer(PackedPositions batch, long closed) {
+            ShardMachine machine = replicas.get(number);
+            if (machine == null || !mayPropose()) {
+                return CompletableFuture.completedFuture(Verdict.NOT_PROPOSED);
+            }
+            if (bytesInFlight >= MOST_BYTES_IN_FLIGHT) {
+                return CompletableFuture.completedFuture(Verdict.all(Refusal.BUSY.code()));
+            }
+            // A sealed tick never changes, so late positions and repeats need no entry and cannot fill the disk.
+            boolean isSealed = batch.tick() <= machine.table().sealed();
+            if (!isSealed && disks.isShort(number)) {
+                return CompletableFuture.completedFuture(Verdict.all(Refusal.NO_DISK.code()));
+            }
+            return admission.admit(batch, machine.table(), admitted -> {
+                CompletableFuture<Verdict> verdict = isSealed
+                        ? CompletableFuture.supplyAsync(() -> admitted.storeIn(machine.table()), lookups)
+                                .whenCompleteAsync((_, _) -> {}, loop)
+                        : addToEntry(admitted, closed);
+                int bytes = admitted.bytes();
+                bytesInFlight += bytes;
+                return verdict.handle((decided, failure) -> {
+                    bytesInFlight -= bytes;
+                    return failure == null
+                            ? decided
+                            : Failures.cause(failure) instanceof Groups.NotProposedException
+                                    ? Verdict.NOT_PROPOSED
+                                    : Verdict.HIDDEN;
+                });
+            });
+        }
+
+        private CompletableFuture<Verdict> addToEntry(PackedPositions batch, long closed) {
+            if (draft != null && (draft.closed != closed || draft.bytes >= FULL_ENTRY_BYTES)) {
+                proposeEntry();
+            }
+            Draft entry = Objects.requireNonNullElseGet(draft, () -> new Draft(closed));
+            draft = entry;
+            int index = entry.batches.size();
+            entry.batches.add(batch);
+            entry.bytes += batch.bytes();
+            return entry.verdicts.thenApply(verdicts -> verdicts.get(index));
+        }
+
+        void proposeEntry() {
+            Draft entry = draft;
+            draft = null;
+            if (entry != null) {
+                var _ = commit(entry.closed, entry.batches)
+                        .thenApply(Verdict::readAll)
+                        .whenComplete((verdicts, failure) -> {
+                            if (failure == null) {
+                                entry.verdicts.complete(verdicts);
+                            } else {
+                                entry.verdicts.completeExceptionally(failure);
+                            }
+                        });
+                entry.batches.clear();
+            }
+        }
+
+        /** Never throws, and completes on the loop. */
+        CompletableFuture<byte[]> commit(long closed, List<PackedPositions> batches) {
+            return CompletableFuture.completedFuture(batches)
+                    .thenCompose(_ -> {
+                        if (!mayPropose()) {
+                            throw new Groups.NotProposedException("not the leader, or no majority");
+                        }
+                        var entry = new Entry(closed, closings.published(closed), batches);
+                        sealed = Math.max(sealed, entry.sealThrough());
+                        published = entry.published();
+                        return shards.groups().propose(Shards.group(number), entry.write());
+                    })
+                    .whenCompleteAsync(
+                            (_, failure) -> {
+                                if (failure != null) {
+                                    sealed = -1;
+                                    published = -1;
+                                }
+                            },
+                            loop);
+        }
+
+        private boolean mayPropose() {
+            return shards.liveness().hasMajority() && shards.groups().leads(Shards.group(number));
+        }
     }
 }

@@ -3,7 +3,6 @@ package io.tailwatch.log;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine;
 import io.tailwatch.net.ClusterConfig;
-import io.tailwatch.net.Deadlines;
 import io.tailwatch.net.Liveness;
 import io.tailwatch.net.Peers;
 import io.tailwatch.net.Topic;
@@ -14,51 +13,51 @@ import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.Priority;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The position log as one server takes part in it: as a gateway to every shard, as the leader of some, and as a replica
  * of a few more.
  */
 public final class ShardedLog implements PositionLog, AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(ShardedLog.class);
-    private static final long TEND_MILLIS = 20;
-    private static final long ROOM_MILLIS = 200;
+    /** What the log needs of the disk, besides its Raft groups. */
+    public record Storage(Supplier<DiskWatch.Disk> disk, IntFunction<Scratch> scratchOfShard) {
+        public static Storage in(Path dataDir) {
+            return new Storage(
+                    () -> DiskWatch.Disk.of(dataDir),
+                    shard -> new ScratchFiles(dataDir.resolve("scratch").resolve("shard-" + shard)));
+        }
+    }
+
+    private static final Duration DISK_CHECKS = Duration.ofMillis(200);
     private static final long BEHIND_TICKS = 2;
 
     private final ClusterConfig config;
     private final Plane plane;
     private final Platform platform;
-    private final Loop loop;
-    private final IntFunction<Scratch> scratchOfShard;
     private final Peers peers;
+    private final Storage storage;
+    private final Loop loop;
     private final LocalReplicas replicas = new LocalReplicas();
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("log-timer").daemon().factory());
-    /** Its queue is bounded by those who fill it. */
-    private final ExecutorService lookups = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name("log-lookup").daemon().factory());
-
-    private final Deadlines deadlines = new Deadlines();
     private final Shards shards;
     private final Closings closings;
-    private final Room room;
+    private final DiskWatch disks;
     private final Forwarder forwarder;
     private final Proposer proposer;
     private final LogReads reads;
+    private volatile Consumer<Set<Integer>> shortOfDisk = _ -> {};
+    private volatile Loop.Timer diskChecks = () -> {};
+    private volatile boolean closed;
 
+    /** {@code shardVehicles} says how many vehicles one shard may hold. It is asked often. */
     public ShardedLog(
             ClusterConfig config,
             RoadIndex roads,
@@ -67,63 +66,55 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
             Liveness liveness,
             Groups groups,
             ManualTicks manual,
-            Path dataDir) {
-        this(
-                config,
-                roads,
-                platform,
-                peers,
-                liveness,
-                groups,
-                manual,
-                () -> Room.Disk.of(dataDir),
-                shard -> new ScratchFiles(dataDir.resolve("scratch").resolve("shard-" + shard)));
-    }
-
-    ShardedLog(
-            ClusterConfig config,
-            RoadIndex roads,
-            Platform platform,
-            Peers peers,
-            Liveness liveness,
-            Groups groups,
-            ManualTicks manual,
-            Supplier<Room.Disk> disk,
-            IntFunction<Scratch> scratchOfShard) {
+            LongSupplier shardVehicles,
+            Storage storage) {
         this.config = config;
         this.platform = platform;
-        this.scratchOfShard = scratchOfShard;
         this.peers = peers;
+        this.storage = storage;
         loop = platform.newLoop("log");
         plane = roads.plane();
         shards = new Shards(config.shards(), groups, liveness);
-        closings = new Closings(config.schedule(), liveness, manual);
-        room = new Room(shards, replicas, disk);
-        forwarder = new Forwarder(shards, closings, peers);
-        proposer = new Proposer(shards, closings, replicas, room, lookups, deadlines);
+        closings = Closings.of(config.schedule(), liveness, manual);
+        disks = new DiskWatch(shards, replicas, storage.disk(), platform::nanos);
+        forwarder = new Forwarder(shards, closings, peers, loop, platform::nanos);
+        proposer = new Proposer(shards, closings, replicas, disks, shardVehicles, platform, loop);
         reads = new LogReads(shards, closings, replicas, proposer::barrier, peers, platform, loop, config.window());
     }
 
     /** A fresh replica of the shard, which is group {@code shard + 1}. It takes the place of any earlier one. */
     public Machine newMachine(int shard) {
-        var machine = new ShardMachine(config, plane, scratchOfShard.apply(shard), platform, reads::sealed);
+        var machine = new ShardMachine(config, plane, storage.scratchOfShard().apply(shard), platform, reads::sealed);
         replicas.put(shard, machine);
         return machine;
     }
 
     public void start() {
-        peers.serve(Topic.SAVE_POSITIONS, proposer::serve);
+        peers.serve(Topic.SAVE_POSITIONS, (_, request) -> proposer.serve(request));
         peers.serve(Topic.RELAY_POSITIONS, (_, request) -> forwarder.relay(request));
         reads.start();
-        forwarder.start();
-        proposer.start();
-        repeat(ROOM_MILLIS, room::check);
-        repeat(TEND_MILLIS, deadlines::check);
+        closings.onUnscheduledClose(() -> loop.execute(proposer::sealWhatIsDue));
+        loop.execute(this::poll);
+        // On a loop of its own, since asking a disk can block.
+        diskChecks = platform.newLoop("disk-watch").every(DISK_CHECKS, () -> {
+            disks.check();
+            shortOfDisk.accept(serversShortOfDisk());
+        });
+    }
+
+    /** Also runs at the very moment of each close. */
+    private void poll() {
+        if (!closed) {
+            long untilClose = closings.millisUntilCloseOf(closings.closed() + 1);
+            loop.after(Duration.ofMillis(Math.clamp(untilClose, 0, Rounds.POLL.toMillis())), this::poll);
+            proposer.sealWhatIsDue();
+            forwarder.poll();
+        }
     }
 
     @Override
     public CompletableFuture<byte[]> save(long tick, long[] vehicles, long[] points) {
-        return forwarder.save(tick, vehicles, points);
+        return Save.outcomes(tick, vehicles, points, forwarder::save);
     }
 
     @Override
@@ -171,32 +162,18 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
 
     /** Servers whose disks are nearly full or lately were, and so should hold no replicas. */
     public Set<Integer> serversShortOfDisk() {
-        return room.serversShortOfDisk();
+        return disks.serversShortOfDisk();
     }
 
     /** Tells the listener {@link #serversShortOfDisk} several times a second. */
     public void onShortOfDisk(Consumer<Set<Integer>> listener) {
-        repeat(ROOM_MILLIS, () -> listener.accept(serversShortOfDisk()));
+        shortOfDisk = listener;
     }
 
     @Override
     public void close() {
-        timer.shutdownNow();
-        forwarder.close();
-        proposer.close();
-        deadlines.close();
+        closed = true;
+        diskChecks.cancel();
         reads.close();
-        lookups.shutdownNow();
-    }
-
-    private void repeat(long millis, Runnable task) {
-        Runnable guarded = () -> {
-            try {
-                task.run();
-            } catch (RuntimeException e) {
-                LOG.error("Unexpected failure in the log's timer", e);
-            }
-        };
-        var _ = timer.scheduleWithFixedDelay(guarded, 0, millis, TimeUnit.MILLISECONDS);
     }
 }

@@ -57,7 +57,7 @@ final class VehicleReads {
 
     /** Fails if no leader answers within about a second. */
     CompletableFuture<List<PositionLog.Saved>> recent(long vehicle) {
-        return ask(vehicle, platform.nanos() + Save.PATIENCE.toNanos()).thenApply(reply -> {
+        return ask(vehicle, platform.nanos() + Rounds.PATIENCE.toNanos()).thenApply(reply -> {
             var saved = new ArrayList<PositionLog.Saved>();
             for (var in = new ByteReader(reply); in.hasMore(); ) {
                 saved.add(new PositionLog.Saved(in.unsigned(), in.unsigned()));
@@ -105,7 +105,7 @@ final class VehicleReads {
         int leader = shards.leader(shards.of(vehicle));
         CompletableFuture<byte[]> call = leader == Shards.NOBODY
                 ? CompletableFuture.failedFuture(new NotSentException("the vehicle's shard has no leader within reach"))
-                : peers.call(leader, Topic.READ_VEHICLE, request, Save.PATIENCE);
+                : peers.call(leader, Topic.READ_VEHICLE, request, Rounds.PATIENCE);
         return call.exceptionallyComposeAsync(
                 failure -> platform.nanos() - giveUpAt < 0
                         ? ask(vehicle, giveUpAt)

@@ -6,75 +6,116 @@ import io.tailwatch.model.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
- * What became of one attempt to save a batch.
+ * What became of a batch's positions.
  *
- * @param outcomes if decided, a code for each position, or a single one for them all
+ * @param codes an {@link Outcome}'s or a {@link Refusal}'s for each position, or a single one for them all
  */
-record Verdict(Kind kind, byte[] outcomes) {
-    static final Verdict NOT_PROPOSED = new Verdict(Kind.NOT_PROPOSED, new byte[0]);
-    static final Verdict BUSY = new Verdict(Kind.BUSY, new byte[0]);
-    static final Verdict FULL = new Verdict(Kind.FULL, new byte[0]);
-    static final Verdict TOO_MANY_VEHICLES = new Verdict(Kind.TOO_MANY_VEHICLES, new byte[0]);
-    static final Verdict TOO_MANY_REPEATS = new Verdict(Kind.TOO_MANY_REPEATS, new byte[0]);
-    static final Verdict HIDDEN = new Verdict(Kind.HIDDEN, new byte[0]);
+record Verdict(byte[] codes) {
+    /** Why a leader turned positions away. Their outcome is {@link Outcome#UNAVAILABLE}. */
+    enum Refusal {
+        BUSY("too many positions are waiting to be saved"),
+        NO_DISK("a server is nearly out of disk space for positions"),
+        NO_MEMORY("too many new vehicles: the cluster's memory is full"),
+        TOO_MANY_REPEATS("too many repeated or late positions");
 
-    private static final Kind[] KINDS = Kind.values();
+        private static final Refusal[] ALL = values();
 
-    /** Ordinals are part of the wire format. */
-    enum Kind {
-        DECIDED,
-        /** Certainly not saved; another leader may take it. */
-        NOT_PROPOSED,
-        /** Certainly not saved: too much is waiting for the shard. */
-        BUSY,
-        /** Certainly not saved: a replica is short of disk or memory. */
-        FULL,
-        /** It may be in the log, or get there yet. */
-        HIDDEN,
-        /** Certainly not saved: see {@link FloodGate}. */
-        TOO_MANY_VEHICLES,
-        /** Not saved by this attempt: see {@link FloodGate}. */
-        TOO_MANY_REPEATS
+        final String cause;
+
+        Refusal(String cause) {
+            this.cause = cause;
+        }
+
+        static boolean is(int code) {
+            return code < 0;
+        }
+
+        static Refusal ofCode(int code) {
+            return ALL[~code];
+        }
+
+        @SuppressWarnings("EnumOrdinal")
+        byte code() {
+            return (byte) ~ordinal();
+        }
     }
 
-    static Verdict decided(byte[] outcomes) {
-        return decided(outcomes, outcomes.length);
+    /** Certainly not saved by this attempt; another leader may take it. */
+    static final Verdict NOT_PROPOSED = all(Outcome.UNAVAILABLE.code());
+
+    /** It may be in the log, or get there yet. */
+    static final Verdict HIDDEN = all(Outcome.UNKNOWN.code());
+
+    static Verdict all(byte code) {
+        return new Verdict(new byte[] {code});
     }
 
-    /** Copies the first {@code count} outcomes. */
-    static Verdict decided(byte[] outcomes, int count) {
-        boolean allAlike = Arrays.equals(outcomes, 0, count - 1, outcomes, 1, count);
-        return new Verdict(Kind.DECIDED, Arrays.copyOf(outcomes, allAlike ? 1 : count));
+    /** Copies the first {@code count} codes. */
+    static Verdict decided(byte[] codes, int count) {
+        boolean allAlike = Arrays.equals(codes, 0, count - 1, codes, 1, count);
+        return new Verdict(Arrays.copyOf(codes, allAlike ? 1 : count));
     }
 
     static List<Verdict> readAll(byte[] bytes) {
         var verdicts = new ArrayList<Verdict>();
         for (var in = new ByteReader(bytes); in.hasMore(); ) {
-            verdicts.add(new Verdict(KINDS[in.unsignedInt()], in.block()));
+            verdicts.add(new Verdict(in.block()));
         }
         return verdicts;
     }
 
-    @SuppressWarnings("EnumOrdinal")
     static byte[] writeAll(List<Verdict> verdicts) {
-        var out = new ByteWriter(3 * verdicts.size());
-        verdicts.forEach(verdict -> out.unsigned(verdict.kind.ordinal()).block(verdict.outcomes));
+        var out = new ByteWriter(2 * verdicts.size());
+        verdicts.forEach(verdict -> out.block(verdict.codes));
         return out.toArray();
     }
 
-    /** What is certain if another copy of the attempt is under way: "not by this attempt" then says nothing. */
-    Verdict ofOneCopy() {
-        for (byte code : outcomes) {
-            if (code == Outcome.UNAVAILABLE.code() || code == Outcome.EXPIRED.code()) {
-                return HIDDEN;
-            }
-        }
-        return kind == Kind.DECIDED ? this : HIDDEN;
+    byte outcome(int position) {
+        return codes[codes.length == 1 ? 0 : position];
     }
 
-    byte outcome(int position) {
-        return outcomes[outcomes.length == 1 ? 0 : position];
+    /** Writes the codes of a selection of positions to where those came from. */
+    void spread(int[] indexes, byte[] into) {
+        for (int i = 0; i < indexes.length; i++) {
+            into[indexes[i]] = outcome(i);
+        }
+    }
+
+    boolean isBusy() {
+        return any(code -> code == Refusal.BUSY.code());
+    }
+
+    boolean isWorthRetrying() {
+        return isBusy() || any(code -> code == Outcome.UNAVAILABLE.code() || code == Outcome.UNKNOWN.code());
+    }
+
+    /**
+     * What is known after one more attempt. Accepted, conflict and late are final whatever becomes of other attempts,
+     * which either came before in the log or change nothing after. Only "not by this attempt" leaves a doubt standing.
+     */
+    Verdict then(Verdict later) {
+        byte[] known = new byte[Math.max(codes.length, later.codes.length)];
+        for (int i = 0; i < known.length; i++) {
+            boolean stands =
+                    isFinal(outcome(i)) || (outcome(i) == Outcome.UNKNOWN.code() && !isFinal(later.outcome(i)));
+            known[i] = stands ? outcome(i) : later.outcome(i);
+        }
+        return decided(known, known.length);
+    }
+
+    private static boolean isFinal(byte code) {
+        return code == Outcome.ACCEPTED.code() || code == Outcome.CONFLICT.code() || code == Outcome.LATE.code();
+    }
+
+    private boolean any(IntPredicate test) {
+        for (byte code : codes) {
+            if (test.test(code)) {
+                return true;
+            }
+        }
+        return false;
     }
 }

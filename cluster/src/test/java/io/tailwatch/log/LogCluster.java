@@ -133,8 +133,8 @@ final class LogCluster implements AutoCloseable {
                 network.liveness(),
                 groups,
                 ticks,
-                () -> new Room.Disk(free.get(), DISK_BYTES),
-                _ -> Scratch.NONE);
+                () -> Long.MAX_VALUE,
+                new ShardedLog.Storage(() -> new DiskWatch.Disk(free.get(), DISK_BYTES), _ -> Scratch.NONE));
         groups.start(group -> group == Groups.CONTROL ? new Idle() : log.newMachine(group - 1));
         log.start();
         running.put(id, new Server(network.liveness(), groups, log, ticks, free));

@@ -9,7 +9,6 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -64,13 +63,12 @@ class PackedPositionsTest {
             read.get(batch).unpack(vehiclesBack, pointsBack);
             assertThat(vehiclesBack).isEqualTo(vehicles[batch]);
             assertThat(pointsBack).isEqualTo(points);
-            packed.add(PackedPositions.pack(1_800_000_001L + batch, vehicles[batch], points, new int[] {0, 1, 2}));
+            packed.add(PackedPositions.pack(1_800_000_001L + batch, vehicles[batch], points, 3));
         }
         assertThat(new Entry(1_800_000_000L, -1, packed).write()).isEqualTo(stored);
     }
 
     static PackedPositions pack(long[] vehicles, long[] points) {
-        return PackedPositions.pack(
-                7, vehicles, points, IntStream.range(0, vehicles.length).toArray());
+        return PackedPositions.pack(7, vehicles, points, vehicles.length);
     }
 }

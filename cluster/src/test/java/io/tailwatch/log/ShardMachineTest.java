@@ -137,7 +137,7 @@ class ShardMachineTest {
             long[] points =
                     random.ints(4, 0, 2).mapToLong(edge -> Point.of(edge, 0)).toArray();
             batches.add(PackedPositions.pack(
-                    Math.max(0, sealed + ahead), random.longs(4, 0, 25).toArray(), points, new int[] {0, 1, 2, 3}));
+                    Math.max(0, sealed + ahead), random.longs(4, 0, 25).toArray(), points, 4));
         }
         return new Entry(sealed, manual ? Math.max(-1, sealed - random.nextInt(20)) : sealed, batches);
     }
@@ -153,7 +153,7 @@ class ShardMachineTest {
     }
 
     private Outcome save(ShardMachine machine, long sealed, long tick) {
-        var batch = PackedPositions.pack(tick, new long[] {1}, new long[] {HERE}, new int[] {0});
+        var batch = PackedPositions.pack(tick, new long[] {1}, new long[] {HERE}, 1);
         byte[] reply = append(machine, new Entry(sealed, sealed, List.of(batch)));
         return Outcome.ofCode(Verdict.readAll(reply).getFirst().outcome(0));
     }

@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tailwatch.log.PositionLog.Saved;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.net.Failures;
 import io.tailwatch.net.Liveness;
 import io.tailwatch.roads.Point;
 import java.nio.file.Path;
@@ -136,7 +137,7 @@ class ShardedLogTest {
     }
 
     @Test
-    void aMinorityNeitherSavesNorSealsAndAFloodOfItIsRefused() {
+    void aMinorityNeitherSavesNorSeals() {
         try (var cluster = new LogCluster(folder, 3, 1, new Schedule(false, 200, 100))) {
             int left = cluster.leader(0);
             ShardedLog log = cluster.log(left);
@@ -152,15 +153,11 @@ class ShardedLogTest {
             assertThat(log.sealedThrough(0)).isEqualTo(sealed);
             assertThatThrownBy(() -> log.recent(1).join()).isInstanceOf(CompletionException.class);
 
-            long[] zeros = new long[PackedPositions.MAX_COUNT];
-            await("a refusal", () -> log.save(tick.getAsLong(), zeros, zeros).isCompletedExceptionally());
-
             cluster.start((left + 1) % 3);
             await("one seal for the outage", () -> log.sealedThrough(0) >= tick.getAsLong() - 3);
         }
     }
 
-    /** Of eight servers, most batches go through a relay. */
     @ParameterizedTest
     @ValueSource(ints = {4, 8})
     void everyOutcomeStaysTrueThroughCrashesUnderLoad(int servers) {
@@ -236,7 +233,8 @@ class ShardedLogTest {
 
     private static boolean refused(ShardedLog log, long tick, long vehicle) {
         return log.save(tick, new long[] {vehicle}, new long[] {HERE})
-                .handle((_, failure) -> failure instanceof PositionLog.OverloadedException)
+                .handle((_, failure) ->
+                        failure != null && Failures.cause(failure) instanceof PositionLog.OverloadedException)
                 .join();
     }
 

@@ -27,7 +27,6 @@ import io.tailwatch.server.steering.Growth;
 import io.tailwatch.server.steering.Steering;
 import io.tailwatch.server.tick.TickDriver;
 import io.tailwatch.server.tick.TickParts;
-import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -51,14 +50,15 @@ public final class Core implements Admin, AutoCloseable {
             HostedGroups groups,
             ClusterConfig config,
             RoadIndex roads,
-            Path data) {
+            ShardedLog.Storage storage) {
         self = peers.self();
         this.liveness = liveness;
         this.groups = groups;
         control = new Control(platform, config, peers, liveness, groups);
         view = control.view();
         view.onChange(this::applyMembership);
-        log = new ShardedLog(config, roads, platform, peers, liveness, groups, view, data);
+        log = new ShardedLog(
+                config, roads, platform, peers, liveness, groups, view, () -> 50_000_000 / config.shards(), storage);
         log.onShortOfDisk(groups::setAvoided);
         steering = new Steering(new Steering.Parts(
                 platform,

@@ -4,6 +4,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tailwatch.consensus.DataStamp;
 import io.tailwatch.consensus.RatisGroups;
+import io.tailwatch.log.ShardedLog;
 import io.tailwatch.net.ClusterConfig;
 import io.tailwatch.net.Liveness;
 import io.tailwatch.net.Member;
@@ -74,7 +75,7 @@ public final class Server implements AutoCloseable {
         Liveness liveness = network.liveness();
 
         RatisGroups groups = own(new RatisGroups(config, self, data, peers, liveness));
-        Core parts = own(new Core(platform, peers, liveness, groups, config, roads, data));
+        Core parts = own(new Core(platform, peers, liveness, groups, config, roads, ShardedLog.Storage.in(data)));
         core = parts;
         CompletableFuture<?> warm = config.schedule().manual()
                 ? CompletableFuture.completedFuture(null)

@@ -128,7 +128,8 @@ public final class LogBenchmark implements Callable<Integer> {
                     network.liveness(),
                     groups,
                     new WallClock(-1, -1),
-                    data);
+                    () -> Long.MAX_VALUE,
+                    ShardedLog.Storage.in(data));
             groups.start(group -> log.newMachine(group == Groups.CONTROL ? shards : group - 1));
             log.start();
             logs.add(log);

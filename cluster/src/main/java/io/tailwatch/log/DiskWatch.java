@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -14,43 +15,43 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Watches this server's disk and heap, and tells the others when either runs short. Replicas move off a short disk if
+ * Watches this server's disk, and tells the others when it runs short. Replicas move off a short disk if
  * they can. A shard that cannot get by refuses positions but goes on sealing, so old ticks leave and make room again.
  */
-final class Room {
+public final class DiskWatch {
     /** Free and total bytes of the disk that holds the log. */
-    record Disk(long free, long total) {
-        static Disk of(Path folder) {
+    public record Disk(long free, long total) {
+        public static Disk of(Path folder) {
             return new Disk(folder.toFile().getUsableSpace(), folder.toFile().getTotalSpace());
         }
     }
 
-    private static final Logger LOG = LoggerFactory.getLogger(Room.class);
+    private static final Logger LOG = LoggerFactory.getLogger(DiskWatch.class);
     private static final String SUBJECT = "room";
     private static final byte ENOUGH = 0;
     private static final byte NO_DISK = 1;
-    private static final byte NO_MEMORY = 2;
-    private static final byte NO_DISK_LATELY = 3;
+    private static final byte NO_DISK_LATELY = 2;
     private static final int REPLICAS = 3;
 
     /** Replicas that leave a disk free it, and would fill it again if they came straight back. */
     private static final long LATELY_NANOS = TimeUnit.MINUTES.toNanos(10);
     /** Several seconds of the heaviest load, and then seals for days. A small disk keeps a tenth instead. */
     private static final long DISK_RESERVE_BYTES = 256 << 20;
-    /** The rest of the heap is for matching and for the collector. */
-    private static final double HEAP_SHARE = 0.65;
 
     private final Shards shards;
     private final LocalReplicas replicas;
     private final Supplier<Disk> disk;
+    private final LongSupplier nanos;
     private volatile Set<Integer> shortShards = Set.of();
     private byte own = ENOUGH;
-    private long noDiskAt = System.nanoTime() - LATELY_NANOS;
+    private long noDiskAt;
 
-    Room(Shards shards, LocalReplicas replicas, Supplier<Disk> disk) {
+    DiskWatch(Shards shards, LocalReplicas replicas, Supplier<Disk> disk, LongSupplier nanos) {
         this.shards = shards;
         this.replicas = replicas;
         this.disk = disk;
+        this.nanos = nanos;
+        noDiskAt = nanos.getAsLong() - LATELY_NANOS;
     }
 
     boolean isShort(int shard) {
@@ -74,7 +75,6 @@ final class Room {
         if (now != own) {
             switch (now) {
                 case NO_DISK -> LOG.error("The disk is nearly full: its replicas move away, or else refuse positions");
-                case NO_MEMORY -> LOG.error("Positions nearly fill the heap: this server's shards refuse more");
                 case NO_DISK_LATELY -> LOG.info("The disk has room again: replicas that left return in ten minutes");
                 default -> LOG.info("There is room for positions again");
             }
@@ -91,7 +91,7 @@ final class Room {
     private boolean mustRefuse(int shard) {
         List<Byte> states = shards.replicas(shard).stream().map(this::stateOf).toList();
         int shortDisks = Collections.frequency(states, NO_DISK);
-        return states.contains(NO_MEMORY) || shortDisks > 1 || (shortDisks == 1 && serversWithRoom() < REPLICAS);
+        return shortDisks > 1 || (shortDisks == 1 && serversWithRoom() < REPLICAS);
     }
 
     private long serversWithRoom() {
@@ -105,15 +105,10 @@ final class Room {
         long reserve = Math.min(DISK_RESERVE_BYTES, space.total() / 10);
         // Recovery needs twice the reserve, so that the state does not flap at the line.
         if (space.free() < (own == NO_DISK ? 2 * reserve : reserve)) {
-            noDiskAt = System.nanoTime();
+            noDiskAt = nanos.getAsLong();
             return NO_DISK;
         }
-        long heapBytes =
-                replicas.open().stream().mapToLong(ShardMachine::heapBytes).sum();
-        if (heapBytes > HEAP_SHARE * (double) Runtime.getRuntime().maxMemory()) {
-            return NO_MEMORY;
-        }
-        return System.nanoTime() - noDiskAt < LATELY_NANOS ? NO_DISK_LATELY : ENOUGH;
+        return nanos.getAsLong() - noDiskAt < LATELY_NANOS ? NO_DISK_LATELY : ENOUGH;
     }
 
     private byte stateOf(int server) {

@@ -1,0 +1,92 @@
+package io.tailwatch.log;
+
+import static io.tailwatch.model.Outcome.ACCEPTED;
+import static io.tailwatch.model.Outcome.LATE;
+import static io.tailwatch.model.Outcome.UNAVAILABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tailwatch.model.Outcome;
+import io.tailwatch.model.Schedule;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class ShardAdmissionTest {
+    private static final int FLEET = 30_000;
+
+    private final SimulatedLog cluster = new SimulatedLog(1, 1, 1, Schedule.WALL);
+
+    @Test
+    void aFleetArrivesAtOnceUpToTheLimitExactly() {
+        cluster.shardVehicles = 100_000;
+        var requests = IntStream.range(0, 100)
+                .mapToObj(request -> start(cluster.tick(), request * 1500L, 1500))
+                .toList();
+        cluster.advance(200);
+        assertThat(requests.stream().mapToInt(ShardAdmissionTest::accepted).sum())
+                .isEqualTo(100_000);
+    }
+
+    @Test
+    void knownVehiclesCarryOnWhenItIsFullAndNewOnesAreToldWhy() {
+        cluster.shardVehicles = FLEET;
+        assertThat(save(0, FLEET)).containsOnly(ACCEPTED);
+        cluster.shardVehicles = FLEET / 2;
+        cluster.advance(1000);
+        assertThatThrownBy(() -> save(FLEET, 1000)).hasMessageContaining("memory is full");
+        List<Outcome> mixed = save(FLEET - 900, 1000);
+        assertThat(mixed.subList(0, 900)).containsOnly(ACCEPTED);
+        assertThat(mixed.subList(900, 1000)).containsOnly(UNAVAILABLE);
+        assertThat(save(0, FLEET)).containsOnly(ACCEPTED);
+
+        cluster.shardVehicles = 2 * FLEET;
+        assertThat(save(FLEET, 1000)).containsOnly(ACCEPTED);
+    }
+
+    @Test
+    void theLastRoomGoesToSmallRequestsFirst() {
+        cluster.shardVehicles = FLEET;
+        var requests = List.of(
+                start(cluster.tick(), 0, 10), start(cluster.tick(), 100, FLEET), start(cluster.tick(), 100_000, 1));
+        cluster.advance(200);
+        assertThat(requests.stream().map(ShardAdmissionTest::accepted)).containsExactly(10, FLEET - 11, 1);
+    }
+
+    @Test
+    void aFloodOfRepeatsIsRationedAndKeepsOutNobody() {
+        long tick = cluster.tick();
+        var flood = new ArrayList<CompletableFuture<byte[]>>();
+        for (int request = 0; request < 40; request++) {
+            flood.add(start(tick, 0, FLEET));
+            cluster.advance(10);
+        }
+        cluster.advance(150);
+        assertThat(flood.stream().mapToInt(ShardAdmissionTest::accepted).sum()).isBetween(3 * FLEET, 22 * FLEET);
+        assertThat(save(FLEET, FLEET)).as("others").containsOnly(ACCEPTED);
+        assertThat(save(5, 1)).as("a rider's repeat").containsOnly(ACCEPTED);
+        assertThat(Town.outcomes(cluster.await(start(tick - 5, 5, 1)))).containsOnly(LATE);
+
+        cluster.advance(1000);
+        assertThat(Town.outcomes(cluster.await(start(tick, 0, FLEET)))).containsOnly(ACCEPTED);
+    }
+
+    private List<Outcome> save(long firstVehicle, int count) {
+        return Town.outcomes(cluster.await(start(cluster.tick(), firstVehicle, count)));
+    }
+
+    private CompletableFuture<byte[]> start(long tick, long firstVehicle, int count) {
+        return cluster.log(0)
+                .save(tick, LongStream.range(firstVehicle, firstVehicle + count).toArray(), new long[count]);
+    }
+
+    private static int accepted(CompletableFuture<byte[]> request) {
+        return request.isCompletedExceptionally()
+                ? 0
+                : Collections.frequency(Town.outcomes(request.resultNow()), ACCEPTED);
+    }
+}
