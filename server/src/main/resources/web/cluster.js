@@ -1,10 +1,12 @@
 // The cluster view: regions, each server's load, and the share of results on time.
 
 import { call, pause } from './api.js';
-import { badge, byId, colour, element, meter, showError } from './dom.js';
+import { badge, byId, colour, element, keepChecking, meter, showError } from './dom.js';
 
 const REFRESH_MS = 1000;
+const TRUSTED_MS = 3 * REFRESH_MS;
 const UNKNOWN = '–';
+const SILENT = "This page's server does not answer, so the cluster's state is unknown. Try another server's address.";
 
 const sum = (loads, field) => loads.reduce((total, load) => total + load[field], 0);
 
@@ -20,17 +22,21 @@ export class ClusterView {
   #bounds;
   #layer = L.layerGroup();
   #mapNumber;
+  #trustedUntil = Infinity;
   #showing = new AbortController();
 
   constructor(map, bounds) {
     this.#map = map;
     this.#bounds = bounds;
+    keepChecking(() => Date.now() > this.#trustedUntil && this.#forget(SILENT));
   }
 
   async setVisible(visible) {
     this.#showing.abort();
     this.#layer[visible ? 'addTo' : 'removeFrom'](this.#map);
+    this.#forget();
     if (!visible) return;
+    this.#trustedUntil = Date.now() + TRUSTED_MS;
     this.#map.fitBounds(this.#bounds, { animate: false });
     const { signal } = (this.#showing = new AbortController());
     while (!signal.aborted) {
@@ -41,6 +47,7 @@ export class ClusterView {
 
   async #refresh() {
     const { servers, loads, problems = [], majority, map } = await call('v1/status');
+    this.#trustedUntil = Date.now() + TRUSTED_MS;
     const busiest = Math.max(...loads.map((load) => load.match_cpu_ms));
     const mean = sum(loads, 'match_cpu_ms') / loads.length;
     byId('on-time').textContent = shareOnTime(loads);
@@ -54,6 +61,16 @@ export class ClusterView {
       this.#drawRegions((await call('v1/map/regions')).owners);
       this.#mapNumber = map.number;
     }
+  }
+
+  /** Everything here is one server's word, so none of it outlives that server's silence. */
+  #forget(...problems) {
+    this.#trustedUntil = Infinity;
+    ['on-time', 'servers-up', 'balance'].forEach((id) => { byId(id).textContent = UNKNOWN; });
+    byId('problems').replaceChildren(...problems.map((text) => element('li', '', text)));
+    byId('servers').replaceChildren();
+    this.#layer.clearLayers();
+    this.#mapNumber = undefined;
   }
 
   #drawRegions(owners) {

@@ -33,3 +33,17 @@ export function showError(error) {
   byId('error').hidden = !error;
   byId('error').textContent = error?.message ?? '';
 }
+
+const RECHECK_MS = 250;
+
+/** For claims that lapse with time. Timers stand still in a cached, hidden or frozen page, so its return counts too. */
+export function keepChecking(check) {
+  setInterval(check, RECHECK_MS);
+  addEventListener('pageshow', check);
+  document.addEventListener('visibilitychange', check);
+}
+
+/** Leaves equal text alone, so that a screen reader does not say it again. */
+export function setText(id, text) {
+  if (byId(id).textContent !== text) byId(id).textContent = text;
+}

@@ -1,9 +1,9 @@
 // The rider view: one query's live list.
 
-import { call, results } from './api.js';
-import { badge, byId, colour, element, meter, showError } from './dom.js';
+import { call, LONGEST_SILENCE_MS, results } from './api.js';
+import { badge, byId, colour, element, keepChecking, meter, setText, showError } from './dom.js';
 import { Trails } from './trails.js';
-import { duration, ENDED, OVERDUE, verdictOn, WAITING } from './verdict.js';
+import { duration, ENDED, OLD_PATHS, OVERDUE, verdictOn, WAITING } from './verdict.js';
 
 /** A query that this page adds ends by itself, in case the page dies before it can delete it. */
 const OWN_QUERY_TICKS = 8 * 3600;
@@ -12,7 +12,9 @@ const SUGGESTIONS = 4;
 export class RiderView {
   #trails;
   #visible = false;
-  #verdict = null;
+  /** The latest verdict, and the times at which it lapses without another result or without any word from the server. */
+  #claim = null;
+  #restart = () => {};
   #watch = new AbortController();
 
   constructor(map) {
@@ -21,14 +23,19 @@ export class RiderView {
       event.preventDefault();
       this.watchRider(byId('rider').value.trim());
     };
-    addEventListener('pagehide', () => this.#watch.abort());
+    addEventListener('pagehide', () => {
+      this.#watch.abort();
+      this.#say(this.#claim && OVERDUE);
+    });
+    addEventListener('pageshow', ({ persisted }) => persisted && this.#restart());
+    keepChecking(() => this.#showVerdict());
     this.#suggest().catch(showError);
   }
 
   setVisible(visible) {
     this.#visible = visible;
     this.#trails.setVisible(visible);
-    this.#say(this.#verdict);
+    this.#showVerdict();
   }
 
   watchQuery(id) {
@@ -59,6 +66,7 @@ export class RiderView {
   async #start(parameters, findQuery) {
     this.#watch.abort();
     const { signal } = (this.#watch = new AbortController());
+    this.#restart = () => this.#start(parameters, findQuery);
     history.replaceState(null, '', `?${new URLSearchParams(parameters)}`);
     showError(null);
     byId('watching').hidden = true;
@@ -80,26 +88,21 @@ export class RiderView {
     byId('query-name').textContent = `query ${query}`;
     const manual = status.clock === 'manual';
     const stays = new Stays();
-    let overdue;
-    const expectResultWithin = (ticks) => {
-      clearTimeout(overdue);
-      if (!manual) overdue = setTimeout(() => signal.aborted || this.#say(OVERDUE), ticks * status.tick_ms);
-    };
-    this.#say(WAITING);
-    expectResultWithin(6);
+    const inTicks = (ticks) => (manual ? Infinity : Date.now() + ticks * status.tick_ms);
+    this.#say(WAITING, inTicks(6));
     try {
       const from = manual && status.fixed_through >= 0 ? status.fixed_through : undefined;
       for await (const result of results(query, from, signal)) {
         if (signal.aborted) break;
-        // The next result is due a tick after this one, and late a tick after that.
-        expectResultWithin(2);
+        this.#claim.silentAt = Date.now() + LONGEST_SILENCE_MS;
+        if (result === null) continue;
         const matches = stays.update(result);
-        this.#say(verdictOn(result, status));
+        // The next result is due a tick after this one, and late a tick after that.
+        this.#say(verdictOn(result, status), inTicks(2));
         byId('matches').replaceChildren(...matches.map((match) => this.#row(match, status)));
         this.#trails.show(rider, matches, result.tick).then(() => showError(null), showError);
       }
     } finally {
-      clearTimeout(overdue);
       if (!signal.aborted) this.#say(ENDED);
     }
   }
@@ -120,13 +123,25 @@ export class RiderView {
     return row;
   }
 
-  #say(verdict) {
-    this.#verdict = verdict;
-    const shown = this.#visible ? verdict : null;
+  /** Without a time at which it is overdue, the verdict is final. */
+  #say(verdict, overdueAt) {
+    const silentAt = overdueAt === undefined ? Infinity : Date.now() + LONGEST_SILENCE_MS;
+    this.#claim = verdict && { verdict, overdueAt: overdueAt ?? Infinity, silentAt };
+    this.#showVerdict();
+  }
+
+  #verdictNow() {
+    const { verdict, overdueAt, silentAt } = this.#claim;
+    if (Date.now() > Math.min(overdueAt, silentAt)) return OVERDUE;
+    return verdict.state === 'exact' && this.#trails.isBehind() ? OLD_PATHS : verdict;
+  }
+
+  #showVerdict() {
+    const shown = this.#visible && this.#claim ? this.#verdictNow() : null;
     document.body.dataset.state = shown?.state ?? '';
     byId('banner').hidden = !shown;
-    byId('headline').textContent = shown?.headline ?? '';
-    byId('explanation').textContent = shown?.explanation ?? '';
+    setText('headline', shown?.headline ?? '');
+    setText('explanation', shown?.explanation ?? '');
   }
 }
 

@@ -5,6 +5,7 @@ import { badge, byId, element } from './dom.js';
 
 const CLOSEST_ZOOM = 17;
 const WEIGHT = 3;
+const LONGEST_LAG_MS = 2000;
 
 export class Trails {
   #map;
@@ -13,6 +14,9 @@ export class Trails {
   #following = true;
   #loading = false;
   #generation = 0;
+  #waiting = null;
+  /** When the oldest result that the picture does not show came. */
+  #behindSince = Infinity;
 
   constructor(map) {
     this.#map = map;
@@ -27,6 +31,8 @@ export class Trails {
 
   clear() {
     this.#generation++;
+    this.#waiting = null;
+    this.#behindSince = Infinity;
     this.#layer.clearLayers();
     this.#drawn.clear();
     this.#follow(true);
@@ -39,16 +45,34 @@ export class Trails {
     });
   }
 
-  /** Skipped while an earlier call is still loading, so that a slow link never builds a queue. */
+  isBehind() {
+    return Date.now() - this.#behindSince > LONGEST_LAG_MS;
+  }
+
+  /** While one result loads only the newest waits, so that a slow link never builds a queue. */
   async show(rider, matches, tick) {
-    if (this.#loading || !this.#map.hasLayer(this.#layer)) return;
+    if (!this.#map.hasLayer(this.#layer)) return;
+    this.#waiting = { rider, matches, tick, since: this.#waiting?.since ?? Date.now() };
+    this.#behindSince = Math.min(this.#behindSince, Date.now());
+    if (this.#loading) return;
     this.#loading = true;
+    try {
+      while (this.#waiting) {
+        const next = this.#waiting;
+        this.#waiting = null;
+        await this.#load(next);
+      }
+    } finally {
+      this.#loading = false;
+    }
+  }
+
+  async #load({ rider, matches, tick }) {
     const generation = this.#generation;
     const wanted = [{ vehicle: rider }, ...matches];
-    const paths = await Promise.all(wanted.map(({ vehicle }) => pathOf(vehicle, tick))).finally(() => {
-      this.#loading = false;
-    });
+    const paths = await Promise.all(wanted.map(({ vehicle }) => pathOf(vehicle, tick)));
     if (generation !== this.#generation) return;
+    this.#behindSince = this.#waiting?.since ?? Infinity;
     const first = this.#drawn.size === 0;
     this.#drawn.forEach(({ line, marker }, vehicle) => {
       if (!wanted.some((trail, i) => trail.vehicle === vehicle && paths[i].length > 0)) {

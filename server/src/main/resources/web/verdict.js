@@ -13,6 +13,7 @@ const stale = (headline, explanation) => ({ state: 'stale', headline: `STALE: ${
 
 export const WAITING = { state: 'waiting', headline: 'Waiting', explanation: 'for the next result' };
 export const OVERDUE = stale('no new results', 'The server is late or out of reach. The list is old.');
+export const OLD_PATHS = stale('old paths', 'The list is current, but the paths on the map could not be loaded.');
 export const ENDED = stale('the query has ended', 'No more results will come.');
 
 export function verdictOn(result, status) {

@@ -46,7 +46,7 @@ class ExamplesTest {
                         "\"accepted\":2,\"rejected\":[{\"index\":2,\"reason\":\"invalid\",\"detail\":\"unknown edge 99\"}]",
                         "id: 1\ndata: {\"query\":7,\"tick\":1,\"status\":\"exact\",\"rider_silent_ticks\":0,\"matches\":"
                                 + "[{\"vehicle\":2,\"score_m\":1200.0,\"silent_ticks\":0},"
-                                + "{\"vehicle\":3,\"score_m\":13190.0,\"silent_ticks\":0}]",
+                                + "{\"vehicle\":3,\"score_m\":13190.0,\"silent_ticks\":1}]",
                         "{\"tick\":1,\"edge\":17,\"offset_m\":40.0}");
 
         Process python = start("python3", EXAMPLES.resolve("follow.py").toString(), "8", "1", "2", url);

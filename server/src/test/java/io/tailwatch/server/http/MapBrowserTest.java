@@ -11,7 +11,12 @@ import io.tailwatch.roads.Point;
 import java.io.File;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -22,6 +27,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.WindowType;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -43,6 +49,7 @@ class MapBrowserTest {
                 .setBinary(onPath("chromium"))
                 .addArguments("--headless", "--disable-gpu", "--disable-quic", "--window-size=1280,800")
                 .addArguments("--disable-background-networking", "--disable-component-update", "--disable-sync");
+        options.setPageLoadTimeout(Duration.ofSeconds(30));
         if (System.getProperty("user.name").equals("root")) {
             options.addArguments("--no-sandbox");
         }
@@ -60,6 +67,10 @@ class MapBrowserTest {
 
     @AfterEach
     void stopGateway() {
+        while (browser.getWindowHandles().size() > 1) {
+            browser.close();
+            browser.switchTo().window(browser.getWindowHandles().iterator().next());
+        }
         browser.get("about:blank");
         api.close();
     }
@@ -104,6 +115,89 @@ class MapBrowserTest {
     }
 
     @Test
+    void aPageFromTheBackForwardCacheDropsItsOldVerdictAndWatchesAgain() {
+        watchOnTheWallClock();
+        publish(Status.EXACT, 0, 8);
+        awaitText("#headline", "Exact and on time");
+        browser.executeScript("addEventListener('pageshow', () => window.restored = document.body.dataset.state)");
+        open("/icon.svg");
+        await("the page has left", () -> api.gauge("tailwatch.streams") == 0);
+        browser.navigate().back();
+        await("the page comes from the cache", () -> browser.executeScript("return window.restored") != null);
+        assertThat(browser.executeScript("return window.restored")).isNotEqualTo("exact");
+        await("the page has subscribed again", () -> api.gauge("tailwatch.streams") == 1);
+        publish(Status.EXACT, 0, 9);
+        awaitText("#explanation", "tick " + tick);
+    }
+
+    /** A browser opens at most six connections to a server, whatever the number of tabs. */
+    @Test
+    void sevenWindowsAllDrawTheirPaths() {
+        watchOnTheWallClock();
+        try (ScheduledExecutorService clock = Executors.newSingleThreadScheduledExecutor()) {
+            // Results keep coming, so that no stream frees its connection by falling silent.
+            AtomicBoolean followed = new AtomicBoolean();
+            var _ = clock.scheduleAtFixedRate(
+                    () -> publish(Status.EXACT, 0, followed.get() ? new long[] {8, 9} : new long[0]),
+                    0,
+                    1,
+                    TimeUnit.SECONDS);
+            for (int windows = 2; windows <= 7; windows++) {
+                browser.switchTo().newWindow(WindowType.WINDOW);
+                open("/?query=7");
+                awaitText("#explanation", "tick");
+            }
+            followed.set(true);
+            for (String window : browser.getWindowHandles()) {
+                browser.switchTo().window(window);
+                await(
+                        "three paths are drawn",
+                        () -> browser.findElements(By.cssSelector("#map svg path"))
+                                        .size()
+                                == 3);
+            }
+        }
+    }
+
+    @Test
+    void aListWhosePathsCannotBeLoadedIsStale() {
+        watchOnTheManualClock();
+        browser.executeScript(
+                "const real = fetch;"
+                        + "window.fetch = (url, options) => url.includes('/path') ? new Promise(() => {}) : real(url, options)");
+        api.cluster.book.close(0).join();
+        awaitText("[data-state=stale] #headline", "STALE: old paths");
+    }
+
+    @Test
+    void onTheManualClockADeadServerIsStaleToo() {
+        watchOnTheManualClock();
+        api.cluster.book.close(0).join();
+        awaitText("#headline", "Exact and on time");
+        killTheServer();
+        awaitText("[data-state=stale] #headline", "STALE: no new results");
+    }
+
+    @Test
+    void theClusterViewClaimsNothingOnceItsServerIsDead() {
+        api = new TestGateway(Schedule.WALL);
+        open("/?view=cluster");
+        awaitText("#servers-up", "1 of 2");
+        killTheServer();
+        awaitText("#problems", "does not answer");
+        assertThat(browser.findElement(By.id("servers-up")).getText()).isEqualTo("–");
+        assertThat(browser.findElements(By.cssSelector("#servers tr, .regions")))
+                .isEmpty();
+    }
+
+    /** Leaves a server on another port, for the test's end to close. */
+    private void killTheServer() {
+        TestGateway dying = api;
+        api = new TestGateway(Schedule.MANUAL);
+        dying.close();
+    }
+
+    @Test
     void addsAQueryForAPickedRiderAndEndsItOnLeaving() {
         api = new TestGateway(Schedule.MANUAL);
         open("/?rider=%3Cb%3Ex%3C/b%3E");
@@ -129,6 +223,12 @@ class MapBrowserTest {
         await(
                 "regions are drawn",
                 () -> !browser.findElements(By.className("regions")).isEmpty());
+    }
+
+    private void watchOnTheManualClock() {
+        api = new TestGateway(Schedule.MANUAL);
+        open("/?rider=5");
+        await("the page has subscribed", () -> api.gauge("tailwatch.streams") == 1);
     }
 
     /** The server's clock runs an hour ahead, so that no result is late by the browser's. */
