@@ -99,7 +99,7 @@ public final class ScratchFiles implements Scratch {
             file.end += length;
             failing = false;
             File holder = file;
-            return new Copy(file.mapped.asSlice(start, bytes.length).asByteBuffer(), () -> release(holder));
+            return new Copy(file.mapped.asSlice(start, bytes.length), () -> release(holder));
         } catch (IOException e) {
             if (!failing) {
                 LOG.warn("Sealed ticks stay on the heap while they cannot be written to disk: {}", e.toString());

@@ -87,7 +87,7 @@ class ScratchFilesTest {
     }
 
     private static void checkAndRelease(Kept oldest) {
-        assertThat(oldest.copy.bytes()).isEqualTo(ByteBuffer.wrap(oldest.bytes));
+        assertThat(oldest.copy.bytes().asByteBuffer()).isEqualTo(ByteBuffer.wrap(oldest.bytes));
         oldest.copy.release().run();
     }
 

@@ -9,7 +9,7 @@ final class Centres {
     private static final long SILENT = -1;
 
     private interface Batch {
-        void run(int from, int count);
+        void run(int from, int count, byte[] buffer);
     }
 
     private final PathKeys keys;
@@ -41,12 +41,12 @@ final class Centres {
         }
         int[] slots = SealedTicks.toArray(live);
         int[] keyBySlot = new int[ticks.slotLimit()];
-        inBatches(slots.length, (from, count) -> {
+        inBatches(slots.length, (from, count, buffer) -> {
             long[] places = new long[count];
             long[] xSums = new long[count];
             long[] ySums = new long[count];
             for (int i = 0; i < periods; i++) {
-                readMeans(ticks, means[i], slots, from, firstKeyTick + (long) i * period, tick, places);
+                readMeans(ticks, means[i], slots, from, firstKeyTick + (long) i * period, tick, places, buffer);
                 for (int n = 0; n < count; n++) {
                     xSums[n] += Plane.x(places[n]);
                     ySums[n] += Plane.y(places[n]);
@@ -66,7 +66,7 @@ final class Centres {
 
     /** A path stands still through a period without a report, so its place at the start is its mean. */
     private void readMeans(
-            SealedTicks ticks, long[] means, int[] slots, int from, long firstTick, long tick, long[] places) {
+            SealedTicks ticks, long[] means, int[] slots, int from, long firstTick, long tick, long[] places, byte[] buffer) {
         int silent = 0;
         for (int n = 0; n < places.length; n++) {
             places[n] = slots[from + n] < means.length ? means[slots[from + n]] : SILENT;
@@ -81,7 +81,7 @@ final class Centres {
             next += (int) (places[n] >>> 63);
         }
         long[] points = new long[silent];
-        ticks.pointsAt(standing, 0, silent, firstTick, tick, points);
+        ticks.pointsAt(standing, 0, silent, firstTick, tick, points, buffer);
         for (int n = 0, next = 0; next < silent; n++) {
             if (places[n] == SILENT) {
                 places[n] = keys.locate(points[next++]);
@@ -94,15 +94,15 @@ final class Centres {
         int[] slots = SealedTicks.toArray(ticks.reporting(firstTick, lastTick));
         long[] means = new long[slots.length == 0 ? 0 : slots[slots.length - 1] + 1];
         Arrays.fill(means, SILENT);
-        inBatches(slots.length, (from, count) -> {
+        inBatches(slots.length, (from, count, buffer) -> {
             long[] points = new long[count];
             long[] reported = new long[count];
             long[] xSums = new long[count];
             long[] ySums = new long[count];
-            ticks.pointsAt(slots, from, count, firstTick, lastTick, points);
+            ticks.pointsAt(slots, from, count, firstTick, lastTick, points, buffer);
             addPlaces(points, xSums, ySums);
             for (long tick = firstTick + 1; tick <= lastTick; tick++) {
-                ticks.column(tick).points(slots, from, count, reported, 0);
+                ticks.column(tick).points(slots, from, count, reported, 0, buffer);
                 carry(reported, points);
                 addPlaces(points, xSums, ySums);
             }
@@ -131,10 +131,11 @@ final class Centres {
     }
 
     private void inBatches(int slots, Batch batch) {
-        int perTask = 16 * SealedTicks.BATCH;
+        int perTask = 64 * SealedTicks.BATCH;
         workers.run(Math.ceilDiv(slots, perTask), task -> {
+            byte[] buffer = SealedTicks.bufferFor(Math.min(slots, SealedTicks.BATCH));
             for (int from = task * perTask; from < Math.min(slots, (task + 1) * perTask); from += SealedTicks.BATCH) {
-                batch.run(from, Math.min(SealedTicks.BATCH, slots - from));
+                batch.run(from, Math.min(SealedTicks.BATCH, slots - from), buffer);
             }
         });
     }

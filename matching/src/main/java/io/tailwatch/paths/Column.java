@@ -1,8 +1,11 @@
 package io.tailwatch.paths;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.BitSet;
 
@@ -12,21 +15,28 @@ import java.util.BitSet;
  *
  * <pre>
  * for each word of 64 slots   int64 a bit for each slot that has a position, int32 the positions in earlier words
- * one more such entry         zeros, which stand for all later slots
+ * one more such entry         no bits, which stands for all later slots
  * for each position           its {@link PointCode}, in order of slot
  * </pre>
  */
 final class Column {
-    private static final VarHandle LONG = MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final VarHandle INT = MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+    private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
     private static final int ENTRY_BYTES = Long.BYTES + Integer.BYTES;
+    private static final byte[] MOVED = {};
 
     static final Column EMPTY = new Column(new BitSet(), PointCode.covering(0, 0));
 
     private final PointCode code;
     private final int words;
     private final int size;
-    private final ByteBuffer bytes;
+    private final MemorySegment bytes;
+
+    /** The same bytes while they are on the heap. A loop over an array is twice as quick as one over any segment. */
+    private final byte[] array;
+
     private final Runnable release;
 
     /** A column on the heap, to be {@link #fill filled} with a point for each of these slots before it is shared. */
@@ -35,33 +45,51 @@ final class Column {
         this.code = code;
         words = present.length;
         size = slots.cardinality();
-        bytes = ByteBuffer.allocate(codesStart() + size * code.bytes() + PointCode.SLACK);
+        array = new byte[codesStart() + size * code.bytes() + PointCode.SLACK];
+        bytes = MemorySegment.ofArray(array);
         release = () -> {};
-        for (int word = 0, earlier = 0; word < words; earlier += Long.bitCount(present[word++])) {
-            LONG.set(bytes, word * ENTRY_BYTES, present[word]);
-            INT.set(bytes, word * ENTRY_BYTES + Long.BYTES, earlier);
+        for (int word = 0, earlier = 0; word < words; word++) {
+            earlier += Long.bitCount(present[word]);
+            LONGS.set(array, word * ENTRY_BYTES, present[word]);
+            INTS.set(array, (word + 1) * ENTRY_BYTES + Long.BYTES, earlier);
         }
     }
 
-    private Column(Column onHeap, Scratch.Copy copy) {
-        code = onHeap.code;
-        words = onHeap.words;
-        size = onHeap.size;
-        bytes = copy.bytes();
-        release = copy.release();
+    private Column(Column same, MemorySegment bytes, byte[] array, Runnable release) {
+        code = same.code;
+        words = same.words;
+        size = same.size;
+        this.bytes = bytes;
+        this.array = array;
+        this.release = release;
     }
 
     void fill(int[] slots, long[] points, int count) {
+        int start = codesStart();
+        int width = code.bytes();
+        int beyondInt = width - Integer.BYTES;
         for (int i = 0; i < count; i++) {
-            int at = placeOf(slots[i]);
-            LONG.set(bytes, at, (long) LONG.get(bytes, at) | code.encode(points[i]));
+            int at = start + rank(array, (slots[i] >>> 6) * ENTRY_BYTES, slots[i]) * width;
+            long coded = code.encode(points[i]);
+            // Two ints that may overlap cover any width, and leave the neighbours alone without reading them.
+            INTS.set(array, at, (int) coded);
+            INTS.set(array, at + beyondInt, (int) (coded >>> (beyondInt * Byte.SIZE)));
         }
     }
 
     /** An equal column in the scratch, or this one if the scratch declines. */
     Column movedTo(Scratch scratch) {
-        Scratch.Copy copy = scratch.copy(bytes.array());
-        return copy == null ? this : new Column(this, copy);
+        Scratch.Copy copy = scratch.copy(array);
+        return copy == null ? this : new Column(this, copy.bytes(), MOVED, copy.release());
+    }
+
+    /** This column, or a copy if it has left the heap. */
+    Column onHeap() {
+        if (array.length > 0) {
+            return this;
+        }
+        byte[] copy = bytes.toArray(JAVA_BYTE);
+        return new Column(this, MemorySegment.ofArray(copy), copy, () -> {});
     }
 
     /** The column must not be read again. */
@@ -69,22 +97,51 @@ final class Column {
         release.run();
     }
 
-    /** The slot's point, or {@code Point.NONE}. */
+    /** The slot's point, or {@code Point.NONE}. No branch depends on what is read, so a loop's cache misses overlap. */
     long point(int slot) {
-        return code.decode(codeOf(slot));
+        long entry = Math.min(slot >>> 6, words) * (long) ENTRY_BYTES;
+        long present = bytes.get(LONG, entry);
+        long rank = bytes.get(INT, entry + Long.BYTES) + (long) Long.bitCount(present & ((1L << slot) - 1));
+        return code.decode(bytes.get(LONG, codesStart() + rank * code.bytes()) & code.mask() & -((present >>> slot) & 1));
     }
 
-    /** The same for {@code slots[from..from + count)}, into {@code points} from index {@code to}. */
-    void points(int[] slots, int from, int count, long[] points, int to) {
+    /**
+     * The same for {@code slots[from..from + count)}, which ascend, into {@code points} from index {@code to}.
+     *
+     * @param buffer for slots that are close enough together to be worth copying their part of the column at once
+     */
+    void points(int[] slots, int from, int count, long[] points, int to, byte[] buffer) {
+        int firstWord = Math.min(slots[from] >>> 6, words);
+        int lastWord = Math.min(slots[from + count - 1] >>> 6, words);
+        int indexBytes = (lastWord - firstWord + 1) * ENTRY_BYTES;
+        int width = code.bytes();
+        if (indexBytes + (lastWord - firstWord + 1L) * Long.SIZE * width + PointCode.SLACK > buffer.length) {
+            for (int i = 0; i < count; i++) {
+                points[to + i] = point(slots[from + i]);
+            }
+            return;
+        }
+        MemorySegment.copy(bytes, JAVA_BYTE, (long) firstWord * ENTRY_BYTES, buffer, 0, indexBytes);
+        int firstRank = rank(buffer, 0, 0);
+        int ranks = Math.min(size, rank(buffer, indexBytes - ENTRY_BYTES, 0) + Long.SIZE) - firstRank;
+        MemorySegment.copy(bytes, JAVA_BYTE, codesStart() + (long) firstRank * width, buffer, indexBytes, ranks * width);
+        int start = indexBytes - firstRank * width;
+        long mask = code.mask();
         for (int i = 0; i < count; i++) {
-            points[to + i] = code.decode(codeOf(slots[from + i]));
+            int slot = slots[from + i];
+            int entry = (Math.min(slot >>> 6, lastWord) - firstWord) * ENTRY_BYTES;
+            points[to + i] = code.decode(codeAt(buffer, entry, slot, start, width) & mask);
         }
     }
 
-    /** No branch depends on what is read, so the cache misses of a loop over slots overlap. */
-    long codeOf(int slot) {
-        long present = (word(slot >>> 6) >>> slot) & 1;
-        return (long) LONG.get(bytes, placeOf(slot)) & code.mask() & -present;
+    /** Writes the code of each of these slots, in any order. The column must be {@link #onHeap}. */
+    void copyCodes(int[] slots, byte[] codes) {
+        int start = codesStart();
+        int width = code.bytes();
+        for (int i = 0; i < slots.length; i++) {
+            int entry = Math.min(slots[i] >>> 6, words) * ENTRY_BYTES;
+            LONGS.set(codes, i * width, codeAt(array, entry, slots[i], start, width) & code.mask());
+        }
     }
 
     PointCode code() {
@@ -93,13 +150,13 @@ final class Column {
 
     /** A bit for each of the slots from {@code 64 * word} on that has a position. */
     long word(int word) {
-        return (long) LONG.get(bytes, Math.min(word, words) * ENTRY_BYTES);
+        return bytes.get(LONG, Math.min(word, words) * (long) ENTRY_BYTES);
     }
 
     /** Sets the bit of every slot that has a position. */
     void addSlotsTo(long[] set) {
         for (int word = 0; word < words; word++) {
-            set[word] |= (long) LONG.get(bytes, word * ENTRY_BYTES);
+            set[word] |= bytes.get(LONG, word * (long) ENTRY_BYTES);
         }
     }
 
@@ -108,18 +165,22 @@ final class Column {
     }
 
     long heapBytes() {
-        return bytes.hasArray() ? bytes.capacity() : 0;
+        return array.length;
     }
 
     long scratchBytes() {
-        return bytes.capacity() - heapBytes();
+        return bytes.byteSize() - array.length;
     }
 
-    /** Where the slot's code is, or would be. */
-    private int placeOf(int slot) {
-        int entry = Math.min(slot >>> 6, words) * ENTRY_BYTES;
-        int earlierInWord = Long.bitCount((long) LONG.get(bytes, entry) & ((1L << slot) - 1));
-        return codesStart() + ((int) INT.get(bytes, entry + Long.BYTES) + earlierInWord) * code.bytes();
+    /** Eight bytes that start with the slot's code, or zero. */
+    private static long codeAt(byte[] bytes, int entry, int slot, int codesStart, int width) {
+        long present = ((long) LONGS.get(bytes, entry) >>> slot) & 1;
+        return (long) LONGS.get(bytes, codesStart + rank(bytes, entry, slot) * width) & -present;
+    }
+
+    /** How many positions come before the slot's. */
+    private static int rank(byte[] bytes, int entry, int slot) {
+        return (int) INTS.get(bytes, entry + Long.BYTES) + Long.bitCount((long) LONGS.get(bytes, entry) & ((1L << slot) - 1));
     }
 
     private int codesStart() {

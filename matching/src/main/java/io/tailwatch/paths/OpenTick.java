@@ -37,7 +37,7 @@ final class OpenTick {
     private final Spares spares;
     private final List<int[]> slots = new ArrayList<>();
     private final List<long[]> points = new ArrayList<>();
-    private final BitSet present = new BitSet();
+    private long[] present = {};
     private int[] lastSlots = {};
     private long[] lastPoints = {};
     private int greatestEdge;
@@ -56,10 +56,13 @@ final class OpenTick {
 
     /** Stores the point unless the slot has one, and says whether it did. */
     boolean claim(int slot, long point) {
-        if (present.get(slot)) {
+        if (slot >>> 6 >= present.length) {
+            present = Arrays.copyOf(present, (slot >>> 6) + present.length / 4 + 1);
+        }
+        if ((present[slot >>> 6] & (1L << slot)) != 0) {
             return false;
         }
-        present.set(slot);
+        present[slot >>> 6] |= 1L << slot;
         int at = size++ & (CHUNK - 1);
         if (at == 0) {
             lastSlots = spares.slots.isEmpty() ? new int[CHUNK] : spares.slots.pop();
@@ -75,7 +78,7 @@ final class OpenTick {
     }
 
     boolean has(int slot) {
-        return present.get(slot);
+        return slot >>> 6 < present.length && (present[slot >>> 6] & (1L << slot)) != 0;
     }
 
     /** The point of a slot that {@link #has} one. */
@@ -89,12 +92,12 @@ final class OpenTick {
     }
 
     void addSlotsTo(BitSet set) {
-        set.or(present);
+        set.or(BitSet.valueOf(present));
     }
 
     /** The positions so far. */
     Column pack() {
-        Column column = new Column(present, PointCode.covering(greatestEdge, greatestOffset));
+        Column column = new Column(BitSet.valueOf(present), PointCode.covering(greatestEdge, greatestOffset));
         for (int chunk = 0; chunk < slots.size(); chunk++) {
             column.fill(slots.get(chunk), points.get(chunk), Math.min(CHUNK, size - chunk * CHUNK));
         }
@@ -128,7 +131,7 @@ final class OpenTick {
 
     long bytes() {
         return CHUNK * ((long) Integer.BYTES * (slots.size() + placeChunks) + (long) Long.BYTES * points.size())
-                + present.size() / Byte.SIZE;
+                + (long) Long.BYTES * present.length;
     }
 
     private int slotAt(int place) {
@@ -137,7 +140,7 @@ final class OpenTick {
 
     private int[] placesAround(int slot) {
         if (slot / CHUNK >= places.length) {
-            places = Arrays.copyOf(places, present.size() / CHUNK + 1);
+            places = Arrays.copyOf(places, present.length * Long.SIZE / CHUNK + 1);
         }
         if (places[slot / CHUNK] == null) {
             places[slot / CHUNK] = new int[CHUNK];

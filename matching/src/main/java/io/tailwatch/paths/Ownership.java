@@ -103,7 +103,8 @@ final class Ownership {
             int[] slots = SealedTicks.toArray(SealedTicks.without(now, before));
             ticks.sortByVehicle(slots);
             long[] newKeys = new long[slots.length];
-            ticks.column(tick).points(slots, 0, slots.length, newKeys, 0);
+            Column column = ticks.column(tick);
+            Arrays.setAll(newKeys, i -> column.point(slots[i]));
             Arrays.setAll(newKeys, i -> keys.keyOfNewTrip(newKeys[i]));
             return new Turnover(slots, ticks.vehicles(slots), newKeys, SealedTicks.without(before, now));
         });

@@ -44,6 +44,7 @@ public final class PathServer {
     private final Ownership ownership;
     private final Map<Reader, Asked> lastAsked = new HashMap<>();
     private final Memo<Edition, Stragglers> stragglers = new Memo<>(RECENT_TICKS);
+    private final Memo<Edition, Column> onHeap = new Memo<>(1);
     private long forgotAt = -1;
     private long rememberedPaths;
     private volatile long heapBytes;
@@ -118,7 +119,7 @@ public final class PathServer {
                 change.departures(),
                 ticks.vehicles(change.arrivals()),
                 asked.held() == null ? 0 : change.arrivalsAmong(ownership.live(ticks, held.share.tick())),
-                asked.advances() ? Steps.of(change.staying(), ticks.column(tick)) : Steps.NONE,
+                asked.advances() ? Steps.of(change.staying(), onHeap.get(ticks.edition(tick), ticks.column(tick)::onHeap)) : Steps.NONE,
                 Amendments.NONE,
                 asked.takesDraft()
                         ? WindowCodec.writeNewTrips(ticks.column(tick), change.arrivals(), window.size())
@@ -186,6 +187,6 @@ public final class PathServer {
         Asked asked = new Asked(ends, sealed);
         Asked replaced = lastAsked.put(reader, asked);
         rememberedPaths += asked.paths() - (replaced == null ? 0 : replaced.paths());
-        heapBytes = Integer.BYTES * rememberedPaths + ownership.heapBytes();
+        heapBytes = Integer.BYTES * rememberedPaths + ownership.heapBytes() + onHeap.values().stream().mapToLong(Column::heapBytes).sum();
     }
 }

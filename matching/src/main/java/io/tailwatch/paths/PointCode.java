@@ -3,7 +3,7 @@ package io.tailwatch.paths;
 import io.tailwatch.roads.Point;
 
 /**
- * One tick's points as numbers of {@code bytes} bytes, the fewest that hold its widest edge and its widest offset. The
+ * One tick's points as numbers of {@code bytes} bytes, the fewest from four up that hold its widest edge and its widest offset. The
  * city takes four or five. Zero is no position; any other code is 1 + (the offset shifted left by {@code edgeBits}, plus
  * the edge). Codes are read and written eight bytes at a time, so a run of them is followed by {@link #SLACK}.
  */
@@ -13,7 +13,7 @@ record PointCode(int edgeBits, int bytes) {
     static PointCode covering(int greatestEdge, int greatestOffset) {
         int edgeBits = Integer.SIZE - Integer.numberOfLeadingZeros(greatestEdge);
         long greatest = ((long) greatestOffset << edgeBits | greatestEdge) + 1;
-        return new PointCode(edgeBits, Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(greatest), Byte.SIZE));
+        return new PointCode(edgeBits, Math.max(Integer.BYTES, Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(greatest), Byte.SIZE)));
     }
 
     /** Leaves only the code of eight bytes that start with one. */

@@ -1,6 +1,6 @@
 package io.tailwatch.paths;
 
-import java.nio.ByteBuffer;
+import java.lang.foreign.MemorySegment;
 import org.jspecify.annotations.Nullable;
 
 /** Room outside the heap for bytes that never change and need not outlive the process. */
@@ -9,7 +9,7 @@ public interface Scratch {
     Scratch NONE = _ -> null;
 
     /** The bytes must not be read once {@code release} has given their room back. */
-    record Copy(ByteBuffer bytes, Runnable release) {}
+    record Copy(MemorySegment bytes, Runnable release) {}
 
     /** Null if the bytes had better stay on the heap, or must. */
     @Nullable

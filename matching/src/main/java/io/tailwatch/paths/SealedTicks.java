@@ -47,6 +47,11 @@ final class SealedTicks implements AutoCloseable {
         return new SealedTicks(this, draft);
     }
 
+    /** For {@link Column#points}. Past two cache lines a slot, fetching each one costs less than copying them all. */
+    static byte[] bufferFor(int slots) {
+        return new byte[128 * slots];
+    }
+
     boolean endsInDraft() {
         return endsInDraft;
     }
@@ -153,8 +158,8 @@ final class SealedTicks implements AutoCloseable {
      *
      * @param slots ascending from index {@code from}, and live at {@code tick}
      */
-    void pointsAt(int[] slots, int from, int count, long at, long tick, long[] points) {
-        column(at).points(slots, from, count, points, 0);
+    void pointsAt(int[] slots, int from, int count, long at, long tick, long[] points, byte[] buffer) {
+        column(at).points(slots, from, count, points, 0, buffer);
         long[] sources = new long[Long.SIZE];
         for (int start = 0, end = 0; start < count; start = end) {
             int word = slots[from + start] >>> 6;

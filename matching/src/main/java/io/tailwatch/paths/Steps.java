@@ -13,11 +13,8 @@ record Steps(PointCode code, int count, byte[] source, int from) {
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     static Steps of(int[] slots, Column now) {
-        int width = now.code().bytes();
-        byte[] codes = new byte[slots.length * width + PointCode.SLACK];
-        for (int i = 0; i < slots.length; i++) {
-            LONG.set(codes, i * width, now.codeOf(slots[i]));
-        }
+        byte[] codes = new byte[slots.length * now.code().bytes() + PointCode.SLACK];
+        now.copyCodes(slots, codes);
         return new Steps(now.code(), slots.length, codes, 0);
     }
 

@@ -61,11 +61,12 @@ public final class WindowCodec {
         int batch = Math.min(end - first, Math.ceilDiv(GATHERED_POINTS, size));
         long[] byTick = new long[batch * size];
         long[] path = new long[size];
+        byte[] buffer = SealedTicks.bufferFor(batch);
         for (int from = first; from < end; from += batch) {
             int count = Math.min(batch, end - from);
-            ticks.pointsAt(slots, from, count, tick - size + 1, tick, byTick);
+            ticks.pointsAt(slots, from, count, tick - size + 1, tick, byTick, buffer);
             for (int t = 1; t < size; t++) {
-                ticks.column(tick - size + 1 + t).points(slots, from, count, byTick, t * count);
+                ticks.column(tick - size + 1 + t).points(slots, from, count, byTick, t * count, buffer);
             }
             for (int i = 0; i < count; i++) {
                 int latest = 0;

@@ -1,5 +1,6 @@
 package io.tailwatch.paths;
 
+import java.lang.foreign.MemorySegment;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.distance.Plane;
 import java.nio.ByteBuffer;
@@ -29,7 +30,7 @@ final class Samples {
         public Copy copy(byte[] bytes) {
             copies.incrementAndGet();
             ByteBuffer copy = ByteBuffer.allocateDirect(bytes.length).put(0, bytes);
-            return new Copy(copy, () -> {
+            return new Copy(MemorySegment.ofBuffer(copy), () -> {
                 copies.decrementAndGet();
                 copy.put(0, new byte[bytes.length]);
             });
