@@ -1,6 +1,5 @@
 package io.tailwatch.paths;
 
-import io.tailwatch.roads.distance.Plane;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -47,10 +46,7 @@ final class Centres {
             long[] ySums = new long[count];
             for (int i = 0; i < periods; i++) {
                 readMeans(ticks, means[i], slots, from, firstKeyTick + (long) i * period, tick, places, buffer);
-                for (int n = 0; n < count; n++) {
-                    xSums[n] += Plane.x(places[n]);
-                    ySums[n] += Plane.y(places[n]);
-                }
+                add(places, xSums, ySums);
             }
             for (int n = 0; n < count; n++) {
                 keyBySlot[slots[from + n]] = (int) keys.key(keys.centreOfSums(xSums[n], ySums[n]));
@@ -66,7 +62,14 @@ final class Centres {
 
     /** A path stands still through a period without a report, so its place at the start is its mean. */
     private void readMeans(
-            SealedTicks ticks, long[] means, int[] slots, int from, long firstTick, long tick, long[] places, byte[] buffer) {
+            SealedTicks ticks,
+            long[] means,
+            int[] slots,
+            int from,
+            long firstTick,
+            long tick,
+            long[] places,
+            byte[] buffer) {
         int silent = 0;
         for (int n = 0; n < places.length; n++) {
             places[n] = slots[from + n] < means.length ? means[slots[from + n]] : SILENT;
@@ -82,9 +85,11 @@ final class Centres {
         }
         long[] points = new long[silent];
         ticks.pointsAt(standing, 0, silent, firstTick, tick, points, buffer);
+        long[] located = new long[silent];
+        keys.plane().locate(points, silent, located);
         for (int n = 0, next = 0; next < silent; n++) {
             if (places[n] == SILENT) {
-                places[n] = keys.locate(points[next++]);
+                places[n] = located[next++];
             }
         }
     }
@@ -99,12 +104,15 @@ final class Centres {
             long[] reported = new long[count];
             long[] xSums = new long[count];
             long[] ySums = new long[count];
+            long[] places = new long[count];
             ticks.pointsAt(slots, from, count, firstTick, lastTick, points, buffer);
-            addPlaces(points, xSums, ySums);
-            for (long tick = firstTick + 1; tick <= lastTick; tick++) {
-                ticks.column(tick).points(slots, from, count, reported, 0, buffer);
-                carry(reported, points);
-                addPlaces(points, xSums, ySums);
+            for (long tick = firstTick; tick <= lastTick; tick++) {
+                if (tick > firstTick) {
+                    ticks.column(tick).points(slots, from, count, reported, 0, buffer);
+                    carry(reported, points);
+                }
+                keys.plane().locate(points, count, places);
+                add(places, xSums, ySums);
             }
             for (int n = 0; n < count; n++) {
                 means[slots[from + n]] = PathKeys.mean(xSums[n], ySums[n], period);
@@ -121,12 +129,10 @@ final class Centres {
         }
     }
 
-    /** A loop of nothing else lets the cache misses of different edges overlap. */
-    private void addPlaces(long[] points, long[] xSums, long[] ySums) {
-        for (int n = 0; n < points.length; n++) {
-            long place = keys.locate(points[n]);
-            xSums[n] += Plane.x(place);
-            ySums[n] += Plane.y(place);
+    private static void add(long[] places, long[] xSums, long[] ySums) {
+        for (int n = 0; n < places.length; n++) {
+            xSums[n] += places[n] >>> Integer.SIZE;
+            ySums[n] += places[n] & 0xFFFF_FFFFL;
         }
     }
 

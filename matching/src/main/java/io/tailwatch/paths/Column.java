@@ -102,7 +102,8 @@ final class Column {
         long entry = Math.min(slot >>> 6, words) * (long) ENTRY_BYTES;
         long present = bytes.get(LONG, entry);
         long rank = bytes.get(INT, entry + Long.BYTES) + (long) Long.bitCount(present & ((1L << slot) - 1));
-        return code.decode(bytes.get(LONG, codesStart() + rank * code.bytes()) & code.mask() & -((present >>> slot) & 1));
+        return code.decode(
+                bytes.get(LONG, codesStart() + rank * code.bytes()) & code.mask() & -((present >>> slot) & 1));
     }
 
     /**
@@ -124,7 +125,8 @@ final class Column {
         MemorySegment.copy(bytes, JAVA_BYTE, (long) firstWord * ENTRY_BYTES, buffer, 0, indexBytes);
         int firstRank = rank(buffer, 0, 0);
         int ranks = Math.min(size, rank(buffer, indexBytes - ENTRY_BYTES, 0) + Long.SIZE) - firstRank;
-        MemorySegment.copy(bytes, JAVA_BYTE, codesStart() + (long) firstRank * width, buffer, indexBytes, ranks * width);
+        MemorySegment.copy(
+                bytes, JAVA_BYTE, codesStart() + (long) firstRank * width, buffer, indexBytes, ranks * width);
         int start = indexBytes - firstRank * width;
         long mask = code.mask();
         for (int i = 0; i < count; i++) {
@@ -180,7 +182,8 @@ final class Column {
 
     /** How many positions come before the slot's. */
     private static int rank(byte[] bytes, int entry, int slot) {
-        return (int) INTS.get(bytes, entry + Long.BYTES) + Long.bitCount((long) LONGS.get(bytes, entry) & ((1L << slot) - 1));
+        return (int) INTS.get(bytes, entry + Long.BYTES)
+                + Long.bitCount((long) LONGS.get(bytes, entry) & ((1L << slot) - 1));
     }
 
     private int codesStart() {

@@ -63,8 +63,8 @@ public final class PathKeys {
         return Curve.key(Curve.cell(Plane.x(centre), sideBits), Curve.cell(Plane.y(centre), sideBits));
     }
 
-    long locate(long point) {
-        return plane.locate(point);
+    Plane plane() {
+        return plane;
     }
 
     /** The key of a trip that starts at this point, no earlier than the last key tick: every slot holds the point. */

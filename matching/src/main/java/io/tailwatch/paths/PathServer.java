@@ -119,7 +119,9 @@ public final class PathServer {
                 change.departures(),
                 ticks.vehicles(change.arrivals()),
                 asked.held() == null ? 0 : change.arrivalsAmong(ownership.live(ticks, held.share.tick())),
-                asked.advances() ? Steps.of(change.staying(), onHeap.get(ticks.edition(tick), ticks.column(tick)::onHeap)) : Steps.NONE,
+                asked.advances()
+                        ? Steps.of(change.staying(), onHeap.get(ticks.edition(tick), ticks.column(tick)::onHeap))
+                        : Steps.NONE,
                 Amendments.NONE,
                 asked.takesDraft()
                         ? WindowCodec.writeNewTrips(ticks.column(tick), change.arrivals(), window.size())
@@ -187,6 +189,8 @@ public final class PathServer {
         Asked asked = new Asked(ends, sealed);
         Asked replaced = lastAsked.put(reader, asked);
         rememberedPaths += asked.paths() - (replaced == null ? 0 : replaced.paths());
-        heapBytes = Integer.BYTES * rememberedPaths + ownership.heapBytes() + onHeap.values().stream().mapToLong(Column::heapBytes).sum();
+        heapBytes = Integer.BYTES * rememberedPaths
+                + ownership.heapBytes()
+                + onHeap.values().stream().mapToLong(Column::heapBytes).sum();
     }
 }

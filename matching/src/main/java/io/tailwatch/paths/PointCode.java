@@ -13,7 +13,9 @@ record PointCode(int edgeBits, int bytes) {
     static PointCode covering(int greatestEdge, int greatestOffset) {
         int edgeBits = Integer.SIZE - Integer.numberOfLeadingZeros(greatestEdge);
         long greatest = ((long) greatestOffset << edgeBits | greatestEdge) + 1;
-        return new PointCode(edgeBits, Math.max(Integer.BYTES, Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(greatest), Byte.SIZE)));
+        return new PointCode(
+                edgeBits,
+                Math.max(Integer.BYTES, Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(greatest), Byte.SIZE)));
     }
 
     /** Leaves only the code of eight bytes that start with one. */

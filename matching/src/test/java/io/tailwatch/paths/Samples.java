@@ -1,8 +1,8 @@
 package io.tailwatch.paths;
 
-import java.lang.foreign.MemorySegment;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.distance.Plane;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;

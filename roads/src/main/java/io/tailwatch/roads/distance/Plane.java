@@ -8,6 +8,13 @@ public interface Plane {
     /** Both coordinates of a point, as {@code x << 32 | y}. */
     long locate(long point);
 
+    /** The same for the first {@code count} points, into another array. */
+    default void locate(long[] points, int count, long[] places) {
+        for (int i = 0; i < count; i++) {
+            places[i] = locate(points[i]);
+        }
+    }
+
     /** A power of two, at most 2^30. */
     int side();
 

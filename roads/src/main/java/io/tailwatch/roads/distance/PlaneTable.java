@@ -48,13 +48,27 @@ final class PlaneTable implements Plane {
 
     @Override
     public long locate(long point) {
-        long at = Point.edge(point) * RECORD;
-        long offset = Math.min(Point.offset(point), Coordinates.MAX);
-        return along(at, offset) << 32 | along(at + AXIS, offset);
+        return locate(point, records.get(JAVA_LONG_UNALIGNED, Point.edge(point) * RECORD));
     }
 
-    private long along(long at, long offset) {
-        long axis = records.get(JAVA_LONG_UNALIGNED, at);
+    /** The first loop does nothing but load, so that the cache misses of many edges overlap. */
+    @Override
+    public void locate(long[] points, int count, long[] places) {
+        for (int i = 0; i < count; i++) {
+            places[i] = records.get(JAVA_LONG_UNALIGNED, Point.edge(points[i]) * RECORD);
+        }
+        for (int i = 0; i < count; i++) {
+            places[i] = locate(points[i], places[i]);
+        }
+    }
+
+    private long locate(long point, long xAxis) {
+        long offset = Math.min(Point.offset(point), Coordinates.MAX);
+        return along(xAxis, offset) << 32
+                | along(records.get(JAVA_LONG_UNALIGNED, Point.edge(point) * RECORD + AXIS), offset);
+    }
+
+    private static long along(long axis, long offset) {
         return (int) axis + (((axis >> 32) * offset) >> FRACTION_BITS);
     }
 
