@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +32,6 @@ import org.jspecify.annotations.Nullable;
  * <p>One thread drives it; any may read {@link #results}.
  */
 public final class TickSearch {
-    /** The CPU time that a slice is expected to take. */
-    private static final long SLICE_NANOS = 40_000_000;
-
     /** From this limit on, a guess that fails is raised by a quarter: with no limit, most regions would search. */
     private static final long WIDE_DM = 600_000;
 
@@ -104,15 +102,21 @@ public final class TickSearch {
         return hasUnsearched() ? ranks[searched] : 0;
     }
 
-    /** Searches the next slice of queries, and returns the probes that they need. */
+    /** Searches all queries of the next rank, and returns the probes that they need. */
     public List<ProbeBatch> advance(Workers workers) {
+        return advance(workers, () -> false);
+    }
+
+    /** The same, but the slice ends soon after there has been enough, whatever its queries turn out to cost. */
+    public List<ProbeBatch> advance(Workers workers, BooleanSupplier enough) {
         int from = searched;
         int rank = nextCost();
-        for (long nanos = 0; hasUnsearched() && ranks[searched] == rank && nanos < SLICE_NANOS; searched++) {
-            nanos += homes.get(searched).nanosAt(tick);
+        int until = from;
+        while (until < ranks.length && ranks[until] == rank) {
+            until++;
         }
         Queue<Inquiry> inquiries = new ConcurrentLinkedQueue<>();
-        Chunks.forEachRun(workers, searched - from, (first, end) -> {
+        searched += Chunks.forFirstRuns(workers, until - from, rank, enough, (first, end) -> {
             engine.expect(Home.watches(homes.subList(from + first, from + end)));
             for (int index = from + first; index < from + end; index++) {
                 if (!keep(index)) {

@@ -4,6 +4,7 @@ import io.tailwatch.paths.Workers;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.Priority;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -34,6 +35,12 @@ final class Jobs {
     /** For a job to spread its work over. */
     Workers workers() {
         return (count, task) -> platform.forEach(priority, count, task);
+    }
+
+    /** For a job: its flag, raised also once that much time has passed. */
+    BooleanSupplier orAfter(BooleanSupplier flag, Duration time) {
+        long endNanos = platform.nanos() + time.toNanos();
+        return () -> flag.getAsBoolean() || platform.nanos() - endNanos >= 0;
     }
 
     boolean idle() {

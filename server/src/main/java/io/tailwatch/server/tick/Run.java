@@ -57,7 +57,7 @@ final class Run {
         this.barrier = barrier;
         jobs = new Jobs(parts.platform(), priority, loop, this::step, this::fail);
         answers = new Answers(jobs);
-        means = new Search.Means(id, parts.peers(), loop, jobs, this::step);
+        means = new Search.Means(id, parts.peers(), loop, jobs, parts.timing().slice(), this::step);
     }
 
     long id() {

@@ -8,6 +8,7 @@ import io.tailwatch.net.Topic;
 import io.tailwatch.region.ProbeBatch;
 import io.tailwatch.region.TickSearch;
 import io.tailwatch.runtime.Loop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -21,7 +22,7 @@ final class Search {
     private static final int MERGING = -1;
 
     /** What all of a run's searches use. {@code onNews} is run when a reply has come. */
-    record Means(long run, Peers peers, Loop loop, Jobs jobs, Runnable onNews) {}
+    record Means(long run, Peers peers, Loop loop, Jobs jobs, Duration slice, Runnable onNews) {}
 
     private record Reply(ProbeBatch batch, byte[] matches) {}
 
@@ -90,8 +91,8 @@ final class Search {
         busy = true;
         Jobs jobs = means.jobs;
         jobs.start(
-                _ -> merged.isEmpty()
-                        ? get().advance(jobs.workers())
+                stop -> merged.isEmpty()
+                        ? get().advance(jobs.workers(), jobs.orAfter(stop, means.slice))
                         : merged.stream()
                                 .flatMap(reply -> get().accept(reply.batch, reply.matches, jobs.workers()).stream())
                                 .toList(),
