@@ -88,10 +88,6 @@ final class Forwarder {
                 .thenApply(Verdict::writeAll);
     }
 
-    void poll() {
-        calls.poll();
-    }
-
     private CompletableFuture<Verdict> route(Save save) {
         relays.count(save.count());
         long now = liveness.nowMillis();

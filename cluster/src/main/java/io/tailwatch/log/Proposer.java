@@ -6,6 +6,7 @@ import io.tailwatch.net.Failures;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.Priority;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -41,6 +42,8 @@ final class Proposer {
     private final Executor lookups;
     private final Batcher<Arrival, List<Verdict>> arrivals;
     private final List<Shard> all;
+    private Loop.Timer nextLook = () -> {};
+    private volatile boolean stopped;
 
     Proposer(
             Shards shards,
@@ -60,6 +63,15 @@ final class Proposer {
         all = IntStream.range(0, shards.count())
                 .mapToObj(shard -> new Shard(shard, new ShardAdmission(shardVehicles, platform::nanos)))
                 .toList();
+    }
+
+    void start() {
+        closings.onUnscheduledClose(() -> loop.execute(this::watchCloses));
+        loop.execute(this::watchCloses);
+    }
+
+    void close() {
+        stopped = true;
     }
 
     /** From any thread. */
@@ -84,15 +96,22 @@ final class Proposer {
         });
     }
 
-    /** Seals get entries of their own, as an empty entry commits soonest. What came before the close goes before them. */
-    void sealWhatIsDue() {
-        long closed = closings.closed();
-        if (all.stream().anyMatch(shard -> shard.owesEntry(closed))) {
-            loop.execute(() -> {
-                arrivals.flush();
-                all.stream().filter(shard -> shard.owesEntry(closed)).forEach(shard -> shard.seal(closed));
-            });
+    /** Runs at each close, and then often until every replica here is sealed, as it may come to lead meanwhile. */
+    private void watchCloses() {
+        if (stopped) {
+            return;
         }
+        long closed = closings.closed();
+        boolean waiting = all.stream().anyMatch(shard -> shard.awaitsSeal(closed));
+        long pause = (waiting ? Rounds.POLL : Rounds.IDLE_POLL).toMillis();
+        nextLook.cancel();
+        nextLook = loop.after(
+                Duration.ofMillis(Math.clamp(closings.millisUntilCloseOf(closed + 1), 0, pause)), this::watchCloses);
+        // Behind the messages that came before the close. Seals get entries of their own, which commit soonest.
+        loop.execute(() -> all.stream().filter(shard -> shard.owesEntry(closed)).forEach(shard -> {
+            arrivals.flush();
+            var _ = shard.commit(closed, List.of());
+        }));
     }
 
     private CompletableFuture<List<List<Verdict>>> propose(List<Arrival> batch) {
@@ -147,17 +166,15 @@ final class Proposer {
             this.admission = admission;
         }
 
-        boolean owesEntry(long closed) {
+        boolean awaitsSeal(long closed) {
             ShardMachine machine = replicas.get(number);
-            return machine != null
-                    && (closed > Math.max(sealed, machine.table().sealed())
-                            || closings.published(closed) - RELEASE_TICKS >= published)
-                    && bytesInFlight < 2 * MOST_BYTES_IN_FLIGHT
-                    && mayPropose();
+            return machine != null && machine.table().sealed() < closed;
         }
 
-        void seal(long closed) {
-            var _ = commit(closed, List.of());
+        boolean owesEntry(long closed) {
+            return ((awaitsSeal(closed) && sealed < closed) || closings.published(closed) - RELEASE_TICKS >= published)
+                    && bytesInFlight < 2 * MOST_BYTES_IN_FLIGHT
+                    && mayPropose();
         }
 
         CompletableFuture<Verdict> offer(PackedPositions batch, long closed) {

@@ -19,8 +19,11 @@ record Rounds(Closings closings) {
     /** A reply this long overdue has the way to its server checked. */
     static final Duration OVERDUE = Duration.ofMillis(40);
 
-    /** How often leaders and liveness are looked at, and so how soon an election is acted on. */
+    /** How often leaders and liveness are looked at while something waits, and so how soon an election is acted on. */
     static final Duration POLL = Duration.ofMillis(15);
+
+    /** Otherwise only a new replica, or a step of the clock, can bring a seal due unforeseen. */
+    static final Duration IDLE_POLL = Duration.ofMillis(250);
 
     /** Attempts go on for this long. It outlasts an election and the news of its result. */
     static final Duration PATIENCE = Duration.ofMillis(1200);

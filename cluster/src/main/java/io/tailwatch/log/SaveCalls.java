@@ -6,10 +6,9 @@ import io.tailwatch.net.NotSentException;
 import io.tailwatch.net.Peers;
 import io.tailwatch.net.Topic;
 import io.tailwatch.runtime.Loop;
+import java.time.Duration;
 import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** This server's calls to relays and leaders. Each ends in verdicts, whatever happens. On its loop only. */
@@ -17,14 +16,13 @@ final class SaveCalls {
     private static final class Call {
         final int server;
         final int items;
-        final long overdueMillis;
         final CompletableFuture<List<Verdict>> verdicts = new CompletableFuture<>();
+        Loop.Timer nextCheck = () -> {};
         volatile boolean copied;
 
         Call(int server, SaveRequest request) {
             this.server = server;
             items = request.items().size();
-            overdueMillis = request.sendByMillis() + Rounds.OVERDUE.toMillis();
         }
 
         List<Verdict> all(Verdict verdict) {
@@ -40,7 +38,6 @@ final class SaveCalls {
     private final Peers peers;
     private final Liveness liveness;
     private final Loop loop;
-    private final Set<Call> unanswered = new LinkedHashSet<>();
 
     SaveCalls(Peers peers, Liveness liveness, Loop loop) {
         this.peers = peers;
@@ -53,7 +50,8 @@ final class SaveCalls {
         if (server == Shards.NOBODY || !liveness.hasMajority()) {
             return CompletableFuture.completedFuture(call.all(Verdict.NOT_PROPOSED));
         }
-        unanswered.add(call);
+        Duration overdue = Rounds.OVERDUE.plusMillis(request.sendByMillis() - liveness.nowMillis());
+        call.nextCheck = loop.after(overdue, () -> check(call));
         var _ = CompletableFuture.completedFuture(request.write())
                 .thenCompose(bytes ->
                         peers.callRepeatable(server, topic, bytes, Rounds.CALL_TIMEOUT, () -> call.copied = true))
@@ -65,19 +63,18 @@ final class SaveCalls {
     }
 
     /** A paused or cut-off server breaks no connection, so its silence is the only sign. */
-    void poll() {
-        for (Call call : List.copyOf(unanswered)) {
-            if (!liveness.isUp(call.server) || !liveness.hasMajority()) {
-                end(call, call.all(Verdict.HIDDEN));
-            } else if (liveness.nowMillis() > call.overdueMillis) {
-                peers.suspect(call.server);
-            }
+    private void check(Call call) {
+        call.nextCheck = loop.after(Rounds.POLL, () -> check(call));
+        if (liveness.isUp(call.server) && liveness.hasMajority()) {
+            peers.suspect(call.server);
+        } else {
+            end(call, call.all(Verdict.HIDDEN));
         }
     }
 
     /** A copy that went by a detour is one more attempt, whose outcome is not known. */
     private void end(Call call, List<Verdict> verdicts) {
-        unanswered.remove(call);
+        call.nextCheck.cancel();
         call.verdicts.complete(
                 call.copied ? verdicts.stream().map(Verdict.HIDDEN::then).toList() : verdicts);
     }

@@ -55,7 +55,6 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
     private final LogReads reads;
     private volatile Consumer<Set<Integer>> shortOfDisk = _ -> {};
     private volatile Loop.Timer diskChecks = () -> {};
-    private volatile boolean closed;
 
     /** {@code shardVehicles} says how many vehicles one shard may hold. It is asked often. */
     public ShardedLog(
@@ -93,23 +92,12 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
         peers.serve(Topic.SAVE_POSITIONS, (_, request) -> proposer.serve(request));
         peers.serve(Topic.RELAY_POSITIONS, (_, request) -> forwarder.relay(request));
         reads.start();
-        closings.onUnscheduledClose(() -> loop.execute(proposer::sealWhatIsDue));
-        loop.execute(this::poll);
+        proposer.start();
         // On a loop of its own, since asking a disk can block.
         diskChecks = platform.newLoop("disk-watch").every(DISK_CHECKS, () -> {
             disks.check();
             shortOfDisk.accept(serversShortOfDisk());
         });
-    }
-
-    /** Also runs at the very moment of each close. */
-    private void poll() {
-        if (!closed) {
-            long untilClose = closings.millisUntilCloseOf(closings.closed() + 1);
-            loop.after(Duration.ofMillis(Math.clamp(untilClose, 0, Rounds.POLL.toMillis())), this::poll);
-            proposer.sealWhatIsDue();
-            forwarder.poll();
-        }
     }
 
     @Override
@@ -172,7 +160,7 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
 
     @Override
     public void close() {
-        closed = true;
+        proposer.close();
         diskChecks.cancel();
         reads.close();
     }

@@ -38,6 +38,19 @@ class RoundsTest {
         assertThat(sender.slowestMillis).isLessThan(150);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {5, 40})
+    void positionsThatComeRightUpToTheCloseCostFewMoreEntries(int servers) {
+        var cluster = new SimulatedLog(8, servers, servers, Schedule.WALL);
+        int warmUp = 2 + servers * 2 / 5;
+        new Sender(cluster, UNLIMITED).plan(0, 1000, warmUp + TICKS, () ->
+                (int) (200 * Math.exp(0.69 * cluster.random.nextGaussian())));
+        cluster.advance(1000 + warmUp * 1000L);
+        cluster.entries = 0;
+        cluster.advance(TICKS * 1000);
+        assertThat(cluster.entries).isLessThan(16 * servers * TICKS);
+    }
+
     /** Each tick's positions take 1,000 requests, and a round of 100 ms would let these pools send 320 or 640. */
     @ParameterizedTest
     @CsvSource({"5, 32, 100", "5, 64, 100", "5, 64, 400", "40, 32, 100", "40, 64, 100", "40, 64, 400"})

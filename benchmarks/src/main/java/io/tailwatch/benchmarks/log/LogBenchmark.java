@@ -2,11 +2,6 @@ package io.tailwatch.benchmarks.log;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.tailwatch.net.Peers;
-import java.lang.reflect.Proxy;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.RatisGroups;
 import io.tailwatch.log.ManualTicks;
@@ -16,19 +11,24 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.net.ClusterConfig;
 import io.tailwatch.net.Member;
 import io.tailwatch.net.Network;
+import io.tailwatch.net.Peers;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.roads.distance.RoadIndexes;
 import io.tailwatch.runtime.ThreadPlatform;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -71,7 +71,9 @@ public final class LogBenchmark implements Callable<Integer> {
     @Option(names = "--connections", description = "Requests under way at most")
     int connections = Integer.MAX_VALUE;
 
-    @Option(names = "--mobile-delay", description = "Delay each batch by 200 ms at the median, and 1 s at the 99th percentile")
+    @Option(
+            names = "--mobile-delay",
+            description = "Delay each batch by 200 ms at the median, and 1 s at the 99th percentile")
     boolean mobileDelay;
 
     @Option(names = "--lose", description = "Then stop the last server, which gets no requests, and go on for 5 s")
@@ -114,7 +116,8 @@ public final class LogBenchmark implements Callable<Integer> {
         if (lose) {
             logs.removeLast();
             var _ = CompletableFuture.runAsync(
-                    networks.getLast()::close, CompletableFuture.delayedExecutor(random.nextInt(1000, 2000), MILLISECONDS));
+                    networks.getLast()::close,
+                    CompletableFuture.delayedExecutor(random.nextInt(1000, 2000), MILLISECONDS));
             send(load, 5);
             System.out.println("with a server lost:");
             report(5);
@@ -123,7 +126,8 @@ public final class LogBenchmark implements Callable<Integer> {
     }
 
     private void report(int ticks) {
-        System.out.printf("accepted: %d, late: %d, of %d%n", accepted.sum(), late.sum(), (long) batches * batchSize * ticks);
+        System.out.printf(
+                "accepted: %d, late: %d, of %d%n", accepted.sum(), late.sum(), (long) batches * batchSize * ticks);
         System.out.printf(
                 "a second: %.1f entries a shard, %.1f calls a server besides Raft's%n",
                 (double) entries.sum() / ticks / shards, (double) calls.sum() / ticks / loopback.servers);
@@ -160,7 +164,10 @@ public final class LogBenchmark implements Callable<Integer> {
             var log = new ShardedLog(
                     config,
                     roads,
-platform, counting(Peers.class, network.peers(), "callRepeatable", calls), network.liveness(), counting(Groups.class, groups, "propose", entries),
+                    platform,
+                    counting(Peers.class, network.peers(), "callRepeatable", calls),
+                    network.liveness(),
+                    counting(Groups.class, groups, "propose", entries),
                     new WallClock(-1, -1),
                     () -> Long.MAX_VALUE,
                     ShardedLog.Storage.in(data));
@@ -171,10 +178,11 @@ platform, counting(Peers.class, network.peers(), "callRepeatable", calls), netwo
     }
 
     private static <T> T counting(Class<T> type, T target, String name, LongAdder count) {
-        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
-            count.add(method.getName().equals(name) ? 1 : 0);
-            return method.invoke(target, arguments);
-        }));
+        return type.cast(Proxy.newProxyInstance(
+                type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
+                    count.add(method.getName().equals(name) ? 1 : 0);
+                    return method.invoke(target, arguments);
+                }));
     }
 
     /** Latency runs from when a batch was due, so a sender that falls behind hides nothing. */
