@@ -5,29 +5,36 @@ import io.tailwatch.model.wire.ByteWriter;
 import java.util.OptionalLong;
 
 /**
- * A heartbeat. It gets no reply: the next one in the other direction echoes it, which proves a round trip with half the
- * messages. Times are nanoseconds on the sender's monotonic clock.
+ * A heartbeat. The next one in the other direction echoes it, which proves a round trip with half the messages. Times
+ * are nanoseconds on the sender's monotonic clock.
  *
  * @param run tells one start of the sender's process from another
+ * @param members the sender's list, if the receiver may lack it
  * @param wallOffset what the sender adds to its monotonic clock to get its own wall clock
  * @param agreedOffset the same for the majority's time, if it knows that
- * @param asks whether the sender wants a beat at every turn
+ * @param asks whether the sender wants an answer
  * @param echo the latest beat that the sender has had from the receiver
+ * @param ages for each member in order, how long ago it was in touch; empty unless the receiver is a neighbour
+ * @param newsCount the sender's count of announcements, if {@code news} brings the receiver up to it, or else 0
  */
+@SuppressWarnings("ArrayRecordComponent")
 record Beat(
         long run,
         long membersVersion,
+        byte[] members,
         long sent,
         long wallOffset,
         OptionalLong agreedOffset,
-        boolean hasMajority,
         boolean asks,
         Echo echo,
-        byte[] announcements) {
+        byte[] ages,
+        long newsCount,
+        byte[] news) {
+
     /** {@code sent} is on the clock of the server whose beat is echoed, {@code received} on the other's. */
-    record Echo(long run, long sent, long received) {
+    record Echo(long run, long sent, long received, long newsCount) {
         /** Runs are positive. */
-        static final Echo NONE = new Echo(0, 0, 0);
+        static final Echo NONE = new Echo(0, 0, 0, 0);
     }
 
     static Beat read(byte[] bytes) {
@@ -35,22 +42,24 @@ record Beat(
         return new Beat(
                 in.unsigned(),
                 in.signed(),
+                in.block(),
                 in.signed(),
                 in.signed(),
                 in.unsigned() == 1 ? OptionalLong.of(in.signed()) : OptionalLong.empty(),
                 in.unsigned() == 1,
-                in.unsigned() == 1,
-                new Echo(in.unsigned(), in.signed(), in.signed()),
+                new Echo(in.unsigned(), in.signed(), in.signed(), in.unsigned()),
+                in.block(),
+                in.unsigned(),
                 in.block());
     }
 
     byte[] write() {
-        var out = new ByteWriter(96 + announcements.length);
-        out.unsigned(run).signed(membersVersion).signed(sent).signed(wallOffset);
+        var out = new ByteWriter(96 + members.length + ages.length + news.length);
+        out.unsigned(run).signed(membersVersion).block(members).signed(sent).signed(wallOffset);
         out.unsigned(agreedOffset.isPresent() ? 1 : 0);
         agreedOffset.ifPresent(out::signed);
-        out.unsigned(hasMajority ? 1 : 0).unsigned(asks ? 1 : 0);
-        out.unsigned(echo.run()).signed(echo.sent()).signed(echo.received());
-        return out.block(announcements).toArray();
+        out.unsigned(asks ? 1 : 0);
+        out.unsigned(echo.run()).signed(echo.sent()).signed(echo.received()).unsigned(echo.newsCount());
+        return out.block(ages).unsigned(newsCount).block(news).toArray();
     }
 }

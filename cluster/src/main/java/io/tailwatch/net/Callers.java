@@ -24,16 +24,16 @@ final class Callers {
     private final Executor networkThread;
     private final Hello hello;
     private final Handlers handlers;
-    private final Notes notes;
+    private final FailureDetector detector;
     private final Map<Lane, Connection> open = new HashMap<>();
     private final Set<String> objections = new HashSet<>();
 
-    Callers(Vertx vertx, Executor networkThread, Hello hello, Handlers handlers, Notes notes) {
+    Callers(Vertx vertx, Executor networkThread, Hello hello, Handlers handlers, FailureDetector detector) {
         this.vertx = vertx;
         this.networkThread = networkThread;
         this.hello = hello;
         this.handlers = handlers;
-        this.notes = notes;
+        this.detector = detector;
     }
 
     void accept(NetSocket socket) {
@@ -78,7 +78,7 @@ final class Callers {
 
     private void receive(int caller, Frame frame, Connection from) {
         if (frame.kind() != Frame.Kind.REQUEST) {
-            notes.receive(caller, frame, from);
+            detector.receive(caller, frame.body());
             return;
         }
         // The reply must not keep a large request alive while its handler waits.

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /** One outgoing connection to a server, dialled again when it breaks, and the calls on it. Network thread only. */
 final class Link {
     /** What all of a server's links share. */
-    record Dialler(Vertx vertx, NetClient client, Hello hello, Notes notes, Deadlines deadlines) {}
+    record Dialler(Vertx vertx, NetClient client, Hello hello, FailureDetector detector, Deadlines deadlines) {}
 
     /** A request and whoever waits for its reply. */
     private record Call(
@@ -178,7 +178,7 @@ final class Link {
         lastObjection = "";
         openedNanos = System.nanoTime();
         fresh.trust();
-        fresh.onFrame(frame -> receive(fresh, frame));
+        fresh.onFrame(this::receive);
         List.copyOf(calls.values()).forEach(call -> fresh.send(call.request()));
     }
 
@@ -192,7 +192,8 @@ final class Link {
 
     private void closed(boolean wasOpen) {
         connection = null;
-        String message = "the connection to server " + peer.id() + " broke";
+dialler.detector().doubt(peer.id());
+String message = "the connection to server " + peer.id() + " broke";
         if (!wasOpen) {
             nextDialNanos = Math.max(nextDialNanos, System.nanoTime() + REDIAL_NANOS);
         }
@@ -201,12 +202,9 @@ final class Link {
         keepOpen();
     }
 
-    private void receive(Connection from, Frame frame) {
-        if (frame.topic() == Topic.HEARTBEAT && frame.kind() == Frame.Kind.MEMBERS) {
-            dialler.notes().receive(peer.id(), frame, from);
-            return;
-        }
-        Call call = remove(frame.call());
+    private void receive(Frame frame) {
+dialler.detector().answered(peer.id());
+Call call = remove(frame.call());
         if (call == null) {
             return;
         }
@@ -220,9 +218,8 @@ final class Link {
         }
     }
 
-    private void expire(int id) {
-        Call call = remove(id);
-        if (call != null) {
+    private void expire(int id) { Call call = remove(id); if (call != null) {
+dialler.detector().doubt(peer.id());
             String message =
                     "server " + peer.id() + " did not answer " + call.request().topic() + " in time";
             call.reply()

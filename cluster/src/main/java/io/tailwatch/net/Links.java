@@ -1,5 +1,6 @@
 package io.tailwatch.net;
 
+import java.util.function.Supplier;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,7 +9,7 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** This server's two links to every other member. Network thread only. */
-final class Links {
+final class Links implements NoteLinks {
     /** Bulk replies never queue in front of heartbeats and saves. */
     record Pair(Link urgent, Link bulk, Detour detour) {
         Link of(Topic topic) {
@@ -22,26 +23,42 @@ final class Links {
             }
         }
 
-        void reopenIfOlderThan(long nanos) {
-            urgent.reopenIfOlderThan(nanos);
-            bulk.reopenIfOlderThan(nanos);
-        }
-
         void retire() {
             urgent.retire();
             bulk.retire();
         }
     }
 
-    private final Link.Dialler dialler;
-    private final IntPredicate isUp;
+    private final Supplier<Link.Dialler> diallers;
     private final Map<Integer, Pair> byServer = new HashMap<>();
     private List<Member> members = List.of();
 
-    Links(Link.Dialler dialler, IntPredicate isUp) {
-        this.isUp = isUp;
-        this.dialler = dialler;
-    }
+    /** The dialler is made after the detector, which is made after these links. */
+Links(Supplier<Link.Dialler> diallers) { this.diallers = diallers; }
+
+@Override
+public void send(int server, byte[] note) {
+ Pair pair = to(server);
+ if (pair != null) { pair.urgent().note(Frame.note(Frame.Kind.BEAT, note)); }
+}
+
+@Override
+public boolean refuses(int server) { Pair pair = to(server); return pair != null && pair.urgent().refused(); }
+
+@Override
+public boolean tryDetour(int server) {
+ Pair pair = to(server);
+ if (pair != null) { pair.detour().suspect(); }
+ return pair != null && pair.detour().isOpen();
+}
+
+@Override
+public void redial(int server) {
+ Pair pair = to(server);
+ if (pair != null) { pair.urgent().reopenIfOlderThan(DetectorTimes.LEASE); pair.bulk().reopenIfOlderThan(DetectorTimes.LEASE); }
+}
+
+void keepOpen() { byServer.values().forEach(Pair::keepOpen); }
 
     @Nullable
     Pair to(int server) {
@@ -51,7 +68,7 @@ final class Links {
     private int anyResponsive() {
         int[] servers = byServer.entrySet().stream()
                 .filter(other ->
-                        isUp.test(other.getKey()) && !other.getValue().detour().isSuspected())
+                        diallers.get().detector().isUp(other.getKey()) && !other.getValue().detour().isSuspected())
                 .mapToInt(Map.Entry::getKey)
                 .toArray();
         return servers.length == 0
@@ -64,6 +81,7 @@ final class Links {
             return;
         }
         members = current;
+Link.Dialler dialler = diallers.get();
         List<Pair> gone = byServer.values().stream()
                 .filter(pair -> !current.contains(pair.urgent().peer()))
                 .toList();

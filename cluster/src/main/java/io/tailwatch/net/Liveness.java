@@ -5,6 +5,15 @@ import java.util.Optional;
 
 /** What heartbeats tell this server. Thread-safe and cheap to ask. */
 public interface Liveness {
+enum Verdict {
+/** It answers, and has a majority itself. */
+UP,
+/** It has just stopped doing so. Work goes round it, but stays its own. */
+SUSPECTED,
+/** Its work should go to the others. */
+LOST
+}
+
     /** All the cluster's servers, up or not, in order of id. */
     List<Member> members();
 
@@ -17,9 +26,13 @@ public interface Liveness {
     /** Whether that server has lately answered, and said that it has a majority itself. Also works for this one. */
     boolean isUp(int server);
 
-    /** For a server that is not up: false if only this one seems to miss it, as when one connection has stalled. */
-    default boolean isMissedByOthers(int server) {
-        return true;
+    default Verdict verdict(int server) { return isUp(server) ? Verdict.UP : Verdict.LOST; }
+
+/** The listener is run after any verdict has changed, this server's too. It must only hand work to a loop. */
+default void onVerdict(Runnable listener) {}
+
+/** For a server that is not up: false if only this one seems to miss it, as when one connection has stalled. */
+    default boolean isMissedByOthers(int server) { return verdict(server) == Verdict.LOST;
     }
 
     /** Whether that server's machine turns connections away, as it does once the process has ended. */
@@ -30,10 +43,10 @@ public interface Liveness {
     /** The majority's Unix time. To be trusted only while {@link #hasMajority()}. */
     long nowMillis();
 
-    /** Sends a few bytes with every heartbeat from now on. */
+    /** Tells every server a few bytes at once, which costs a message to each. */
     void announce(String subject, byte[] value);
 
-    /** The same for a value that is not worth a heartbeat of its own. It may take 200 ms longer to arrive. */
+    /** The same for a value that changes often. It is passed from neighbour to neighbour, in up to half a second. */
     default void mention(String subject, byte[] value) {
         announce(subject, value);
     }

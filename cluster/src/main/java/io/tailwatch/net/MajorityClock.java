@@ -1,5 +1,6 @@
 package io.tailwatch.net;
 
+import java.util.function.LongSupplier;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
@@ -19,18 +20,20 @@ final class MajorityClock {
     private static final long READING_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
     private static final int READING_ATTEMPTS = 5;
 
-    private final InstantSource wall;
+    private final LongSupplier nanos;
+private final InstantSource wall;
     private volatile long offset;
     private volatile boolean known;
     private boolean warned;
 
-    MajorityClock(InstantSource wall) {
+    MajorityClock(LongSupplier nanos, InstantSource wall) {
+this.nanos = nanos;
         this.wall = wall;
         offset = ownOffset();
     }
 
     long nowMillis() {
-        return Math.floorDiv(System.nanoTime() + offset, 1_000_000);
+        return Math.floorDiv(nanos.getAsLong() + offset, 1_000_000);
     }
 
     OptionalLong agreedOffset() {
@@ -40,9 +43,9 @@ final class MajorityClock {
     /** This server's wall clock minus its monotonic clock. A reading split by a pause is taken again. */
     long ownOffset() {
         for (int attempt = 1; ; attempt++) {
-            long before = System.nanoTime();
+            long before = nanos.getAsLong();
             Instant now = wall.instant();
-            if (System.nanoTime() - before < READING_NANOS || attempt == READING_ATTEMPTS) {
+            if (nanos.getAsLong() - before < READING_NANOS || attempt == READING_ATTEMPTS) {
                 return Instant.EPOCH.until(now).toNanos() - before;
             }
         }

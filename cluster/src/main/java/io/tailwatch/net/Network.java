@@ -1,5 +1,7 @@
 package io.tailwatch.net;
 
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import io.tailwatch.model.BadInputException;
 import io.vertx.core.Context;
 import io.vertx.core.Promise;
@@ -28,7 +30,8 @@ public final class Network implements AutoCloseable {
     private final Context context;
     private final Member self;
     private final Handlers handlers;
-    private final Heartbeats heartbeats;
+    private final Hello hello;
+private final FailureDetector detector;
     private final NetServer server;
     private final NetClient client;
     private final Links links;
@@ -51,14 +54,19 @@ public final class Network implements AutoCloseable {
         Context loop = ((VertxInternal) vertx).createEventLoopContext();
         context = loop;
         handlers = new Handlers(self.id());
-        heartbeats = new Heartbeats(
-                config, self.id(), dataDir, wall, task -> loop.executeBlocking(Executors.callable(task)));
-        // Vert.x would look a name up again at every dial, on the network thread.
+        this.hello = hello;
+var memberFile = new MemberFile(dataDir, config);
+Consumer<MemberList> save = list -> {
+ if (Context.isOnEventLoopThread()) { loop.executeBlocking(Executors.callable(() -> memberFile.save(list))); } else { memberFile.save(list); }
+};
+links = new Links(this::dialler);
+detector = new FailureDetector(new FailureDetector.Setup(self.id(), !config.schedule().manual(), memberFile.load(), save, links),
+  System::nanoTime, wall, ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE));
+// Vert.x would look a name up again at every dial, on the network thread.
         InetAddress own = ListenAddress.resolve(self.host());
         server = vertx.createNetServer(SocketOptions.listening(own, self.peerPort(), keys));
         client = vertx.createNetClient(SocketOptions.dialling(own, keys));
-        links = new Links(new Link.Dialler(vertx, client, hello, heartbeats, deadlines), heartbeats::isUp);
-        callers = new Callers(vertx, task -> loop.runOnContext(_ -> task.run()), hello, handlers, heartbeats);
+        callers = new Callers(vertx, task -> loop.runOnContext(_ -> task.run()), hello, handlers, detector);
     }
 
     /** A Vert.x with native sockets, for the network alone, so that no HTTP request can hold up a heartbeat. */
@@ -113,7 +121,7 @@ public final class Network implements AutoCloseable {
     }
 
     public Liveness liveness() {
-        return heartbeats;
+        return detector;
     }
 
     /** Fails every open call and frees the port. Leaves the Vert.x running. */
@@ -125,7 +133,7 @@ public final class Network implements AutoCloseable {
         closed = true;
         await(() -> {
             vertx.cancelTimer(stepTimer);
-            heartbeats.stop();
+            detector.stop();
             links.follow(List.of());
             deadlines.close();
             return server.close().eventually(client::close).onComplete(_ -> callers.closeAll());
@@ -137,16 +145,22 @@ public final class Network implements AutoCloseable {
                 .exceptionHandler(callers::handshakeFailed)
                 .listen()
                 .map(_ -> {
-                    heartbeats.step(links);
-                    stepTimer = vertx.setPeriodic(Heartbeats.STEP_MILLIS, _ -> {
-                        heartbeats.step(links);
-                        deadlines.check();
-                    });
-                    return stepTimer;
+                    step();
+stepTimer = vertx.setPeriodic(DetectorTimes.STEP / DetectorTimes.MILLI, _ -> step());
+return stepTimer;
                 });
     }
 
-    private void await(Supplier<io.vertx.core.Future<?>> action) {
+    private void step() {
+links.follow(detector.members());
+links.keepOpen();
+detector.step();
+deadlines.check();
+}
+
+private Link.Dialler dialler() { return new Link.Dialler(vertx, client, hello, detector, deadlines); }
+
+private void await(Supplier<io.vertx.core.Future<?>> action) {
         Promise<Void> started = Promise.promise();
         var done = started.future().compose(_ -> action.get());
         context.runOnContext(_ -> started.complete());
@@ -179,11 +193,8 @@ public final class Network implements AutoCloseable {
         public void suspect(int server) {
             try {
                 context.runOnContext(_ -> {
-                    Links.Pair pair = links.to(server);
-                    if (pair != null && heartbeats.isUp(server)) {
-                        pair.detour().suspect();
-                    }
-                });
+                    if (detector.isUp(server)) { detector.doubt(server); links.tryDetour(server); }
+});
             } catch (RejectedExecutionException _) {
                 // The network thread has ended, and with it every call.
             }
@@ -216,7 +227,7 @@ public final class Network implements AutoCloseable {
                 @Nullable Runnable beforeCopy,
                 CompletableFuture<byte[]> reply) {
             if (links.to(to) == null && !closed) {
-                links.follow(heartbeats.members());
+                links.follow(detector.members());
             }
             Links.Pair pair = links.to(to);
             if (pair == null) {

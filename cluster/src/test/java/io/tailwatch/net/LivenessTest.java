@@ -103,7 +103,7 @@ class LivenessTest {
             await(
                     "0 cut off",
                     () -> IntStream.range(0, 10).noneMatch(id -> liveness(id).isUp(0)));
-            await("a witness", () -> liveness(5).isMissedByOthers(0));
+            await("a witness", () -> liveness(5).verdict(0) == Liveness.Verdict.LOST);
             relays.heal();
         }
         networks.awaitAllUp();

@@ -13,7 +13,7 @@ class MajorityClockTest {
     private static final long MILLI = 1_000_000;
     private static final long WRONG = 5000 * MILLI;
 
-    private final MajorityClock clock = new MajorityClock(InstantSource.system());
+    private final MajorityClock clock = new MajorityClock(System::nanoTime, InstantSource.system());
 
     @Test
     void oneWildClockNeverTakesTheTimeOutsideTheRightOnes() {

@@ -1,0 +1,37 @@
+package io.tailwatch.net;
+
+import static io.tailwatch.net.DetectorTimes.MILLI;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class PeerClockTest {
+    @Test
+    void boundsHoldWhateverTheDelaysAndAfterASuspend() {
+        var clock = new PeerClock(0);
+        var random = new SplittableRandom(1);
+        long now = 0;
+        for (long ahead : new long[] {7000 * MILLI, 90_000 * MILLI}) {
+            for (int round = 0; round < 200; round++) {
+                long arrived = now + random.nextLong(1, 100 * MILLI);
+                long answered = arrived + random.nextLong(50 * MILLI);
+                var echo = new Beat.Echo(1, now, arrived + ahead, 0);
+                now = answered + random.nextLong(1, 100 * MILLI);
+                clock.roundTrip(answered + ahead, echo, now);
+                assertThat(ahead).isBetween(clock.bounds().low(), clock.bounds().high());
+            }
+        }
+    }
+
+    @Test
+    void anEchoOfAnEarlierRunIsNoRoundTrip() {
+        var peer = new PeerWatch(1, 0);
+        byte[] none = {};
+        peer.hear(new Beat(9, 0, none, 5, 0, OptionalLong.empty(), true, new Beat.Echo(2, 1, 2, 0), none, 0, none), 1, 6, 6);
+
+        assertThat(6 - peer.inTouchAt(6)).isEqualTo(DetectorTimes.LEASE);
+        assertThat(peer.isSilent(6)).isTrue();
+    }
+}
