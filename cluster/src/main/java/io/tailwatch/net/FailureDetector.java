@@ -1,6 +1,5 @@
 package io.tailwatch.net;
 
-import org.slf4j.event.Level;
 import static io.tailwatch.net.DetectorTimes.LEASE;
 import static io.tailwatch.net.DetectorTimes.MEMORY;
 import static io.tailwatch.net.DetectorTimes.MILLI;
@@ -27,6 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Decides who is up, whether this server has a majority, and what time it is. A server exchanges beats with at most six
@@ -168,7 +168,9 @@ public final class FailureDetector implements Liveness {
         long now = nanos.getAsLong();
         Beat beat = Beat.read(note);
         if (beat.members().length > 0 && beat.membersVersion() > newestList().version()) {
-            setMembers(beat.membersVersion(), Json.read(beat.members(), MemberList.class).members());
+            setMembers(
+                    beat.membersVersion(),
+                    Json.read(beat.members(), MemberList.class).members());
         }
         followMembers(now);
         PeerWatch peer = byId.get(sender);
@@ -202,13 +204,14 @@ public final class FailureDetector implements Liveness {
         wallOffset = clock.ownOffset();
         BitSet accused = readReports();
         boolean changed = judge();
-        changed |= countMajority(now, turn);
+        changed |= countMajority(now, turn, accused);
         if (changed) {
             chooseNeighbours();
         }
         if (steps % (2 * STEPS_PER_TURN) == 0 && !peers.isEmpty()) {
             // Every link, and every clock, is tried now and then.
-            peers.get((int) ((self + steps / (2 * STEPS_PER_TURN)) % peers.size())).doubt();
+            peers.get((int) ((self + steps / (2 * STEPS_PER_TURN)) % peers.size()))
+                    .doubt();
         }
         boolean tellAll = takeNews();
         boolean beats = turn || (peers.size() <= STEPS_PER_TURN && steps % 2 == 0);
@@ -231,6 +234,9 @@ public final class FailureDetector implements Liveness {
     /** A step that comes late means that this server was not listening, and may soon be as slow to speak. */
     private void noteStall(long sinceLastStep) {
         awake += Math.min(sinceLastStep, 2 * STEP);
+        if (sinceLastStep > SILENCE) {
+            verdicts.stalled(awake);
+        }
         if (sinceLastStep >= stall || awake - stallAwake > MEMORY) {
             stall = sinceLastStep;
             stallAwake = awake;
@@ -258,7 +264,8 @@ public final class FailureDetector implements Liveness {
 
     /** On the ring of those that are up, 1, k and k² places away in each direction, with k³ about their number. */
     private void chooseNeighbours() {
-        List<PeerWatch> ring = peers.stream().filter(peer -> peer.verdict == Verdict.UP).toList();
+        List<PeerWatch> ring =
+                peers.stream().filter(peer -> peer.verdict == Verdict.UP).toList();
         peers.forEach(peer -> peer.neighbour = peers.size() <= NEIGHBOURS);
         int next = (int) ring.stream().filter(peer -> peer.id < self).count();
         int k = Math.max(2, (int) Math.round(Math.cbrt(ring.size())));
@@ -291,7 +298,8 @@ public final class FailureDetector implements Liveness {
                 switch (verdict) {
                     case UP -> LOG.info("Server {} is up", peer.id);
                     case SUSPECTED -> LOG.info("Server {} is suspected", peer.id);
-                    case LOST -> LOG.atLevel(peer.wasUp ? Level.WARN : Level.DEBUG).log("Server {} is down", peer.id);
+                    case LOST ->
+                        LOG.atLevel(peer.wasUp ? Level.WARN : Level.DEBUG).log("Server {} is down", peer.id);
                 }
             }
         }
@@ -299,13 +307,15 @@ public final class FailureDetector implements Liveness {
     }
 
     /** Renews the lease and this server's report. Says whether it has gained or lost its majority. */
-    private boolean countMajority(long now, boolean turn) {
+    private boolean countMajority(long now, boolean turn, BitSet accused) {
         long[] ages = new long[peers.size() + 1];
         BitSet missed = new BitSet();
+        boolean alarm = false;
         for (int i = 0; i < peers.size(); i++) {
             PeerWatch peer = peers.get(i);
             ages[i] = now - peer.inTouchAt(now);
             missed.set(peer.id, peer.verdict != Verdict.UP || peer.isFading(awake));
+            alarm |= missed.get(peer.id) && !report.missed().get(peer.id) && (peer.neighbour || !accused.get(peer.id));
         }
         Arrays.sort(ages);
         long age = ages[Math.min(list.majority() - 1, peers.size())];
@@ -320,7 +330,7 @@ public final class FailureDetector implements Liveness {
         alone = enough && peers.isEmpty();
 
         boolean changed = enough != report.hasMajority();
-        boolean alarm = missed.stream().anyMatch(server -> !report.missed().get(server));
+
         var fresh = new SelfReport(enough, Math.clamp(3 * stall, SILENCE, PATIENCE), missed);
         if (!fresh.equals(report)) {
             report = fresh;

@@ -16,7 +16,7 @@ record Frame(Kind kind, Topic topic, int call, byte[] body) {
     enum Kind {
         HELLO,
         BEAT,
-        
+
         REQUEST,
         REPLY,
         FAILED,

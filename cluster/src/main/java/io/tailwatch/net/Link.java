@@ -192,8 +192,8 @@ final class Link {
 
     private void closed(boolean wasOpen) {
         connection = null;
-dialler.detector().doubt(peer.id());
-String message = "the connection to server " + peer.id() + " broke";
+        dialler.detector().doubt(peer.id());
+        String message = "the connection to server " + peer.id() + " broke";
         if (!wasOpen) {
             nextDialNanos = Math.max(nextDialNanos, System.nanoTime() + REDIAL_NANOS);
         }
@@ -203,8 +203,8 @@ String message = "the connection to server " + peer.id() + " broke";
     }
 
     private void receive(Frame frame) {
-dialler.detector().answered(peer.id());
-Call call = remove(frame.call());
+        dialler.detector().answered(peer.id());
+        Call call = remove(frame.call());
         if (call == null) {
             return;
         }
@@ -218,8 +218,10 @@ Call call = remove(frame.call());
         }
     }
 
-    private void expire(int id) { Call call = remove(id); if (call != null) {
-dialler.detector().doubt(peer.id());
+    private void expire(int id) {
+        Call call = remove(id);
+        if (call != null) {
+            dialler.detector().doubt(peer.id());
             String message =
                     "server " + peer.id() + " did not answer " + call.request().topic() + " in time";
             call.reply()

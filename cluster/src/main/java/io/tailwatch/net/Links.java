@@ -1,11 +1,10 @@
 package io.tailwatch.net;
 
-import java.util.function.Supplier;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** This server's two links to every other member. Network thread only. */
@@ -34,31 +33,45 @@ final class Links implements NoteLinks {
     private List<Member> members = List.of();
 
     /** The dialler is made after the detector, which is made after these links. */
-Links(Supplier<Link.Dialler> diallers) { this.diallers = diallers; }
+    Links(Supplier<Link.Dialler> diallers) {
+        this.diallers = diallers;
+    }
 
-@Override
-public void send(int server, byte[] note) {
- Pair pair = to(server);
- if (pair != null) { pair.urgent().note(Frame.note(Frame.Kind.BEAT, note)); }
-}
+    @Override
+    public void send(int server, byte[] note) {
+        Pair pair = to(server);
+        if (pair != null) {
+            pair.urgent().note(Frame.note(Frame.Kind.BEAT, note));
+        }
+    }
 
-@Override
-public boolean refuses(int server) { Pair pair = to(server); return pair != null && pair.urgent().refused(); }
+    @Override
+    public boolean refuses(int server) {
+        Pair pair = to(server);
+        return pair != null && pair.urgent().refused();
+    }
 
-@Override
-public boolean tryDetour(int server) {
- Pair pair = to(server);
- if (pair != null) { pair.detour().suspect(); }
- return pair != null && pair.detour().isOpen();
-}
+    @Override
+    public boolean tryDetour(int server) {
+        Pair pair = to(server);
+        if (pair != null) {
+            pair.detour().suspect();
+        }
+        return pair != null && pair.detour().isOpen();
+    }
 
-@Override
-public void redial(int server) {
- Pair pair = to(server);
- if (pair != null) { pair.urgent().reopenIfOlderThan(DetectorTimes.LEASE); pair.bulk().reopenIfOlderThan(DetectorTimes.LEASE); }
-}
+    @Override
+    public void redial(int server) {
+        Pair pair = to(server);
+        if (pair != null) {
+            pair.urgent().reopenIfOlderThan(DetectorTimes.LEASE);
+            pair.bulk().reopenIfOlderThan(DetectorTimes.LEASE);
+        }
+    }
 
-void keepOpen() { byServer.values().forEach(Pair::keepOpen); }
+    void keepOpen() {
+        byServer.values().forEach(Pair::keepOpen);
+    }
 
     @Nullable
     Pair to(int server) {
@@ -67,8 +80,8 @@ void keepOpen() { byServer.values().forEach(Pair::keepOpen); }
 
     private int anyResponsive() {
         int[] servers = byServer.entrySet().stream()
-                .filter(other ->
-                        diallers.get().detector().isUp(other.getKey()) && !other.getValue().detour().isSuspected())
+                .filter(other -> diallers.get().detector().isUp(other.getKey())
+                        && !other.getValue().detour().isSuspected())
                 .mapToInt(Map.Entry::getKey)
                 .toArray();
         return servers.length == 0
@@ -81,7 +94,7 @@ void keepOpen() { byServer.values().forEach(Pair::keepOpen); }
             return;
         }
         members = current;
-Link.Dialler dialler = diallers.get();
+        Link.Dialler dialler = diallers.get();
         List<Pair> gone = byServer.values().stream()
                 .filter(pair -> !current.contains(pair.urgent().peer()))
                 .toList();

@@ -5,14 +5,14 @@ import java.util.Optional;
 
 /** What heartbeats tell this server. Thread-safe and cheap to ask. */
 public interface Liveness {
-enum Verdict {
-/** It answers, and has a majority itself. */
-UP,
-/** It has just stopped doing so. Work goes round it, but stays its own. */
-SUSPECTED,
-/** Its work should go to the others. */
-LOST
-}
+    enum Verdict {
+        /** It answers, and has a majority itself. */
+        UP,
+        /** It has just stopped doing so. Work goes round it, but stays its own. */
+        SUSPECTED,
+        /** Its work should go to the others. */
+        LOST
+    }
 
     /** All the cluster's servers, up or not, in order of id. */
     List<Member> members();
@@ -26,14 +26,12 @@ LOST
     /** Whether that server has lately answered, and said that it has a majority itself. Also works for this one. */
     boolean isUp(int server);
 
-    default Verdict verdict(int server) { return isUp(server) ? Verdict.UP : Verdict.LOST; }
-
-/** The listener is run after any verdict has changed, this server's too. It must only hand work to a loop. */
-default void onVerdict(Runnable listener) {}
-
-/** For a server that is not up: false if only this one seems to miss it, as when one connection has stalled. */
-    default boolean isMissedByOthers(int server) { return verdict(server) == Verdict.LOST;
+    default Verdict verdict(int server) {
+        return isUp(server) ? Verdict.UP : Verdict.LOST;
     }
+
+    /** The listener is run after any verdict has changed, this server's too. It must only hand work to a loop. */
+    default void onVerdict(Runnable listener) {}
 
     /** Whether that server's machine turns connections away, as it does once the process has ended. */
     default boolean hasEnded(int server) {

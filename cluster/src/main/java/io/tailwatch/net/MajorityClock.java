@@ -1,12 +1,12 @@
 package io.tailwatch.net;
 
-import java.util.function.LongSupplier;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,13 +21,13 @@ final class MajorityClock {
     private static final int READING_ATTEMPTS = 5;
 
     private final LongSupplier nanos;
-private final InstantSource wall;
+    private final InstantSource wall;
     private volatile long offset;
     private volatile boolean known;
     private boolean warned;
 
     MajorityClock(LongSupplier nanos, InstantSource wall) {
-this.nanos = nanos;
+        this.nanos = nanos;
         this.wall = wall;
         offset = ownOffset();
     }

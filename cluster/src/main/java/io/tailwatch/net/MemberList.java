@@ -12,5 +12,4 @@ public record MemberList(long version, List<Member> members) {
     int majority() {
         return members.size() / 2 + 1;
     }
-
-    }
+}

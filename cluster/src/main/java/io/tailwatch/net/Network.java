@@ -1,7 +1,5 @@
 package io.tailwatch.net;
 
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Consumer;
 import io.tailwatch.model.BadInputException;
 import io.vertx.core.Context;
 import io.vertx.core.Promise;
@@ -20,7 +18,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +31,7 @@ public final class Network implements AutoCloseable {
     private final Member self;
     private final Handlers handlers;
     private final Hello hello;
-private final FailureDetector detector;
+    private final FailureDetector detector;
     private final NetServer server;
     private final NetClient client;
     private final Links links;
@@ -55,14 +55,21 @@ private final FailureDetector detector;
         context = loop;
         handlers = new Handlers(self.id());
         this.hello = hello;
-var memberFile = new MemberFile(dataDir, config);
-Consumer<MemberList> save = list -> {
- if (Context.isOnEventLoopThread()) { loop.executeBlocking(Executors.callable(() -> memberFile.save(list))); } else { memberFile.save(list); }
-};
-links = new Links(this::dialler);
-detector = new FailureDetector(new FailureDetector.Setup(self.id(), !config.schedule().manual(), memberFile.load(), save, links),
-  System::nanoTime, wall, ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE));
-// Vert.x would look a name up again at every dial, on the network thread.
+        var memberFile = new MemberFile(dataDir, config);
+        Consumer<MemberList> save = list -> {
+            if (Context.isOnEventLoopThread()) {
+                loop.executeBlocking(Executors.callable(() -> memberFile.save(list)));
+            } else {
+                memberFile.save(list);
+            }
+        };
+        links = new Links(this::dialler);
+        detector = new FailureDetector(
+                new FailureDetector.Setup(self.id(), !config.schedule().manual(), memberFile.load(), save, links),
+                System::nanoTime,
+                wall,
+                ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE));
+        // Vert.x would look a name up again at every dial, on the network thread.
         InetAddress own = ListenAddress.resolve(self.host());
         server = vertx.createNetServer(SocketOptions.listening(own, self.peerPort(), keys));
         client = vertx.createNetClient(SocketOptions.dialling(own, keys));
@@ -146,21 +153,23 @@ detector = new FailureDetector(new FailureDetector.Setup(self.id(), !config.sche
                 .listen()
                 .map(_ -> {
                     step();
-stepTimer = vertx.setPeriodic(DetectorTimes.STEP / DetectorTimes.MILLI, _ -> step());
-return stepTimer;
+                    stepTimer = vertx.setPeriodic(DetectorTimes.STEP / DetectorTimes.MILLI, _ -> step());
+                    return stepTimer;
                 });
     }
 
     private void step() {
-links.follow(detector.members());
-links.keepOpen();
-detector.step();
-deadlines.check();
-}
+        links.follow(detector.members());
+        links.keepOpen();
+        detector.step();
+        deadlines.check();
+    }
 
-private Link.Dialler dialler() { return new Link.Dialler(vertx, client, hello, detector, deadlines); }
+    private Link.Dialler dialler() {
+        return new Link.Dialler(vertx, client, hello, detector, deadlines);
+    }
 
-private void await(Supplier<io.vertx.core.Future<?>> action) {
+    private void await(Supplier<io.vertx.core.Future<?>> action) {
         Promise<Void> started = Promise.promise();
         var done = started.future().compose(_ -> action.get());
         context.runOnContext(_ -> started.complete());
@@ -193,8 +202,11 @@ private void await(Supplier<io.vertx.core.Future<?>> action) {
         public void suspect(int server) {
             try {
                 context.runOnContext(_ -> {
-                    if (detector.isUp(server)) { detector.doubt(server); links.tryDetour(server); }
-});
+                    if (detector.isUp(server)) {
+                        detector.doubt(server);
+                        links.tryDetour(server);
+                    }
+                });
             } catch (RejectedExecutionException _) {
                 // The network thread has ended, and with it every call.
             }

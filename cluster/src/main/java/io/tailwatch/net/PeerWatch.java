@@ -25,7 +25,7 @@ final class PeerWatch {
     boolean wasUp;
 
     private byte[] reportBytes = {};
-private @Nullable Beat latest;
+    private @Nullable Beat latest;
     private PeerClock clock = new PeerClock(0);
     private long received;
     private long newsCount;
@@ -35,8 +35,8 @@ private @Nullable Beat latest;
     private boolean asking;
     private boolean doubted;
     private boolean accused;
-private long askedAwake;
-private long heardAwake;
+    private long askedAwake;
+    private long heardAwake;
     private long echoedAwake;
 
     PeerWatch(int id, long now) {
@@ -45,11 +45,14 @@ private long heardAwake;
     }
 
     @SuppressWarnings("ReferenceEquality")
-void takeReport(byte[] announced) {
- if (announced != reportBytes) { reportBytes = announced; report = announced.length == 0 ? SelfReport.NONE : SelfReport.read(announced); }
-}
+    void takeReport(byte[] announced) {
+        if (announced != reportBytes) {
+            reportBytes = announced;
+            report = announced.length == 0 ? SelfReport.NONE : SelfReport.read(announced);
+        }
+    }
 
-boolean isOfRun(long run) {
+    boolean isOfRun(long run) {
         return latest != null && latest.run() == run;
     }
 
@@ -94,8 +97,10 @@ boolean isOfRun(long run) {
         boolean overdue = now - inTouchAt(now) > LEASE - 2 * ASKING;
         asking = neighbour || accused || doubted || overdue || verdict != Verdict.UP;
         this.accused = accused;
-if (asking && !before) { askedAwake = awake; }
-return asking && !before;
+        if (asking && !before) {
+            askedAwake = awake;
+        }
+        return asking && !before;
     }
 
     boolean isAsked() {
@@ -115,14 +120,17 @@ return asking && !before;
 
     /** Longer than a lost packet stalls a connection for. */
     boolean isCutOff(long awake) {
-        return deafness(awake) > LEASE + report.allowedSilence() - SILENCE; }
+        return deafness(awake) > LEASE + report.allowedSilence() - SILENCE;
+    }
 
-/** An accuser has already waited for all but the last of the allowed silence. */
-private long silence(long awake) {
- return asking ? awake - Math.max(heardAwake, askedAwake - (accused ? report.allowedSilence() - ASKING : 0)) : 0;
-}
+    /** An accuser has already waited for all but the last of the allowed silence. */
+    private long silence(long awake) {
+        return asking ? awake - Math.max(heardAwake, askedAwake - (accused ? report.allowedSilence() - ASKING : 0)) : 0;
+    }
 
-private long deafness(long awake) { return asking ? awake - Math.max(echoedAwake, askedAwake) : 0; }
+    private long deafness(long awake) {
+        return asking ? awake - Math.max(echoedAwake, askedAwake) : 0;
+    }
 
     /** When it was last known to be in touch with this server: directly or, while it is up, by way of others. */
     long inTouchAt(long now) {
@@ -133,7 +141,8 @@ private long deafness(long awake) { return asking ? awake - Math.max(echoedAwake
     /** That peer's word that this one was in touch at a time on its clock. Old beats read after a pause give old times. */
     void relayed(PeerWatch by, long itsTime) {
         if (by.echoed) {
-            long at = by.roundTripStart + Math.min(0, itsTime - by.clock.bounds().high() - by.roundTripStart);
+            long at =
+                    by.roundTripStart + Math.min(0, itsTime - by.clock.bounds().high() - by.roundTripStart);
             relayedAt = at - relayedAt > 0 ? at : relayedAt;
         }
     }

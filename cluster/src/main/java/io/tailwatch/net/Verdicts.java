@@ -19,6 +19,11 @@ final class Verdicts {
         this.links = links;
     }
 
+    /** This server has stalled, which is a sign of overload too. */
+    void stalled(long awake) {
+        troubleAwake = awake;
+    }
+
     Verdict next(PeerWatch peer, List<PeerWatch> peers, boolean hasMajority, long awake) {
         peer.ended = links.refuses(peer.id);
         boolean detoured = peer.verdict == Verdict.UP && peer.isFading(awake) && links.tryDetour(peer.id);
@@ -43,10 +48,12 @@ final class Verdicts {
             peer.wasUp = false;
             return Verdict.SUSPECTED;
         }
-        if (peer.wasUp && peers.stream().anyMatch(other -> other.id != peer.id && other.wasUp && other.verdict == Verdict.SUSPECTED)) {
- troubleAwake = awake;
-}
-if (awake - peer.upAwake > PATIENCE || failedAlone(peer, peers, awake)) {
+        if (peer.wasUp
+                && peers.stream()
+                        .anyMatch(other -> other.id != peer.id && other.wasUp && other.verdict == Verdict.SUSPECTED)) {
+            troubleAwake = awake;
+        }
+        if (awake - peer.upAwake > PATIENCE || failedAlone(peer, peers, awake)) {
             troubleAwake = peer.wasUp ? awake : troubleAwake;
             return Verdict.LOST;
         }
@@ -60,7 +67,9 @@ if (awake - peer.upAwake > PATIENCE || failedAlone(peer, peers, awake)) {
     private boolean failedAlone(PeerWatch peer, List<PeerWatch> peers, long awake) {
         return peer.wasUp
                 && awake - troubleAwake >= MEMORY
-                && peers.stream().noneMatch(other -> other.id != peer.id && other.verdict != Verdict.LOST && other.isFading(awake))
+                && peers.stream()
+                        .noneMatch(
+                                other -> other.id != peer.id && other.verdict != Verdict.LOST && other.isFading(awake))
                 && missers(peer, peers) > 0;
     }
 
@@ -85,7 +94,8 @@ if (awake - peer.upAwake > PATIENCE || failedAlone(peer, peers, awake)) {
 
     private static long missers(PeerWatch peer, List<PeerWatch> peers) {
         return peers.stream()
-                .filter(other -> other.verdict == Verdict.UP && other.report.missed().get(peer.id))
+                .filter(other ->
+                        other.verdict == Verdict.UP && other.report.missed().get(peer.id))
                 .count();
     }
 }

@@ -6,9 +6,9 @@ import io.tailwatch.net.Liveness.Verdict;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
 
 /** All times are simulated. */
 @ParameterizedClass
@@ -32,7 +32,8 @@ class FailureDetectorTest {
             cluster.time.advance(Duration.ofSeconds(1));
             assertThat(cluster.all)
                     .allMatch(detector -> IntStream.range(0, servers)
-                            .allMatch(id -> Arrays.equals(value, detector.announced(id, "tick").orElse(null))));
+                            .allMatch(id -> Arrays.equals(
+                                    value, detector.announced(id, "tick").orElse(null))));
         }
         assertThat((cluster.notes - before) / 5 / servers).isLessThanOrEqualTo(80);
         assertThat(cluster.suspected).isEmpty();
@@ -41,15 +42,16 @@ class FailureDetectorTest {
     @Test
     void anAnnouncementReachesEveryoneAtTheNextStep() {
         cluster.all.get(1).announce("leads", new byte[] {1});
-        assertThat(cluster.millisUntil(() ->
-                        cluster.all.stream().allMatch(all -> all.announced(1, "leads").isPresent())))
+        assertThat(cluster.millisUntil(() -> cluster.all.stream()
+                        .allMatch(all -> all.announced(1, "leads").isPresent())))
                 .isLessThanOrEqualTo(30);
     }
 
     @Test
     void onePausedServerIsLostEverywhereWithinTheTickAndBlamesNobody() {
         cluster.pause(1, 5_000);
-        assertThat(cluster.millisUntil(() -> cluster.othersSay(Verdict.LOST, 1))).isBetween(250L, 450L);
+        assertThat(cluster.millisUntil(() -> cluster.othersSay(Verdict.LOST, 1)))
+                .isBetween(250L, 450L);
         cluster.millisUntil(() -> cluster.time.nanos() > cluster.pausedUntil[1]);
         assertThat(cluster.millisUntil(cluster::allUp)).isLessThan(500);
         assertThat(cluster.lost).containsExactly(1);
@@ -61,7 +63,8 @@ class FailureDetectorTest {
         for (int server = 0; server < 2; server++) {
             int ended = server;
             cluster.ended.add(ended);
-            assertThat(cluster.millisUntil(() -> cluster.othersSay(Verdict.LOST, ended))).isLessThanOrEqualTo(30);
+            assertThat(cluster.millisUntil(() -> cluster.othersSay(Verdict.LOST, ended)))
+                    .isLessThanOrEqualTo(30);
         }
     }
 
@@ -70,10 +73,12 @@ class FailureDetectorTest {
         cluster.pause(1, 1_000);
         cluster.time.advance(Duration.ofSeconds(2));
         cluster.pause(2, 4_000);
-        assertThat(cluster.millisUntil(() -> cluster.othersSay(Verdict.LOST, 2))).isBetween(1_500L, 2_100L);
+        assertThat(cluster.millisUntil(() -> cluster.othersSay(Verdict.LOST, 2)))
+                .isBetween(1_500L, 2_100L);
         cluster.time.advance(Duration.ofSeconds(15));
         cluster.pause(0, 4_000);
-        assertThat(cluster.millisUntil(() -> cluster.othersSay(Verdict.LOST, 0))).isLessThanOrEqualTo(450);
+        assertThat(cluster.millisUntil(() -> cluster.othersSay(Verdict.LOST, 0)))
+                .isLessThanOrEqualTo(450);
     }
 
     @Test
@@ -91,7 +96,10 @@ class FailureDetectorTest {
     void serversThatStallMoreAndMoreAreNeverSuspected() {
         for (int longest = 100; longest < 1_500; longest += longest / 4) {
             for (int server = 0; server < servers; server++) {
-                cluster.pause(server, cluster.random.nextInt(Math.min(longest, 700) * 2 / 3, Math.min(longest, 700)) * (server % 3 == 0 ? 1 : 0));
+                cluster.pause(
+                        server,
+                        cluster.random.nextInt(Math.min(longest, 700) * 2 / 3, Math.min(longest, 700))
+                                * (server % 3 == 0 ? 1 : 0));
             }
             cluster.time.advance(Duration.ofMillis(1_500));
         }
@@ -122,7 +130,8 @@ class FailureDetectorTest {
         cluster.all.get(far).doubt(0);
         cluster.time.advance(Duration.ofSeconds(1));
         assertThat(cluster.lost).isEmpty();
-        assertThat(cluster.millisUntil(() -> cluster.othersSay(Verdict.LOST, far))).isLessThan(4_000);
+        assertThat(cluster.millisUntil(() -> cluster.othersSay(Verdict.LOST, far)))
+                .isLessThan(4_000);
         cluster.time.advance(Duration.ofSeconds(5));
         assertThat(cluster.all).filteredOn(Liveness::hasMajority).hasSize(servers - 1);
         assertThat(cluster.all.get(1).isUp(0)).isTrue();

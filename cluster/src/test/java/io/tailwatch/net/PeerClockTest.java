@@ -29,7 +29,11 @@ class PeerClockTest {
     void anEchoOfAnEarlierRunIsNoRoundTrip() {
         var peer = new PeerWatch(1, 0);
         byte[] none = {};
-        peer.hear(new Beat(9, 0, none, 5, 0, OptionalLong.empty(), true, new Beat.Echo(2, 1, 2, 0), none, 0, none), 1, 6, 6);
+        peer.hear(
+                new Beat(9, 0, none, 5, 0, OptionalLong.empty(), true, new Beat.Echo(2, 1, 2, 0), none, 0, none),
+                1,
+                6,
+                6);
 
         assertThat(6 - peer.inTouchAt(6)).isEqualTo(DetectorTimes.LEASE);
         assertThat(peer.isSilent(6)).isTrue();

@@ -38,7 +38,10 @@ final class SteppedDetectors {
         loop = time.newLoop("all");
         pausedUntil = new long[servers];
         var members = new MemberList(
-                0, IntStream.range(0, servers).mapToObj(id -> new Member(id, "", 0, 0)).toList());
+                0,
+                IntStream.range(0, servers)
+                        .mapToObj(id -> new Member(id, "", 0, 0))
+                        .toList());
         for (int id = 0; id < servers; id++) {
             int self = id;
             long offset = random.nextLong();
@@ -72,7 +75,8 @@ final class SteppedDetectors {
 
     boolean othersSay(Verdict verdict, int server) {
         return IntStream.range(0, all.size())
-                .allMatch(id -> id == server || ended.contains(id) || all.get(id).verdict(server) == verdict);
+                .allMatch(
+                        id -> id == server || ended.contains(id) || all.get(id).verdict(server) == verdict);
     }
 
     boolean allUp() {

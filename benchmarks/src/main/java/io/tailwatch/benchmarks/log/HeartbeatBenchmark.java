@@ -83,7 +83,7 @@ public final class HeartbeatBenchmark implements Callable<Integer> {
         var millis = new ArrayList<Long>();
         for (int convinced : new int[] {1, others.size() / 2, others.size()}) {
             while (others.stream()
-                            .filter(view -> !view.isUp(server) && view.isMissedByOthers(server))
+                            .filter(view -> view.verdict(server) == Liveness.Verdict.LOST)
                             .count()
                     < convinced) {
                 Thread.sleep(1);

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Decides when there is a new region map: at once when a server is lost, and a little ahead for any other change. */
 final class MapPlanner {
@@ -41,7 +42,7 @@ final class MapPlanner {
     private final MapMaker maker;
     private final Window window;
     private final Clocking clock;
-    private final Losses losses;
+
     private final Map<Integer, RegionReport> reports = new TreeMap<>();
     private final Map<Integer, Long> upSinceNanos = new HashMap<>();
     private long balancedTick = Long.MIN_VALUE;
@@ -53,7 +54,6 @@ final class MapPlanner {
         this.maker = maker;
         this.window = window;
         this.clock = clock;
-        losses = new Losses(liveness::hasEnded);
     }
 
     void report(int server, byte[] report) {
@@ -79,9 +79,13 @@ final class MapPlanner {
         long tick = clock.loadedTick(layout);
         MapPlan settled = layout.planFor(MapPlan.REHEARSAL - 1).orElseThrow();
         Set<Integer> silent = silentRegions(layout, tick);
-        if (losses.confirms(silent, liveness::isMissedByOthers, nowNanos)) {
+        if (silent.stream().anyMatch(this::isLost)) {
+            int[] staying = IntStream.concat(Arrays.stream(up), silent.stream().mapToInt(server -> server))
+                    .filter(server -> !isLost(server))
+                    .sorted()
+                    .toArray();
             Map<Integer, RegionReport> known = new TreeMap<>(reports);
-            return Optional.of(() -> plan(layout, tick, maker.recover(settled.map(), known, up), true));
+            return Optional.of(() -> plan(layout, tick, maker.recover(settled.map(), known, staying), true));
         }
         if (!silent.isEmpty()) {
             return Optional.empty();
@@ -109,6 +113,10 @@ final class MapPlanner {
     private static Optional<Command.Plan> plan(Layout layout, long fromTick, RegionMap map, boolean recovery) {
         long number = layout.latestPlan().map(plan -> plan.map().number()).orElse(0L) + 1;
         return Optional.of(new Command.Plan(new MapPlan(fromTick, map.renumbered(number)), recovery));
+    }
+
+    private boolean isLost(int server) {
+        return liveness.verdict(server) == Liveness.Verdict.LOST;
     }
 
     private Set<Integer> silentRegions(Layout layout, long tick) {
