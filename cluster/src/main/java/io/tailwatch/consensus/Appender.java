@@ -126,7 +126,11 @@ final class Appender extends LogAppenderBase {
             return snapshot();
         }
         List<LogEntryProto> batch = probing ? List.of() : batch(next);
-        var request = getLeaderState().newAppendEntriesRequestProto(getFollower(), batch, previous, getCallId());
+        // Ratis would cap the commit index at the batch's end, which hides from a follower that it is behind.
+        var request =
+                getLeaderState().newAppendEntriesRequestProto(getFollower(), batch, previous, getCallId()).toBuilder()
+                        .setLeaderCommit(getRaftLog().getLastCommittedIndex())
+                        .build();
         long startedAt = LocalServer.millis();
         byte[] bytes = await(messenger.send(follower, Messenger.Kind.APPEND, group, request));
         if (bytes.length == 0) {
@@ -142,7 +146,7 @@ final class Appender extends LogAppenderBase {
             return false;
         }
         if (reply.proto().getResult() == AppendResult.SUCCESS) {
-            toldCommitted = request.getLeaderCommit();
+            toldCommitted = Math.min(request.getLeaderCommit(), previous.getIndex() + batch.size());
             matched(previous.getIndex() + batch.size());
             noteProgress(reply.usable());
             if (getLeaderState().isFollowerBootstrapping(getFollower())) {

@@ -34,7 +34,7 @@ import org.slf4j.event.Level;
  * suspects nobody that it has not asked itself. {@link Liveness} is for any thread, and all else for the detector's loop.
  */
 public final class FailureDetector implements Liveness {
-    /** @param save keeps a newer list of members for the next start */
+    /** {@code save} keeps a newer list of members for the next start. */
     public record Setup(int self, boolean needsTime, MemberList members, Consumer<MemberList> save, NoteLinks links) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
