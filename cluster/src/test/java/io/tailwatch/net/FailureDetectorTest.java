@@ -95,11 +95,9 @@ class FailureDetectorTest {
     @Test
     void serversThatStallMoreAndMoreAreNeverSuspected() {
         for (int longest = 100; longest < 1_500; longest += longest / 4) {
-            for (int server = 0; server < servers; server++) {
-                cluster.pause(
-                        server,
-                        cluster.random.nextInt(Math.min(longest, 700) * 2 / 3, Math.min(longest, 700))
-                                * (server % 3 == 0 ? 1 : 0));
+            long most = Math.min(longest, 700);
+            for (int server = 0; server < servers; server += 3) {
+                cluster.pause(server, cluster.random.nextLong(most * 2 / 3, most));
             }
             cluster.time.advance(Duration.ofMillis(1_500));
         }
