@@ -13,8 +13,8 @@ import java.util.List;
  * @param published the newest tick whose results the leader knows to be computed, or -1
  */
 record Entry(long sealThrough, long published, List<PackedPositions> batches) {
-    /** Of entries and of checkpoints. */
-    static final int FORMAT = 1;
+    /** Of entries and of checkpoints. Format 1 is the same without {@link NumberedPositions}. */
+    static final int FORMAT = 2;
 
     /** Reads to the array's end. The batches are views of it. */
     static Entry read(ByteReader in) {
@@ -30,8 +30,9 @@ record Entry(long sealThrough, long published, List<PackedPositions> batches) {
 
     static void checkFormat(ByteReader in) {
         long format = in.unsigned();
-        if (format != FORMAT) {
-            throw new BadInputException("The position log has format " + format + "; this release reads " + FORMAT);
+        if (format < 1 || format > FORMAT) {
+            throw new BadInputException(
+                    "The position log has format " + format + "; this release reads 1 to " + FORMAT);
         }
     }
 

@@ -76,6 +76,11 @@ record PackedPositions(long tick, int count, byte[] source, int from, int length
     }
 
     void unpack(long[] vehicles, long[] points) {
+        unpackPoints(unpackVehicles(vehicles), points);
+    }
+
+    /** Returns the reader, at the points. */
+    ByteReader unpackVehicles(long[] vehicles) {
         var in = new ByteReader(source, from);
         boolean rising = in.unsigned() == 1;
         long vehicle = rising ? in.unsigned() : 0;
@@ -84,6 +89,10 @@ record PackedPositions(long tick, int count, byte[] source, int from, int length
             vehicle += vehicles[i];
             vehicles[i] = vehicle;
         }
+        return in;
+    }
+
+    void unpackPoints(ByteReader in, long[] points) {
         long[] edges = Workspace.ofThisThread(count).values;
         BitColumn.read(in, edges, count);
         BitColumn.read(in, points, count);

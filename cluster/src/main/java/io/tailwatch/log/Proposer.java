@@ -194,7 +194,9 @@ final class Proposer {
                 CompletableFuture<Verdict> verdict = isSealed
                         ? CompletableFuture.supplyAsync(() -> admitted.storeIn(machine.table()), lookups)
                                 .whenCompleteAsync((_, _) -> {}, loop)
-                        : addToEntry(admitted, closed);
+                        : addToEntry(
+                                admitted.tick() > Math.max(closed, sealed) ? machine.shorten(admitted) : admitted,
+                                closed);
                 int bytes = admitted.bytes();
                 bytesInFlight += bytes;
                 return verdict.handle((decided, failure) -> {

@@ -7,6 +7,7 @@ import io.tailwatch.net.ClusterConfig;
 import io.tailwatch.paths.PathServer;
 import io.tailwatch.paths.PositionTable;
 import io.tailwatch.paths.Scratch;
+import io.tailwatch.paths.TickSpans;
 import io.tailwatch.paths.Window;
 import io.tailwatch.roads.distance.Plane;
 import io.tailwatch.runtime.Platform;
@@ -24,8 +25,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /**
- * One replica of a shard. Its checkpoint holds no positions: it marks the log just before the first entry of any tick
- * that is still kept, and the entries after the mark rebuild the table.
+ * One replica of a shard. Its checkpoint holds no positions: it marks the log just before the first entry of any span
+ * of ticks that is still kept, and the entries after the mark rebuild the table.
  */
 final class ShardMachine implements Machine {
     /** A place in the log, and how far the shard was sealed there. */
@@ -52,7 +53,7 @@ final class ShardMachine implements Machine {
 
     private final Retention retention;
     private final Runnable onSeal;
-    private final NavigableMap<Long, Mark> markOfTick = new TreeMap<>();
+    private final NavigableMap<Long, Mark> markOfSpan = new TreeMap<>();
     private final List<Stray> strays = new ArrayList<>();
     private final AtomicLong strayBytes = new AtomicLong();
     /** The entry being applied lies at its end. */
@@ -95,8 +96,9 @@ final class ShardMachine implements Machine {
         return table.vehicleCount();
     }
 
-    boolean knows(long vehicle) {
-        return table.knows(vehicle);
+    /** A batch as this replica, which leads, should log it. */
+    PackedPositions shorten(PackedPositions batch) {
+        return NumberedPositions.shorten(batch, table);
     }
 
     /** Takes no lock. */
@@ -134,10 +136,10 @@ final class ShardMachine implements Machine {
         for (PackedPositions batch : entry.batches()) {
             if (batch.tick() - STRAY_TICKS > table.sealed()) {
                 keepStray(new Stray(index, batch.copy()));
-            } else if (batch.tick() > table.sealed() && batch.tick() >= retention.keepFrom()) {
-                markOfTick.putIfAbsent(batch.tick(), before);
+            } else if (batch.tick() > table.sealed() && batch.tick() >= TickSpans.startOf(retention.keepFrom())) {
+                markOfSpan.putIfAbsent(TickSpans.startOf(batch.tick()), before);
             }
-            verdicts.add(batch.storeIn(table));
+            verdicts.add(NumberedPositions.store(batch, table));
         }
         applied = index;
         return Verdict.writeAll(verdicts);
@@ -145,7 +147,7 @@ final class ShardMachine implements Machine {
 
     @Override
     public Optional<Checkpoint> checkpoint() {
-        Mark mark = markOfTick.values().stream()
+        Mark mark = markOfSpan.values().stream()
                 .min(Comparator.comparingLong(Mark::index))
                 .orElse(new Mark(applied, table.sealed()));
         if (mark.index() < 0) {
@@ -204,7 +206,7 @@ final class ShardMachine implements Machine {
         long keepFrom = retention.keepFrom();
         if (keepFrom > table.retainedFrom()) {
             table.dropBefore(keepFrom);
-            markOfTick.headMap(keepFrom).clear();
+            markOfSpan.headMap(TickSpans.startOf(keepFrom)).clear();
             strays.removeIf(stray -> stray.batch().tick() < keepFrom);
             strayBytes.set(
                     strays.stream().mapToLong(stray -> stray.batch().bytes()).sum());

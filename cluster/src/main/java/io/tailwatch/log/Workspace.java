@@ -9,12 +9,14 @@ final class Workspace {
     private static final ThreadLocal<Workspace> KEPT = ThreadLocal.withInitial(() -> new Workspace(0));
 
     final long[] vehicles;
+    final long[] numbers;
     final long[] points;
     final long[] values;
     final byte[] bytes;
 
     private Workspace(int positions) {
         vehicles = new long[positions];
+        numbers = new long[positions];
         points = new long[positions];
         values = new long[positions];
         bytes = new byte[Long.BYTES * (positions + 1)];

@@ -65,6 +65,7 @@ class PackedPositionsTest {
             assertThat(pointsBack).isEqualTo(points);
             packed.add(PackedPositions.pack(1_800_000_001L + batch, vehicles[batch], points, 3));
         }
+        stored[0] = Entry.FORMAT;
         assertThat(new Entry(1_800_000_000L, -1, packed).write()).isEqualTo(stored);
     }
 

@@ -39,9 +39,6 @@ public final class PositionTable {
 
     private static final byte ACCEPTED = Outcome.ACCEPTED.code();
 
-    /** Slots are freed by spans of 16 ticks, so that finding the unused ones reads few sets, and no column. */
-    private static final int SPAN_BITS = 4;
-
     /** A draft is amended as soon as its tick is sealed. A region that is later than this reads all its paths again. */
     private static final int AMENDABLE_TICKS = 3;
 
@@ -52,6 +49,9 @@ public final class PositionTable {
     private final TreeMap<Long, OpenTick> open = new TreeMap<>();
     private final TreeMap<Long, OpenTick> amendable = new TreeMap<>();
     private final TreeMap<Long, Column> columns = new TreeMap<>();
+    private final TreeMap<Long, Numbering> numberings = new TreeMap<>();
+
+    /** The slots in use by each span's columns, so that finding the unused ones reads few sets, and no column. */
     private final TreeMap<Long, BitSet> slotsBySpan = new TreeMap<>();
 
     /** The tick after the sealed one as its first reader found it, so that all readers get the same. */
@@ -71,6 +71,7 @@ public final class PositionTable {
     private volatile long offloadedThrough = -1;
     private volatile long retainedFrom;
     private volatile int vehicleCount;
+    private volatile long slotBytes;
     private final AtomicLong columnHeapBytes = new AtomicLong();
     private final AtomicLong scratchBytes = new AtomicLong();
     private final AtomicLong otherBytes = new AtomicLong();
@@ -92,7 +93,12 @@ public final class PositionTable {
     public synchronized void store(long tick, long[] vehicles, long[] points, int count, byte[] outcomes) {
         findSlots(vehicles, count);
         if (tick > sealed && tick >= retainedFrom && !closed) {
-            storeOpen(tick, vehicles, points, count, outcomes);
+            for (int i = 0; i < count; i++) {
+                if (batchSlots[i] == VehicleSlots.ABSENT && (vehicles[i] | points[i]) >= 0) {
+                    batchSlots[i] = slots.findOrAdd(vehicles[i]);
+                }
+            }
+            storeOpen(tick, points, count, outcomes);
             return;
         }
         Column column = columns.getOrDefault(tick, Column.EMPTY);
@@ -108,6 +114,38 @@ public final class PositionTable {
         }
     }
 
+    /**
+     * The first {@code count} vehicles of a batch as a leader should log them, in the given arrays. Null, with nothing
+     * changed, unless the tick is open and closes soon.
+     */
+    public synchronized @Nullable NumberedVehicles number(long tick, long[] vehicles, int count, long[] numbers) {
+        if (closed || !TickSpans.isSoonAfter(sealed, tick)) {
+            return null;
+        }
+        findSlots(vehicles, count);
+        return numberingOf(tick).shorten(vehicles, batchSlots, count, numbers);
+    }
+
+    /**
+     * Stores a numbered batch, in its place in the log. If a seal has overtaken it, nothing is stored or told: its
+     * numbers may be forgotten, and sending it again gives the outcomes.
+     */
+    public synchronized void store(long tick, NumberedVehicles vehicles, long[] points, byte[] outcomes) {
+        int count = vehicles.count();
+        Arrays.fill(
+                outcomes, 0, count, (closed || tick >= retainedFrom ? Outcome.UNAVAILABLE : Outcome.EXPIRED).code());
+        // A restored table replays only parts of the spans that have wholly expired. In the span where expiry ends, the
+        // expired ticks still give numbers.
+        if (closed || tick <= sealed || tick < TickSpans.startOf(retainedFrom)) {
+            return;
+        }
+        makeRoomForBatch(count);
+        numberingOf(tick).resolve(vehicles, slots, batchSlots);
+        if (tick >= retainedFrom) {
+            storeOpen(tick, points, count, outcomes);
+        }
+    }
+
     /** Closes every tick up to this one. */
     public synchronized void seal(long throughTick) {
         if (throughTick <= sealed) {
@@ -119,13 +157,14 @@ public final class PositionTable {
             Column column = drafted ? Objects.requireNonNull(draft) : positions.pack();
             columns.put(tick, column);
             count(column, 1);
-            positions.addSlotsTo(slotsBySpan.computeIfAbsent(tick >> SPAN_BITS, _ -> new BitSet()));
+            positions.addSlotsTo(slotsBySpan.computeIfAbsent(TickSpans.startOf(tick), _ -> new BitSet()));
             positions.releasePoints();
         });
         amendable.putAll(closing);
         closing.clear();
         release(amendable.headMap(throughTick - AMENDABLE_TICKS, true));
         spares.trim(slots.size());
+        numberings.headMap(TickSpans.startOf(throughTick + 1)).clear();
         draft = null;
         sealed = throughTick;
         measure();
@@ -165,7 +204,7 @@ public final class PositionTable {
 
     /** Takes no lock. */
     public long heapBytes() {
-        return columnHeapBytes.get() + otherBytes.get();
+        return columnHeapBytes.get() + otherBytes.get() + slotBytes;
     }
 
     /** Takes no lock. */
@@ -178,28 +217,10 @@ public final class PositionTable {
         return vehicleCount;
     }
 
-    /** Whether the vehicle is among those that {@link #vehicleCount} counts. */
-    public synchronized boolean knows(long vehicle) {
-        return slots.find(vehicle) != VehicleSlots.ABSENT;
-    }
-
     /** How many positions a tick has so far. */
     public synchronized int positionCount(long tick) {
         OpenTick positions = open.get(tick);
         return positions == null ? columns.getOrDefault(tick, Column.EMPTY).size() : positions.size();
-    }
-
-    /** Whether each of the first {@code count} vehicles' positions would be a {@link Novelty#NEXT_POSITION}. */
-    public synchronized boolean areNextPositions(long tick, long[] vehicles, int count) {
-        findSlots(vehicles, count);
-        OpenTick positions = open.get(tick);
-        Column column = columns.getOrDefault(tick, Column.EMPTY);
-        for (int i = 0; i < count; i++) {
-            if (novelty(batchSlots[i], positions, column) != Novelty.NEXT_POSITION) {
-                return false;
-            }
-        }
-        return true;
     }
 
     /** What positions of these vehicles for this tick would be to the table. */
@@ -298,26 +319,35 @@ public final class PositionTable {
         return order.slotsAfter(drafted.positions());
     }
 
+    private Numbering numberingOf(long tick) {
+        return numberings.computeIfAbsent(TickSpans.startOf(tick), _ -> new Numbering(slots.limit()));
+    }
+
     private void findSlots(long[] vehicles, int count) {
-        if (batchSlots.length < count) {
-            batchSlots = new int[count];
-        }
+        makeRoomForBatch(count);
         slots.findAll(vehicles, count, batchSlots);
     }
 
-    private void storeOpen(long tick, long[] vehicles, long[] points, int count, byte[] outcomes) {
-        OpenTick positions = open.computeIfAbsent(tick, _ -> new OpenTick(spares));
-        long before = positions.bytes() + spares.bytes() + slots.bytes();
-        for (int i = 0; i < count; i++) {
-            if ((vehicles[i] | points[i]) < 0) {
-                outcomes[i] = Outcome.INVALID.code();
-                continue;
-            }
-            int slot = batchSlots[i] == VehicleSlots.ABSENT ? slots.findOrAdd(vehicles[i]) : batchSlots[i];
-            outcomes[i] = positions.claim(slot, points[i]) ? ACCEPTED : repeat(positions.point(slot), points[i]);
+    private void makeRoomForBatch(int count) {
+        if (batchSlots.length < count) {
+            batchSlots = new int[count];
         }
-        otherBytes.addAndGet(positions.bytes() + spares.bytes() + slots.bytes() - before);
-        vehicleCount = slots.size();
+    }
+
+    /** The batch's slots must have been found. A position whose slot is absent is invalid. */
+    private void storeOpen(long tick, long[] points, int count, byte[] outcomes) {
+        OpenTick positions = open.computeIfAbsent(tick, _ -> new OpenTick(spares));
+        long before = positions.bytes() + spares.bytes();
+        for (int i = 0; i < count; i++) {
+            int slot = batchSlots[i];
+            if ((slot | points[i]) < 0) {
+                outcomes[i] = Outcome.INVALID.code();
+            } else {
+                outcomes[i] = positions.claim(slot, points[i]) ? ACCEPTED : repeat(positions.point(slot), points[i]);
+            }
+        }
+        otherBytes.addAndGet(positions.bytes() + spares.bytes() - before);
+        measureSlots();
     }
 
     private static byte repeat(long stored, long offered) {
@@ -363,7 +393,7 @@ public final class PositionTable {
             lastRead = new Column[0];
         }
         Map<Long, BitSet> spans =
-                slotsBySpan.headMap(columns.isEmpty() ? Long.MAX_VALUE : columns.firstKey() >> SPAN_BITS);
+                slotsBySpan.headMap(columns.isEmpty() ? Long.MAX_VALUE : TickSpans.startOf(columns.firstKey()));
         Map<Long, OpenTick> neverSealed = open.headMap(keepFrom);
         if (!spans.isEmpty() || !neverSealed.isEmpty()) {
             spans.clear();
@@ -371,8 +401,8 @@ public final class PositionTable {
             BitSet used = new BitSet(slots.limit());
             slotsBySpan.values().forEach(used::or);
             open.values().forEach(positions -> positions.addSlotsTo(used));
+            numberings.values().forEach(numbering -> numbering.addSlotsTo(used));
             slots.keepOnly(used);
-            vehicleCount = slots.size();
         }
         measure();
     }
@@ -383,13 +413,21 @@ public final class PositionTable {
     }
 
     private void measure() {
-        long bytes = slots.bytes() + spares.bytes() + (long) slotsBySpan.size() * slots.limit() / Byte.SIZE;
+        long bytes = numberings.values().stream().mapToLong(Numbering::bytes).sum()
+                + spares.bytes()
+                + (long) slotsBySpan.size() * slots.limit() / Byte.SIZE;
         for (var ticks : List.of(open, amendable)) {
             for (OpenTick positions : ticks.values()) {
                 bytes += positions.bytes();
             }
         }
         otherBytes.set(bytes);
+        measureSlots();
+    }
+
+    private void measureSlots() {
+        vehicleCount = slots.size();
+        slotBytes = slots.bytes();
     }
 
     private void count(Column column, int sign) {

@@ -5,6 +5,7 @@ import io.tailwatch.benchmarks.store.Arrivals.Part;
 import io.tailwatch.log.ScratchFiles;
 import io.tailwatch.partition.Balancer;
 import io.tailwatch.paths.Holding;
+import io.tailwatch.paths.NumberedVehicles;
 import io.tailwatch.paths.PathKeys;
 import io.tailwatch.paths.PathRoster;
 import io.tailwatch.paths.PathServer;
@@ -24,6 +25,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -31,11 +33,12 @@ import java.util.stream.Stream;
 /**
  * One replica of every shard, on one thread, until its log is full, with regions that discard their paths. Then a server
  * is lost. The arguments are a graph folder, a folder for scratch files, a scenario, and the numbers of vehicles, regions
- * and shards.
+ * and shards. With {@code -DbyId=true} the log has no numbers, and every replica looks up every id.
  */
 public final class StoreBenchmark {
     static final Window WINDOW = new Window(60);
     static final int KEPT_TICKS = 225;
+    private static final boolean BY_ID = Boolean.getBoolean("byId");
     private static final int TIMED_TICKS = 40;
 
     private static final PathSink DISCARD = new PathSink() {
@@ -134,10 +137,21 @@ public final class StoreBenchmark {
     private void store(List<Part> parts) {
         byte[] outcomes = new byte
                 [parts.stream().mapToInt(part -> part.points().length).max().orElse(0)];
-        time(
-                "store",
-                () -> parts.forEach(part -> tables[part.shard()].store(
-                        part.tick(), part.vehicles(), part.points(), part.points().length, outcomes)));
+        long[] numbers = new long[outcomes.length];
+        for (Part part : parts) {
+            PositionTable table = tables[part.shard()];
+            int count = part.points().length;
+            if (BY_ID) {
+                time("store", () -> table.store(part.tick(), part.vehicles(), part.points(), count, outcomes));
+            } else {
+                NumberedVehicles[] numbered = new NumberedVehicles[1];
+                time(
+                        "number (leader)",
+                        () -> numbered[0] =
+                                Objects.requireNonNull(table.number(part.tick(), part.vehicles(), count, numbers)));
+                time("store", () -> table.store(part.tick(), numbered[0], part.points(), outcomes));
+            }
+        }
         time("offload", () -> Stream.of(tables).forEach(PositionTable::offload));
     }
 
