@@ -407,11 +407,17 @@ components:
               vehicle: {$ref: '#/components/schemas/Whole'}
               score_m: {type: number, minimum: 0}
               silent_ticks: {type: integer, minimum: 0, description: Ticks since this vehicle's latest position.}
+    Started:
+      description: The queries whose first tick this is, if there are any. An earlier result with such an id was another query's.
+      type: array
+      items: {$ref: '#/components/schemas/Whole'}
     Deadline: {type: [integer, 'null'], format: int64, description: Unix milliseconds. Null on the manual clock.}
     QueryEvent:
       allOf: [$ref: '#/components/schemas/Result']
       required: [deadline_ms]
-      properties: {deadline_ms: {$ref: '#/components/schemas/Deadline'}}
+      properties:
+        deadline_ms: {$ref: '#/components/schemas/Deadline'}
+        started: {$ref: '#/components/schemas/Started'}
     FeedEvent:
       type: object
       required: [tick, deadline_ms, results]
@@ -419,6 +425,7 @@ components:
       properties:
         tick: {$ref: '#/components/schemas/Whole'}
         deadline_ms: {$ref: '#/components/schemas/Deadline'}
+        started: {$ref: '#/components/schemas/Started'}
         results: {type: array, items: {$ref: '#/components/schemas/Result'}}
     Frames:
       description: Chosen by Accept. The layout is in docs/api.md.

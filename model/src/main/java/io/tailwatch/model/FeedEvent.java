@@ -6,9 +6,14 @@ import java.util.List;
  * What a subscriber gets for one tick: a feed's results in order of query id, or a single query's one result.
  *
  * @param deadlineMillis the Unix time after which the results are late, or {@link #NO_DEADLINE} on the manual clock
+ * @param started the queries whose first tick this is. An earlier result with such an id was another query's.
  */
-public record FeedEvent(long tick, long deadlineMillis, List<Result> results) {
+public record FeedEvent(long tick, long deadlineMillis, List<Result> results, List<Long> started) {
     public static final long NO_DEADLINE = 0;
+
+    public FeedEvent(long tick, long deadlineMillis, List<Result> results) {
+        this(tick, deadlineMillis, results, List.of());
+    }
 
     public boolean isLateAt(long millis) {
         return deadlineMillis != NO_DEADLINE && millis > deadlineMillis;
@@ -17,6 +22,6 @@ public record FeedEvent(long tick, long deadlineMillis, List<Result> results) {
     /** This event as it reads after its deadline. */
     public FeedEvent late() {
         return new FeedEvent(
-                tick, deadlineMillis, results.stream().map(Result::late).toList());
+                tick, deadlineMillis, results.stream().map(Result::late).toList(), started);
     }
 }

@@ -1,5 +1,6 @@
 package io.tailwatch.server;
 
+import io.micrometer.core.instrument.MeterRegistry;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.HostedGroups;
 import io.tailwatch.control.Command;
@@ -17,18 +18,18 @@ import io.tailwatch.net.Member;
 import io.tailwatch.net.Peers;
 import io.tailwatch.paths.Window;
 import io.tailwatch.roads.distance.RoadIndex;
+import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
-import io.tailwatch.runtime.Priority;
 import io.tailwatch.server.http.Admin;
 import io.tailwatch.server.results.ResultCollector;
-import io.tailwatch.server.results.ResultSource;
+import io.tailwatch.server.results.ResultSpace;
 import io.tailwatch.server.results.ResultStore;
 import io.tailwatch.server.steering.Growth;
 import io.tailwatch.server.steering.Steering;
+import io.tailwatch.server.streams.Streams;
 import io.tailwatch.server.tick.TickDriver;
 import io.tailwatch.server.tick.TickParts;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
 /** All of a server but its sockets, Raft and HTTP. It knows the world only by what it is given, so it can be simulated. */
 public final class Core implements Admin, AutoCloseable {
@@ -41,7 +42,8 @@ public final class Core implements Admin, AutoCloseable {
     private final Steering steering;
     private final TickDriver ticks;
     private final QueryBook queries;
-    private final ResultSource results;
+    private final ResultStore results;
+    private final Streams streams;
 
     public Core(
             Platform platform,
@@ -50,7 +52,9 @@ public final class Core implements Admin, AutoCloseable {
             HostedGroups groups,
             ClusterConfig config,
             RoadIndex roads,
-            ShardedLog.Storage storage) {
+            ShardedLog.Storage storage,
+            ResultSpace resultSpace,
+            MeterRegistry registry) {
         self = peers.self();
         this.liveness = liveness;
         this.groups = groups;
@@ -70,12 +74,14 @@ public final class Core implements Admin, AutoCloseable {
                 groups,
                 view::layout,
                 control::submit));
-        Executor resultThreads = platform.workers(Priority.SAVING);
-        ResultStore store = new ResultStore(peers, resultThreads);
+        results = new ResultStore(platform, peers, resultSpace);
         ticks = new TickDriver(
-                new TickParts(platform, config, roads, peers, liveness, log, view, store), steering::report);
+                new TickParts(platform, config, roads, peers, liveness, log, view, results), steering::report);
         queries = new ReplicatedQueryBook(platform, config.schedule(), liveness, control, () -> QueryLimit.NONE);
-        results = new ResultCollector(peers, liveness, steering::newestTick, steering::requestBackfill, resultThreads);
+        Loop delivery = platform.newLoop("streams");
+        ResultCollector collector = new ResultCollector(
+                delivery, config.schedule(), peers, liveness, steering::newestTick, steering::requestBackfill);
+        streams = new Streams(platform, delivery, config.schedule(), liveness, queries, collector, registry);
     }
 
     public void start() {
@@ -94,7 +100,11 @@ public final class Core implements Admin, AutoCloseable {
         return queries;
     }
 
-    public ResultSource results() {
+    public Streams streams() {
+        return streams;
+    }
+
+    public ResultStore results() {
         return results;
     }
 

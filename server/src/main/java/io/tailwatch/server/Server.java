@@ -17,6 +17,7 @@ import io.tailwatch.roads.distance.RoadIndexes;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.ThreadPlatform;
 import io.tailwatch.server.http.Gateway;
+import io.tailwatch.server.results.ResultSpace;
 import io.tailwatch.server.tick.WarmUp;
 import io.vertx.core.Vertx;
 import java.nio.file.Path;
@@ -75,7 +76,17 @@ public final class Server implements AutoCloseable {
         Liveness liveness = network.liveness();
 
         RatisGroups groups = own(new RatisGroups(config, self, data, peers, liveness));
-        Core parts = own(new Core(platform, peers, liveness, groups, config, roads, ShardedLog.Storage.in(data)));
+        PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+        Core parts = own(new Core(
+                platform,
+                peers,
+                liveness,
+                groups,
+                config,
+                roads,
+                ShardedLog.Storage.in(data),
+                ResultSpace.in(data),
+                registry));
         core = parts;
         CompletableFuture<?> warm = config.schedule().manual()
                 ? CompletableFuture.completedFuture(null)
@@ -85,7 +96,6 @@ public final class Server implements AutoCloseable {
                         platform,
                         parts.ticks().whenBusy());
 
-        PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         Supplier<ServerStatus> status = () -> ServerStatus.of(
                 identity,
                 liveness,
@@ -93,22 +103,21 @@ public final class Server implements AutoCloseable {
                 parts.control().view().layout(),
                 parts.ticks().recentTicks());
         ServerGauges.register(registry, status);
-        own(Gateway.start(
-                vertx,
-                new Gateway.Parts(
-                        self,
-                        config,
-                        roads,
-                        liveness,
-                        parts.log(),
-                        parts.queries(),
-                        parts.results(),
-                        () -> warm.isDone() && parts.ready(),
-                        status::get,
-                        parts,
-                        registry,
-                        identity.keys(),
-                        identity.tokens())));
+        own(Gateway.start(new Gateway.Parts(
+                platform,
+                self,
+                config,
+                roads,
+                liveness,
+                parts.log(),
+                parts.queries(),
+                parts.streams(),
+                () -> warm.isDone() && parts.ready(),
+                status::get,
+                parts,
+                registry,
+                identity.keys(),
+                identity.tokens())));
 
         parts.start();
         LOG.info("Server {} listens on {}", self.id(), identity.urlOf(self));

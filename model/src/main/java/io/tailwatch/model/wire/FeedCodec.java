@@ -9,13 +9,14 @@ import java.util.List;
 
 /**
  * The binary form of a result stream. A frame is a little-endian uint32 length, then that many bytes: the tick, the
- * deadline (0 if none) and a count as {@link ByteWriter} integers, then that many {@link ResultCodec} records. A frame
+ * deadline (0 if none) and a count as {@link ByteWriter} integers, then that many {@link ResultCodec} records, then a count and
+ * that many ids of queries that started. A frame
  * of length zero is a keep-alive.
  */
 public final class FeedCodec {
     public static final String MEDIA_TYPE = "application/vnd.tailwatch.feed.v2";
 
-    /** The same without each match's silent ticks. */
+    /** The same without each match's silent ticks and the queries that started. */
     public static final String MEDIA_TYPE_V1 = "application/vnd.tailwatch.feed";
 
     public static final int LENGTH_BYTES = 4;
@@ -33,7 +34,7 @@ public final class FeedCodec {
         return frame(event, false);
     }
 
-    private static byte[] frame(FeedEvent event, boolean withSilences) {
+    private static byte[] frame(FeedEvent event, boolean latest) {
         List<Result> results = event.results();
         ByteWriter out = new ByteWriter(USUAL_RESULT_BYTES * (results.size() + 1))
                 .raw(keepAlive(), 0, LENGTH_BYTES)
@@ -41,7 +42,11 @@ public final class FeedCodec {
                 .unsigned(event.deadlineMillis())
                 .unsigned(results.size());
         for (Result result : results) {
-            ResultCodec.write(result, withSilences, out);
+            ResultCodec.write(result, latest, out);
+        }
+        if (latest) {
+            out.unsigned(event.started().size());
+            event.started().forEach(out::unsigned);
         }
         byte[] frame = out.toArray();
         ByteBuffer.wrap(frame).order(ByteOrder.LITTLE_ENDIAN).putInt(frame.length - LENGTH_BYTES);
@@ -64,6 +69,8 @@ public final class FeedCodec {
         long deadlineMillis = in.unsigned();
         Result[] results = new Result[in.unsignedInt()];
         Arrays.setAll(results, _ -> ResultCodec.read(tick, in));
-        return new FeedEvent(tick, deadlineMillis, List.of(results));
+        Long[] started = new Long[in.unsignedInt()];
+        Arrays.setAll(started, _ -> in.unsigned());
+        return new FeedEvent(tick, deadlineMillis, List.of(results), List.of(started));
     }
 }

@@ -35,6 +35,16 @@ public final class ResultCodec {
         }
     }
 
+    public static long queryOf(byte[] record) {
+        return new ByteReader(record).unsigned();
+    }
+
+    public static boolean isIncomplete(byte[] record) {
+        ByteReader in = new ByteReader(record);
+        in.unsigned();
+        return STATUSES[in.unsignedInt()] == Status.INCOMPLETE;
+    }
+
     public static Result read(long tick, ByteReader in) {
         long query = in.unsigned();
         Status status = STATUSES[in.unsignedInt()];

@@ -47,14 +47,14 @@ public final class ResultJson {
     public static byte[] writeQueryEvent(FeedEvent event) {
         return object((out, scratch) -> {
             resultFields(event.results().getFirst(), out, scratch);
-            deadlineField(event, out);
+            eventFields(event, out);
         });
     }
 
     public static byte[] writeFeedEvent(FeedEvent event) {
         return object((out, scratch) -> {
             out.writeNumberField("tick", event.tick());
-            deadlineField(event, out);
+            eventFields(event, out);
             out.writeArrayFieldStart("results");
             for (Result result : event.results()) {
                 out.writeStartObject();
@@ -91,11 +91,18 @@ public final class ResultJson {
         return bytes.toByteArray();
     }
 
-    private static void deadlineField(FeedEvent event, JsonGenerator out) throws IOException {
+    private static void eventFields(FeedEvent event, JsonGenerator out) throws IOException {
         if (event.deadlineMillis() == FeedEvent.NO_DEADLINE) {
             out.writeNullField("deadline_ms");
         } else {
             out.writeNumberField("deadline_ms", event.deadlineMillis());
+        }
+        if (!event.started().isEmpty()) {
+            out.writeArrayFieldStart("started");
+            for (long query : event.started()) {
+                out.writeNumber(query);
+            }
+            out.writeEndArray();
         }
     }
 
@@ -147,6 +154,7 @@ public final class ResultJson {
         private long[] scoresDm = new long[Query.DEFAULT_K];
         private int[] silentTicks = new int[Query.DEFAULT_K];
         private int matches;
+        private final List<Long> started = new ArrayList<>(0);
         private @Nullable List<Result> results;
 
         Fields(JsonParser in) throws IOException {
@@ -161,6 +169,11 @@ public final class ResultJson {
                     case "status" -> status = in.getText();
                     case "reason" -> reason = in.getText();
                     case "matches" -> readMatches();
+                    case "started" -> {
+                        while (in.nextToken() == JsonToken.VALUE_NUMBER_INT) {
+                            started.add(in.getLongValue());
+                        }
+                    }
                     case "results" -> results = readResults();
                     default -> in.skipChildren();
                 }
@@ -202,7 +215,7 @@ public final class ResultJson {
         }
 
         FeedEvent event() throws IOException {
-            return new FeedEvent(tick, deadlineMillis, results == null ? List.of(result()) : results);
+            return new FeedEvent(tick, deadlineMillis, results == null ? List.of(result()) : results, started);
         }
 
         private Result result() throws IOException {

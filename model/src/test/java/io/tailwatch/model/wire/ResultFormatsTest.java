@@ -31,10 +31,10 @@ class ResultFormatsTest {
     }
 
     @Test
-    void theFirstBinaryFormKeepsItsBytesAndTheSecondAddsEachMatchsSilence() {
-        FeedEvent event = new FeedEvent(12, 0, List.of(EXACT));
+    void theFirstBinaryFormKeepsItsBytesAndTheSecondAddsSilencesAndStarts() {
+        FeedEvent event = new FeedEvent(12, 0, List.of(EXACT), List.of(7L));
         assertThat(FeedCodec.frameV1(event)).containsExactly(10, 0, 0, 0, 12, 0, 1, 7, 0, 1, 1, 5, 0xd2, 9);
-        assertThat(FeedCodec.frame(event)).containsExactly(11, 0, 0, 0, 12, 0, 1, 7, 0, 1, 1, 5, 0xd2, 9, 3);
+        assertThat(FeedCodec.frame(event)).containsExactly(13, 0, 0, 0, 12, 0, 1, 7, 0, 1, 1, 5, 0xd2, 9, 3, 1, 7);
     }
 
     @Test
@@ -45,7 +45,11 @@ class ResultFormatsTest {
             List<Result> results = IntStream.range(0, 1 + round % 7)
                     .mapToObj(_ -> randomResult(random, tick))
                     .toList();
-            FeedEvent event = new FeedEvent(tick, round % 2 * 1_800_000_000_000L, results);
+            FeedEvent event = new FeedEvent(
+                    tick,
+                    round % 2 * 1_800_000_000_000L,
+                    results,
+                    random.longs(round % 3, 0, Long.MAX_VALUE).boxed().toList());
             FeedEvent single = new FeedEvent(tick, event.deadlineMillis(), results.subList(0, 1));
             byte[] frame = FeedCodec.frame(event);
 

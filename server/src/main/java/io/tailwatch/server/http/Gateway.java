@@ -9,7 +9,8 @@ import io.tailwatch.net.Keys;
 import io.tailwatch.net.Liveness;
 import io.tailwatch.net.Member;
 import io.tailwatch.roads.distance.RoadIndex;
-import io.tailwatch.server.results.ResultSource;
+import io.tailwatch.runtime.Platform;
+import io.tailwatch.runtime.Priority;
 import io.tailwatch.server.streams.Streams;
 import io.vertx.core.Context;
 import io.vertx.core.Deployable;
@@ -40,13 +41,14 @@ public final class Gateway implements AutoCloseable {
      * @param tokens if null, every request is allowed
      */
     public record Parts(
+            Platform platform,
             Member self,
             ClusterConfig config,
             RoadIndex roads,
             Liveness liveness,
             PositionLog log,
             QueryBook book,
-            ResultSource results,
+            Streams streams,
             BooleanSupplier ready,
             Supplier<Object> status,
             Admin admin,
@@ -63,35 +65,26 @@ public final class Gateway implements AutoCloseable {
     private static final int CHUNK_BYTES = 64 << 10;
 
     private final Vertx eventLoops;
-    private final Bodies bodies = new Bodies();
-    private final Streams streams;
 
-    private Gateway(Vertx eventLoops, Streams streams) {
+    private Gateway(Vertx eventLoops) {
         this.eventLoops = eventLoops;
-        this.streams = streams;
     }
 
-    /**
-     * Listens on the member's host and HTTP port.
-     *
-     * @param shared used for timers only. Clients get event loops of their own, so that no flood of them can delay the
-     *     cluster's heartbeats.
-     */
-    public static Gateway start(Vertx shared, Parts parts) {
-        return start(shared, parts, ConnectionLimit.ofThisProcess());
+    /** Listens on the member's host and HTTP port, with event loops of its own, so that no client can delay a heartbeat. */
+    public static Gateway start(Parts parts) {
+        return start(parts, ConnectionLimit.ofThisProcess());
     }
 
-    static Gateway start(Vertx shared, Parts parts, ConnectionLimit connections) {
+    static Gateway start(Parts parts, ConnectionLimit connections) {
         requireSecurityBeyondLoopback(parts);
         int loops = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
         Vertx eventLoops = Vertx.vertx(new VertxOptions()
                 .setEventLoopPoolSize(loops)
+                .setPreferNativeTransport(true)
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
-        Streams streams = new Streams(
-                shared, parts.config().schedule(), parts.liveness(), parts.book(), parts.results(), parts.registry());
-        Gateway gateway = new Gateway(eventLoops, streams);
-        LoadBoard loads = new LoadBoard(parts, streams);
-        Routes routes = new Routes(parts, gateway.bodies, streams, loads);
+        Gateway gateway = new Gateway(eventLoops);
+        LoadBoard loads = new LoadBoard(parts);
+        Routes routes = new Routes(parts, new Bodies(parts.platform()), loads);
         Supplier<Deployable> listener = () -> context -> listen(context, parts, routes, connections);
         try {
             eventLoops
@@ -110,15 +103,14 @@ public final class Gateway implements AutoCloseable {
                     e);
         }
         eventLoops.setPeriodic(
-                LoadBoard.POST_MILLIS, _ -> gateway.bodies.executor(true).execute(loads::post));
+                LoadBoard.POST_MILLIS,
+                _ -> parts.platform().workers(Priority.LIVE).execute(loads::post));
         return gateway;
     }
 
     @Override
     public void close() {
         eventLoops.close().await();
-        streams.close();
-        bodies.close();
     }
 
     private static io.vertx.core.Future<?> listen(

@@ -31,15 +31,14 @@ final class LoadBoard {
     private record Totals(long onTime, long stale) {}
 
     private final Gateway.Parts parts;
-    private final Streams streams;
     private final ArrayDeque<Totals> history = new ArrayDeque<>(List.of(new Totals(0, 0)));
 
-    LoadBoard(Gateway.Parts parts, Streams streams) {
+    LoadBoard(Gateway.Parts parts) {
         this.parts = parts;
-        this.streams = streams;
     }
 
     synchronized void post() {
+        Streams streams = parts.streams();
         Totals now = new Totals(
                 streams.delivered(Status.EXACT) + streams.delivered(Status.NO_PATH),
                 streams.delivered(Status.LATE) + streams.delivered(Status.INCOMPLETE));

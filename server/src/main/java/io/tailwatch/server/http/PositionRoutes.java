@@ -12,6 +12,7 @@ import io.tailwatch.model.wire.PositionBatchCodec;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.Snapper;
+import io.tailwatch.runtime.Priority;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,8 +21,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +35,6 @@ final class PositionRoutes {
     private static final int SMALL_JSON_BYTES = 4 << 10;
     private static final int SMALL_BINARY_BYTES = 64 << 10;
     private static final int SMALL_REPLY_POSITIONS = 4096;
-
-    private static final long MAX_HOLD_MILLIS = 1000;
 
     record Receipt(long tick, int accepted, List<Rejection> rejected) {}
 
@@ -83,29 +80,13 @@ final class PositionRoutes {
         String type = Objects.requireNonNullElse(request.request().getHeader("Content-Type"), "");
         boolean binary = type.toLowerCase(Locale.ROOT).startsWith(PositionBatchCodec.MEDIA_TYPE);
         return bodies.read(request, binary ? MAX_BINARY_BYTES : MAX_JSON_BYTES, bytes -> {
-                    Refusal.requireMajority(parts.liveness());
-                    Executor parser = bodies.executor(bytes.length > (binary ? SMALL_BINARY_BYTES : SMALL_JSON_BYTES));
-                    return CompletableFuture.completedFuture(bytes)
-                            .thenComposeAsync(
-                                    body -> answer(binary ? readBinary(body) : readJson(body), startNanos), parser);
-                })
-                .exceptionallyCompose(
-                        failure -> refuseSlowly(failure, request.request().bytesRead()));
-    }
-
-    /**
-     * A flood ignores Retry-After, but it waits for its replies. Holding a large refusal, which by now costs no memory,
-     * slows the flood at its source.
-     */
-    private static CompletableFuture<byte[]> refuseSlowly(Throwable failure, long bytes) {
-        Refusal refusal = Refusal.of(failure);
-        if (refusal.status() != 429) {
-            return CompletableFuture.failedFuture(refusal);
-        }
-        long millis = MAX_HOLD_MILLIS * Math.min(bytes, MAX_BINARY_BYTES) / MAX_BINARY_BYTES;
-        return new CompletableFuture<Refusal>()
-                .completeOnTimeout(refusal, millis, TimeUnit.MILLISECONDS)
-                .thenCompose(CompletableFuture::failedFuture);
+            Refusal.requireMajority(parts.liveness());
+            boolean big = bytes.length > (binary ? SMALL_BINARY_BYTES : SMALL_JSON_BYTES);
+            return CompletableFuture.completedFuture(bytes)
+                    .thenComposeAsync(
+                            body -> answer(binary ? readBinary(body) : readJson(body), startNanos),
+                            bodies.executor(big, Priority.SAVING));
+        });
     }
 
     CompletableFuture<?> path(RoutingContext request) {
@@ -136,7 +117,7 @@ final class PositionRoutes {
                             acknowledgement.record(Duration.ofNanos(System.nanoTime() - startNanos));
                             return Json.write(receipt(body.tick(), positions, outcomes));
                         },
-                        bodies.executor(positions.size() > SMALL_REPLY_POSITIONS));
+                        bodies.executor(positions.size() > SMALL_REPLY_POSITIONS, Priority.SAVING));
     }
 
     private CompletableFuture<byte[]> save(long tick, CheckedPositions positions) {

@@ -4,7 +4,6 @@ import static io.tailwatch.server.http.Replies.json;
 
 import io.micrometer.core.instrument.Gauge;
 import io.tailwatch.server.http.Tokens.Right;
-import io.tailwatch.server.streams.Streams;
 import io.vertx.core.Context;
 import io.vertx.core.Handler;
 import io.vertx.core.http.HttpMethod;
@@ -19,16 +18,14 @@ final class Routes {
     private static final String BEARER = "Bearer ";
 
     private final Gateway.Parts parts;
-    private final Streams streams;
     private final PositionRoutes positions;
     private final QueryRoutes queries;
     private final OperatorRoutes operator;
     private final MapRoutes map;
     private final Pages pages = new Pages();
 
-    Routes(Gateway.Parts parts, Bodies bodies, Streams streams, LoadBoard loads) {
+    Routes(Gateway.Parts parts, Bodies bodies, LoadBoard loads) {
         this.parts = parts;
-        this.streams = streams;
         positions = new PositionRoutes(parts, bodies);
         queries = new QueryRoutes(parts, bodies);
         operator = new OperatorRoutes(parts, bodies, loads);
@@ -39,7 +36,7 @@ final class Routes {
     }
 
     Router router(Context eventLoop, int maxStreams) {
-        StreamRoutes results = new StreamRoutes(parts, queries, streams, maxStreams, eventLoop);
+        StreamRoutes results = new StreamRoutes(parts, queries, maxStreams, eventLoop);
         Router router = Router.router(eventLoop.owner());
         if (parts.tokens() == null) {
             router.route().handler(new LocalOnly(parts.self().host())::check);

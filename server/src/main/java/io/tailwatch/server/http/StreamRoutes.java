@@ -1,13 +1,15 @@
 package io.tailwatch.server.http;
 
+import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.FeedCodec;
 import io.tailwatch.server.streams.Format;
-import io.tailwatch.server.streams.Streams;
 import io.tailwatch.server.streams.Subject;
 import io.tailwatch.server.streams.Subscription;
 import io.vertx.core.Context;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
 import io.vertx.ext.web.RoutingContext;
+import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -16,37 +18,52 @@ import java.util.function.Supplier;
 final class StreamRoutes {
     private static final long DEFAULT_KEEP_ALIVE_MILLIS = 15_000;
     private static final long MAX_KEEP_ALIVE_MILLIS = 300_000;
+    private static final Duration FURTHEST_AHEAD = Duration.ofDays(3653);
 
     private final Gateway.Parts parts;
     private final QueryRoutes queries;
-    private final Streams streams;
     private final int maxStreams;
     private final Context eventLoop;
 
-    StreamRoutes(Gateway.Parts parts, QueryRoutes queries, Streams streams, int maxStreams, Context eventLoop) {
+    StreamRoutes(Gateway.Parts parts, QueryRoutes queries, int maxStreams, Context eventLoop) {
         this.parts = parts;
         this.queries = queries;
-        this.streams = streams;
         this.maxStreams = maxStreams;
         this.eventLoop = eventLoop;
     }
 
     void ofQuery(RoutingContext request) {
         long id = QueryRoutes.id(request);
-        // An unknown or ended query may have been added a moment ago through another server.
-        boolean standing = parts.book()
-                .find(id)
-                .filter(query -> query.lastTick() > parts.book().fixedThrough())
-                .isPresent();
-        open(request, Format.QUERY_EVENTS, !standing, () -> Subject.Single.of(queries.find(id)));
+        OptionalLong from = fromTick(request.request());
+        // Otherwise the query may have been added, or its id used again, a moment ago through another server.
+        boolean certain = from.isPresent()
+                && from.getAsLong() <= parts.book().fixedThrough()
+                && parts.book().lives(id).stream().anyMatch(life -> life.covers(from.getAsLong()));
+        open(request, Format.QUERY_EVENTS, !certain, () -> single(id, from, resumes(request.request())));
+    }
+
+    private Subject single(long id, OptionalLong from, boolean resumes) {
+        Subject.Single newest = Subject.Single.of(queries.find(id));
+        if (from.isEmpty()) {
+            return newest;
+        }
+        if (!resumes) {
+            return Subject.Single.from(parts.book(), id, from.getAsLong()).orElse(newest);
+        }
+        return Subject.Single.after(parts.book(), id, from.getAsLong() - 1)
+                .orElseThrow(() -> new Refusal(
+                        404,
+                        "no query %d is known to have had tick %d; the one that has that id now began at tick %d"
+                                .formatted(id, from.getAsLong() - 1, newest.firstTick())));
     }
 
     void ofFeed(RoutingContext request) {
         Subject feed = new Subject.Feed(QueryJson.feedName(request.pathParam("feed")));
-        open(request, Format.FEED_EVENTS, false, () -> feed);
+        // Without a wall clock, which tick is next depends on closes that other servers may have acknowledged.
+        open(request, Format.FEED_EVENTS, parts.config().schedule().manual(), () -> feed);
     }
 
-    private void open(RoutingContext context, Format textFormat, boolean mustSync, Supplier<Subject> subject) {
+    private void open(RoutingContext context, Format textFormat, boolean sync, Supplier<Subject> subject) {
         HttpServerRequest request = context.request();
         String accept = String.join(",", request.headers().getAll("Accept"));
         Format format = accept.contains(FeedCodec.MEDIA_TYPE)
@@ -56,21 +73,53 @@ final class StreamRoutes {
         String keepAlive = request.getParam("keepalive_ms", Long.toString(DEFAULT_KEEP_ALIVE_MILLIS));
         long keepAliveMillis = Numbers.whole("keepalive_ms", keepAlive, 1, MAX_KEEP_ALIVE_MILLIS);
         Refusal.requireMajority(parts.liveness());
-        // On the manual clock, which tick is next depends on closes that other servers may have acknowledged.
-        boolean sync = mustSync || parts.config().schedule().manual();
         Replies.whenDone(
-                context, sync ? queries.sync().thenApply(_ -> true) : CompletableFuture.completedFuture(true), _ -> {
-                    if (streams.openCount() >= maxStreams) {
-                        throw new Refusal(429, "this server has too many open streams; use a feed, or another server");
-                    }
-                    streams.open(
-                            eventLoop, new Subscription(subject.get(), format, fromTick, keepAliveMillis), request);
-                });
+                context,
+                sync ? queries.sync().thenApply(_ -> true) : CompletableFuture.completedFuture(true),
+                _ -> start(new Subscription(subject.get(), format, fromTick, keepAliveMillis), request));
     }
 
-    private static OptionalLong fromTick(HttpServerRequest request) {
+    private void start(Subscription subscription, HttpServerRequest request) {
+        HttpServerResponse response = request.response();
+        if (parts.streams().openCount() >= maxStreams) {
+            throw new Refusal(429, "this server has too many open streams; use a feed, or another server");
+        }
+        if (response.closed()) {
+            return;
+        }
+        parts.streams()
+                .open(subscription, new ResponseSink(eventLoop, request))
+                .ifPresentOrElse(
+                        stream -> response.closeHandler(_ -> stream.left())
+                                .setChunked(true)
+                                .putHeader("Content-Type", subscription.format().mediaType())
+                                .putHeader("Cache-Control", "no-store")
+                                .putHeader("X-Accel-Buffering", "no")
+                                .writeHead(),
+                        () -> response.setStatusCode(204).end());
+    }
+
+    private static boolean resumes(HttpServerRequest request) {
         String last = request.getHeader("Last-Event-ID");
-        if (last != null && !last.isEmpty()) {
+        return last != null && !last.isEmpty();
+    }
+
+    private OptionalLong fromTick(HttpServerRequest request) {
+        OptionalLong from = namedTick(request);
+        Schedule schedule = parts.config().schedule();
+        long now = parts.liveness().nowMillis();
+        if (!schedule.manual() && from.orElse(0) > schedule.tickAt(now + FURTHEST_AHEAD.toMillis())) {
+            throw new Refusal(
+                    400,
+                    "tick %d is over ten years after the current one, %d; is it in milliseconds?"
+                            .formatted(from.getAsLong(), schedule.tickAt(now)));
+        }
+        return from;
+    }
+
+    private static OptionalLong namedTick(HttpServerRequest request) {
+        if (resumes(request)) {
+            String last = request.getHeader("Last-Event-ID");
             return OptionalLong.of(Numbers.whole("Last-Event-ID", last, -1, Numbers.MAX_TICK) + 1);
         }
         String from = request.getParam("from");

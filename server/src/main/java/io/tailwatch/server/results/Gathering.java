@@ -1,97 +1,138 @@
 package io.tailwatch.server.results;
 
 import io.tailwatch.model.Result;
-import io.tailwatch.model.StandingQuery;
-import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ResultCodec;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
-/** One tick's results for some queries, as the regions' replies come in. Thread-safe. */
-final class Gathering {
-    private final long tick;
-    private final Long2IntOpenHashMap indexOf;
-    private final @Nullable Result[] found;
-    private final Map<ResultReply.Coverage, Set<Integer>> completeRegions = new HashMap<>();
-    private final boolean insists;
-    private int missing;
-    private int givenUp;
-    private boolean everyRegionComplete;
-
-    /** If it insists, a query that a region gave up for its cost is still waited for. */
-    Gathering(long tick, List<StandingQuery> queries, boolean insists) {
-        this.insists = insists;
-        this.tick = tick;
-        indexOf = new Long2IntOpenHashMap(queries.size());
-        queries.forEach(standing -> indexOf.putIfAbsent(standing.query().id(), indexOf.size()));
-        missing = indexOf.size();
-        found = new Result[missing];
+/** One tick's results for some queries, as the regions' replies come in. A query is known by its place in the list. */
+public final class Gathering {
+    /** What may still be done about missing results once a gathering has ended. */
+    public enum Prospect {
+        NONE,
+        /** Some region is still at work on the tick. */
+        ASK_AGAIN,
+        RECOMPUTE
     }
 
-    ResultReply accept(int server, byte[] bytes) {
-        ByteReader in = new ByteReader(bytes);
+    private final long tick;
+    private final long[] queries;
+    private final byte[][] records;
+    private final BitSet givenUp = new BitSet();
+    private final Map<ResultReply.Coverage, Set<Integer>> completeRegions = new HashMap<>();
+    private int missing;
+    private boolean everyRegionComplete;
+    private boolean overloaded;
+    private boolean ended;
+    private Prospect prospect = Prospect.NONE;
+
+    /** @param queries rising ids */
+    public Gathering(long tick, long[] queries) {
+        this.tick = tick;
+        this.queries = queries;
+        records = new byte[queries.length][];
+        missing = queries.length;
+    }
+
+    public long tick() {
+        return tick;
+    }
+
+    public long[] queries() {
+        return queries;
+    }
+
+    ResultReply accept(int server, ByteReader in) {
         ResultReply reply = ResultReply.read(in);
-        List<Result> results = new ArrayList<>();
-        while (in.hasMore()) {
-            results.add(ResultCodec.read(tick, in));
+        for (byte[] record = in.block(); record.length > 0; record = in.block()) {
+            add(record);
         }
-        synchronized (this) {
-            for (Result result : results) {
-                int index = indexOf.get(result.query());
-                Result known = found[index];
-                if (isOpen(known)) {
-                    found[index] = result;
-                    missing -= known == null ? 1 : 0;
-                    givenUp += (isOpen(result) ? 1 : 0) - (known == null ? 0 : 1);
-                }
-            }
-            for (ResultReply.Coverage coverage : reply.completeUnder()) {
-                Set<Integer> regions = completeRegions.computeIfAbsent(coverage, _ -> new HashSet<>());
-                regions.add(server);
-                everyRegionComplete |= regions.size() == coverage.regions();
-            }
+        overloaded |= reply.overloaded();
+        for (ResultReply.Coverage coverage : reply.completeUnder()) {
+            Set<Integer> regions = completeRegions.computeIfAbsent(coverage, _ -> new HashSet<>());
+            regions.add(server);
+            everyRegionComplete |= regions.size() == coverage.regions();
         }
         return reply;
     }
 
-    private static boolean isOpen(@Nullable Result result) {
-        return result == null || result.status() == Status.INCOMPLETE;
+    /** Takes a {@link ResultCodec} record. One that a region gave up yields to any other. */
+    public void add(byte[] record) {
+        int place = Arrays.binarySearch(queries, ResultCodec.queryOf(record));
+        if (records[place] == null || givenUp.get(place)) {
+            missing -= records[place] == null ? 1 : 0;
+            records[place] = record;
+            givenUp.set(place, ResultCodec.isIncomplete(record));
+        }
     }
 
-    synchronized boolean settled() {
-        return (missing == 0 || everyRegionComplete) && (givenUp == 0 || !insists);
+    public void end(Prospect forMissing) {
+        ended = true;
+        prospect = forMissing;
     }
 
-    /** The ids still without an exact result, rising. */
-    synchronized long[] missingQueries() {
-        return indexOf.keySet()
-                .longStream()
-                .filter(id -> isOpen(found[indexOf.get(id)]))
-                .sorted()
-                .toArray();
+    public boolean hasEnded() {
+        return ended;
+    }
+
+    boolean isSettled() {
+        return missing == 0 || everyRegionComplete;
+    }
+
+    long[] missingQueries() {
+        return missing == queries.length
+                ? queries
+                : IntStream.range(0, queries.length)
+                        .filter(place -> records[place] == null)
+                        .mapToLong(place -> queries[place])
+                        .toArray();
+    }
+
+    /** Whether a region has answered for the query, if only to give it up, or none is going to. */
+    public boolean isAnswered(int place) {
+        return ended || records[place] != null;
+    }
+
+    /** While live results do not fit nothing is computed again, so what was given up for that stays so. */
+    public Prospect prospect(int place) {
+        boolean open = records[place] == null ? !everyRegionComplete : givenUp.get(place) && !overloaded;
+        return open ? prospect : Prospect.NONE;
     }
 
     /**
-     * Under one map every live path has exactly one owner. So if all of a map's regions have answered for all of their
-     * riders, a query without a result has no live rider.
+     * These queries' results as they are now, to be decoded on any thread. Under one map every live path has exactly
+     * one owner. So if all of a map's regions have answered for all of their riders, a query without a result has no
+     * live rider.
      */
-    synchronized List<Result> resultsFor(List<StandingQuery> queries) {
-        List<Result> results = new ArrayList<>(queries.size());
-        for (StandingQuery standing : queries) {
-            long id = standing.query().id();
-            Result result = found[indexOf.get(id)];
-            results.add(
-                    result != null
-                            ? result
-                            : everyRegionComplete ? Result.noPath(id, tick) : Result.incomplete(id, tick));
+    public Supplier<List<Result>> results(int[] places) {
+        byte[][] chosen = new byte[places.length][];
+        long[] ids = new long[places.length];
+        for (int i = 0; i < places.length; i++) {
+            chosen[i] = records[places[i]];
+            ids[i] = queries[places[i]];
         }
-        return results;
+        return new Snapshot(tick, ids, chosen, everyRegionComplete);
+    }
+
+    private record Snapshot(long tick, long[] ids, byte[][] records, boolean ridersAbsent)
+            implements Supplier<List<Result>> {
+        @Override
+        public List<Result> get() {
+            Result[] results = new Result[ids.length];
+            for (int i = 0; i < ids.length; i++) {
+                results[i] = records[i] != null
+                        ? ResultCodec.read(tick, new ByteReader(records[i]))
+                        : ridersAbsent ? Result.noPath(ids[i], tick) : Result.incomplete(ids[i], tick);
+            }
+            return Arrays.asList(results);
+        }
     }
 }

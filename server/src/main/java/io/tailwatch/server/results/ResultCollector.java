@@ -1,157 +1,204 @@
 package io.tailwatch.server.results;
 
-import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
-import io.tailwatch.model.StandingQuery;
+import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.net.Liveness;
 import io.tailwatch.net.Member;
 import io.tailwatch.net.Peers;
 import io.tailwatch.net.Topic;
+import io.tailwatch.runtime.Loop;
+import io.tailwatch.server.results.Gathering.Prospect;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** Gathers results from every region, and asks for a backfill when the live run has passed a tick without them. */
+/** Gathers results from every region. In a healthy tick that takes one request and one reply for each. */
 public final class ResultCollector implements ResultSource {
+    /** Bounds what a request holds at its region after its asker has gone. */
     private static final long LONGEST_WAIT_MILLIS = 10_000;
-    /** Regions are told to reply this long before the collector gives up, so that their replies still count. */
-    private static final long REPLY_MARGIN_MILLIS = 40;
 
-    private static final Duration TIMEOUT = Duration.ofMillis(LONGEST_WAIT_MILLIS + 5000);
-    /** In a healthy tick every region replies once, well within this time of the first. */
-    private static final long ASK_AGAIN_NANOS = Duration.ofMillis(100).toNanos();
+    /** How often silent regions are looked at, and how long before the cutoff they are told to send what they have. */
+    private static final Duration REVIEW = Duration.ofMillis(30);
 
-    private static final long BACKFILL_AGAIN_NANOS = Duration.ofMillis(250).toNanos();
-    private static final long RECHECK_MILLIS = 15;
-    /** After an outage hundreds of ticks may wait for a backfill at once. */
-    private static final long BACKFILL_RECHECK_MILLIS = 100;
-
-    /** A backfill starts by reading whole windows, so one that is wanted sooner than this would be wasted. */
-    private static final long SHORTEST_BACKFILL_MILLIS = 2000;
-
-    /** The exchange with one server. */
-    private static final class Poll {
-        volatile boolean waiting;
-        volatile int seen;
-        volatile boolean passed;
-        volatile long repliedNanos = System.nanoTime() - ASK_AGAIN_NANOS;
+    /** The exchange with one region. Only a recovery adds to a tick that a region has finished. */
+    private enum Stage {
+        UNASKED,
+        ASKED,
+        UNFINISHED,
+        FINISHED
     }
 
+    private static final class Poll {
+        Stage stage = Stage.UNASKED;
+        long seen;
+        long repliedMillis;
+        boolean complete;
+    }
+
+    private final Loop loop;
     private final Peers peers;
     private final Liveness liveness;
     private final LongSupplier newestTick;
     private final LongConsumer requestBackfill;
-    private final Executor executor;
+
+    /** How long a region that is a little behind the others is given, before anything more is asked or done. */
+    private final long graceMillis;
 
     /** The newest tick is the last whose results could have been published. */
     public ResultCollector(
-            Peers peers, Liveness liveness, LongSupplier newestTick, LongConsumer requestBackfill, Executor executor) {
+            Loop loop,
+            Schedule schedule,
+            Peers peers,
+            Liveness liveness,
+            LongSupplier newestTick,
+            LongConsumer requestBackfill) {
+        this.loop = loop;
         this.peers = peers;
         this.liveness = liveness;
         this.newestTick = newestTick;
         this.requestBackfill = requestBackfill;
-        this.executor = executor;
+        graceMillis = schedule.tickMillis() / 4;
     }
 
     @Override
-    public CompletableFuture<List<Result>> collect(long tick, List<StandingQuery> queries, long giveUpMillis) {
-        CompletableFuture<List<Result>> outcome = new CompletableFuture<>();
-        Thread.startVirtualThread(() -> {
-            Gathering gathering =
-                    new Gathering(tick, queries, giveUpMillis - liveness.nowMillis() > SHORTEST_BACKFILL_MILLIS);
-            try {
-                gather(tick, gathering, giveUpMillis, outcome::isDone);
-            } catch (InterruptedException stopped) {
-                Thread.currentThread().interrupt();
-            } finally {
-                outcome.complete(gathering.resultsFor(queries));
-            }
-        });
-        return outcome;
+    public void follow(Gathering gathering, long cutoffMillis, Runnable onNews) {
+        // A stream that comes just before the cutoff still needs time for a round trip.
+        long giveUp = Math.max(cutoffMillis, liveness.nowMillis() + graceMillis);
+        new Canvass(List.of(gathering), giveUp, LONGEST_WAIT_MILLIS, onNews).review();
     }
 
-    private void gather(long tick, Gathering gathering, long giveUpMillis, BooleanSupplier cancelled)
-            throws InterruptedException {
-        Map<Integer, Poll> polls = new HashMap<>();
-        Semaphore replies = new Semaphore(0);
-        long backfillAskedNanos = System.nanoTime();
-        while (!gathering.settled() && !cancelled.getAsBoolean()) {
-            long leftMillis = giveUpMillis - liveness.nowMillis();
-            if (leftMillis <= 0) {
-                return;
-            }
-            long waitMillis = Math.min(LONGEST_WAIT_MILLIS, leftMillis - REPLY_MARGIN_MILLIS);
-            boolean allPassed = liveness.hasMajority();
-            byte[] wanted = null;
+    @Override
+    public void fetch(List<Gathering> gatherings, Runnable onEnd) {
+        new Canvass(gatherings, NEVER, graceMillis, onEnd).review();
+    }
+
+    @Override
+    public void recompute(long tick) {
+        requestBackfill.accept(tick);
+    }
+
+    /** With a cutoff it goes on asking until then, and reports all news. Without, it asks each region once. */
+    private final class Canvass {
+        private final List<Gathering> gatherings;
+        private final Gathering first;
+        private final long cutoffMillis;
+        private final boolean asksOnce;
+        private final long longestWaitMillis;
+        private final Runnable listener;
+        private final Map<Integer, Poll> polls = new TreeMap<>();
+        private final Loop.Timer reviews = loop.every(REVIEW, this::review);
+        private final boolean[] unfinishedSomewhere;
+        private int unanswered;
+        private boolean heardSinceReview = true;
+
+        Canvass(List<Gathering> gatherings, long cutoffMillis, long longestWaitMillis, Runnable listener) {
+            this.gatherings = gatherings;
+            this.cutoffMillis = cutoffMillis;
+            this.longestWaitMillis = longestWaitMillis;
+            this.listener = listener;
+            first = gatherings.getFirst();
+            asksOnce = cutoffMillis == NEVER;
+            unfinishedSomewhere = new boolean[gatherings.size()];
+        }
+
+        void review() {
+            long now = liveness.nowMillis();
+            long waitMillis = Math.min(longestWaitMillis, cutoffMillis - now - REVIEW.toMillis() * 3 / 2);
+            boolean anyDown = liveness.members().stream().anyMatch(member -> !liveness.isUp(member.id()));
+            boolean awaitsAny = false;
+            byte[] queries = null;
             for (Member member : liveness.members()) {
                 Poll poll = polls.computeIfAbsent(member.id(), _ -> new Poll());
                 if (liveness.isUp(member.id())) {
-                    allPassed &= poll.passed;
-                    if (!poll.waiting && waitMillis >= 0 && System.nanoTime() - poll.repliedNanos >= ASK_AGAIN_NANOS) {
-                        wanted = wanted == null ? ResultRequest.encodeQueries(gathering.missingQueries()) : wanted;
+                    if (waitMillis >= 0 && isDue(poll, anyDown, now)) {
+                        queries = queries == null
+                                ? ResultRequest.encodeQueries(asksOnce ? first.queries() : first.missingQueries())
+                                : queries;
                         ask(
                                 member.id(),
                                 poll,
-                                ResultRequest.encode(tick, poll.seen, waitMillis, wanted),
-                                gathering,
-                                replies::release);
+                                new ResultRequest(first.tick(), gatherings.size(), poll.seen, waitMillis, queries));
                     }
+                    awaitsAny |= poll.stage == Stage.ASKED;
                 }
             }
-            if (!allPassed) {
-                // A region that only seems to be down is back within this time, and saves all of them a backfill.
-                backfillAskedNanos = System.nanoTime();
+            if (asksOnce ? !awaitsAny : now + REVIEW.toMillis() / 2 >= cutoffMillis) {
+                end();
+            } else if (!heardSinceReview) {
+                suspectLast();
             }
-            if (allPassed
-                    && leftMillis > SHORTEST_BACKFILL_MILLIS
-                    && !gathering.settled()
-                    && System.nanoTime() - backfillAskedNanos >= BACKFILL_AGAIN_NANOS) {
-                if (tick < newestTick.getAsLong() - Schedule.RECOMPUTABLE_TICKS) {
-                    return;
-                }
-                requestBackfill.accept(tick);
-                backfillAskedNanos = System.nanoTime();
-            }
-            if (!replies.tryAcquire(
-                    Math.min(allPassed ? BACKFILL_RECHECK_MILLIS : RECHECK_MILLIS, leftMillis),
-                    TimeUnit.MILLISECONDS)) {
-                suspectLast(polls);
+            heardSinceReview = false;
+        }
+
+        private boolean isDue(Poll poll, boolean anyDown, long now) {
+            return switch (poll.stage) {
+                case UNASKED -> true;
+                case ASKED -> false;
+                case UNFINISHED -> !asksOnce;
+                case FINISHED -> !asksOnce && now - poll.repliedMillis >= (anyDown || !poll.complete ? 0 : graceMillis);
+            };
+        }
+
+        /** All regions finish at about the same time, so the last few are overdue. */
+        private void suspectLast() {
+            List<Integer> silent = polls.entrySet().stream()
+                    .filter(poll -> poll.getValue().stage == Stage.ASKED && poll.getValue().seen == 0)
+                    .map(Map.Entry::getKey)
+                    .toList();
+            if (silent.size() <= Math.ceilDiv(polls.size(), 4)) {
+                silent.forEach(peers::suspect);
             }
         }
-    }
 
-    /** All regions finish at about the same time, so the last few are overdue. */
-    private void suspectLast(Map<Integer, Poll> polls) {
-        List<Integer> silent = polls.entrySet().stream()
-                .filter(poll -> poll.getValue().waiting && poll.getValue().seen == 0)
-                .map(Map.Entry::getKey)
-                .toList();
-        if (silent.size() <= Math.ceilDiv(polls.size(), 4)) {
-            silent.forEach(peers::suspect);
+        private void ask(int server, Poll poll, ResultRequest request) {
+            poll.stage = Stage.ASKED;
+            unanswered++;
+            Duration timeout = Duration.ofMillis(request.waitMillis() + LONGEST_WAIT_MILLIS);
+            var _ = peers.callRepeatable(server, Topic.RESULTS, request.encode(), timeout)
+                    .whenComplete((reply, _) -> loop.execute(() -> accept(server, poll, reply)));
         }
-    }
 
-    private void ask(int server, Poll poll, byte[] request, Gathering gathering, Runnable replied) {
-        poll.waiting = true;
-        var _ = peers.callRepeatable(server, Topic.RESULTS, request, TIMEOUT)
-                .thenApplyAsync(bytes -> gathering.accept(server, bytes), executor)
-                .whenComplete((reply, failure) -> {
-                    // A server that broke off may come back with an empty store, so what was seen is forgotten.
-                    poll.seen = failure == null ? reply.revision() : 0;
-                    poll.passed = failure == null && reply.passed();
-                    poll.repliedNanos = failure == null && reply.revision() == 0
-                            ? System.nanoTime() - ASK_AGAIN_NANOS
-                            : System.nanoTime();
-                    poll.waiting = false;
-                    replied.run();
-                });
+        private void accept(int server, Poll poll, byte @Nullable [] reply) {
+            if (first.hasEnded()) {
+                return;
+            }
+            // A server that broke off may come back with an empty store, so what was seen is forgotten.
+            ByteReader in = reply == null ? null : new ByteReader(reply);
+            for (int i = 0; i < gatherings.size(); i++) {
+                ResultReply head =
+                        in == null ? ResultReply.NOTHING : gatherings.get(i).accept(server, in);
+                unfinishedSomewhere[i] |= head.revision() == 0;
+                poll.seen = head.revision();
+                poll.complete = !head.completeUnder().isEmpty();
+            }
+            poll.stage = poll.seen == 0 ? Stage.UNFINISHED : Stage.FINISHED;
+            poll.repliedMillis = liveness.nowMillis();
+            heardSinceReview = true;
+            unanswered--;
+            if (asksOnce ? unanswered == 0 : first.isSettled()) {
+                end();
+            } else if (!asksOnce) {
+                listener.run();
+            }
+        }
+
+        private void end() {
+            reviews.cancel();
+            for (int i = 0; i < gatherings.size(); i++) {
+                Gathering gathering = gatherings.get(i);
+                boolean tooOld = gathering.tick() < newestTick.getAsLong() - Schedule.RECOMPUTABLE_TICKS;
+                gathering.end(
+                        !asksOnce
+                                ? Prospect.NONE
+                                : unfinishedSomewhere[i]
+                                        ? Prospect.ASK_AGAIN
+                                        : tooOld ? Prospect.NONE : Prospect.RECOMPUTE);
+            }
+            listener.run();
+        }
     }
 }

@@ -2,42 +2,40 @@ package io.tailwatch.server.results;
 
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import java.nio.ByteBuffer;
 
 /**
- * Asks a region for results of one tick. It answers as soon as it has news, or after the wait with what it has.
+ * Asks a region for results. It answers once it has finished with the first tick, or after the wait with what it has.
  *
- * @param seen the {@link ResultReply#revision} that the asker has had, or 0
- * @param queries rising ids
+ * @param seen the first tick's {@link ResultReply#revision} that the asker has had, or 0
+ * @param queries as {@link #encodeQueries} gives them, since one list goes to every region
  */
-record ResultRequest(long tick, int seen, long waitMillis, long[] queries) {
-    static byte[] encodeQueries(long[] queries) {
-        ByteWriter out = new ByteWriter(2 * queries.length).unsigned(queries.length);
-        long previous = 0;
-        for (long id : queries) {
-            out.unsigned(id - previous);
-            previous = id;
-        }
-        return out.toArray();
+record ResultRequest(long fromTick, int ticks, long seen, long waitMillis, byte[] queries) {
+    /** Plain 64-bit words, which cost next to nothing to read. Sparse ids would be no shorter in any other form. */
+    static byte[] encodeQueries(long[] risingIds) {
+        ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES * risingIds.length);
+        bytes.asLongBuffer().put(risingIds);
+        return bytes.array();
     }
 
-    static byte[] encode(long tick, int seen, long waitMillis, byte[] queries) {
+    long[] ids() {
+        long[] ids = new long[queries.length / Long.BYTES];
+        ByteBuffer.wrap(queries).asLongBuffer().get(ids);
+        return ids;
+    }
+
+    byte[] encode() {
         return new ByteWriter(queries.length + 32)
-                .unsigned(tick)
+                .unsigned(fromTick)
+                .unsigned(ticks)
                 .unsigned(seen)
                 .unsigned(waitMillis)
-                .raw(queries, 0, queries.length)
+                .block(queries)
                 .toArray();
     }
 
     static ResultRequest decode(byte[] bytes) {
         ByteReader in = new ByteReader(bytes);
-        ResultRequest request =
-                new ResultRequest(in.unsigned(), in.unsignedInt(), in.unsigned(), new long[in.unsignedInt()]);
-        long id = 0;
-        for (int i = 0; i < request.queries.length; i++) {
-            id += in.unsigned();
-            request.queries[i] = id;
-        }
-        return request;
+        return new ResultRequest(in.unsigned(), in.unsignedInt(), in.unsigned(), in.unsigned(), in.block());
     }
 }

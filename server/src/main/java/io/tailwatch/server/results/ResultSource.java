@@ -1,19 +1,20 @@
 package io.tailwatch.server.results;
 
-import io.tailwatch.model.Result;
-import io.tailwatch.model.StandingQuery;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
-/** The whole cluster's results, from any server. */
+/** The whole cluster's results, from any server. Called, and calls back, on the loop that delivers results. */
 public interface ResultSource {
     long NEVER = Long.MAX_VALUE;
 
     /**
-     * One result for each query, in the same order: exact, no path or incomplete, never late. The tick must be fixed
-     * and each query must cover it. Waits for results that are not computed yet, and has lost ones computed again.
-     * Whatever is missing at {@code giveUpMillis} (cluster time, or {@link #NEVER}), or is too old, is incomplete. Each
-     * call asks every region, so ask for many queries at once. Never fails; cancel it to stop it.
+     * Fills the gathering of a fixed tick as regions finish it, and ends it once it is settled or at the cutoff. With a
+     * cutoff of {@link #NEVER} it ends when no region is still at work on the tick.
      */
-    CompletableFuture<List<Result>> collect(long tick, List<StandingQuery> queries, long giveUpMillis);
+    void follow(Gathering gathering, long cutoffMillis, Runnable onNews);
+
+    /** Fills the gatherings of consecutive ticks, all for the same queries, with what the regions have, and ends them. */
+    void fetch(List<Gathering> gatherings, Runnable onEnd);
+
+    /** Asks for a tick to be computed again. To be repeated while it is wanted. */
+    void recompute(long tick);
 }

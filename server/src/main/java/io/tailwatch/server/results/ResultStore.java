@@ -1,167 +1,214 @@
 package io.tailwatch.server.results;
 
 import io.tailwatch.model.Result;
-import io.tailwatch.model.Schedule;
+import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.net.Peers;
 import io.tailwatch.net.Topic;
 import io.tailwatch.paths.RegionMap;
+import io.tailwatch.runtime.Loop;
+import io.tailwatch.runtime.Platform;
+import io.tailwatch.runtime.Priority;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The results that this server's region has computed lately, served to the gateways that ask. */
+/** The results that this server's region has computed lately, served to the gateways that ask. Any thread may call. */
 public final class ResultStore {
-    /** On the manual clock ticks can pass faster than a subscriber reads them, so young ones stay while they fit. */
-    private static final long YOUNG_NANOS = Duration.ofSeconds(30).toNanos();
-
-    private static final long YOUNG_BYTES = 256L << 20;
-
     private static final int KEPT_SILENCES = 4096;
+
+    /** A fault makes a region give up queries for a few ticks. So many in a row mean that the load is too great. */
+    private static final int OVERLOADED_TICKS = 10;
 
     /** A silence says of all regions together that they have no result. */
     private static final List<ResultReply.Coverage> EVERYWHERE = List.of(new ResultReply.Coverage(0, 1));
 
-    private record Part(PackedResults results, ResultReply.@Nullable Coverage complete, long storedNanos) {}
+    private record Waiter(ResultRequest request, CompletableFuture<byte[]> reply) {}
 
-    private record Waiter(ResultRequest request, CompletableFuture<Void> news) {}
+    /** All that a reply needs of one tick, safe to read on any thread. */
+    private record Known(
+            ResultReply head,
+            List<PackedResults> parts,
+            @Nullable Supplier<List<Result>> unfinished) {}
 
-    private final Executor executor;
-    private final TreeMap<Long, List<Part>> parts = new TreeMap<>();
-    private final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
+    private final Platform platform;
+    private final Loop loop;
+    private final Archive archive;
+    private final Map<Waiter, Loop.Timer> waiters = new LinkedHashMap<>();
+
     /** From each silence's first tick to the one after its last. */
     private final TreeMap<Long, Long> silences = new TreeMap<>();
 
-    private long storedBytes;
-    private long liveTick = Long.MIN_VALUE;
+    /** The searches under way: the live run's and a backfill's. */
     private final TreeMap<Long, Supplier<List<Result>>> unfinished = new TreeMap<>();
 
-    public ResultStore(Peers peers, Executor executor) {
-        this.executor = executor;
-        peers.serve(
-                Topic.RESULTS,
-                (_, request) -> CompletableFuture.supplyAsync(() -> ResultRequest.decode(request), executor)
-                        .thenCompose(this::serve));
+    private long liveTick = Long.MIN_VALUE;
+    private long newestAdded = Long.MIN_VALUE;
+    private int ticksGivenUp;
+
+    public ResultStore(Platform platform, Peers peers, ResultSpace space) {
+        this.platform = platform;
+        loop = platform.newLoop("results");
+        archive = new Archive(platform, loop, space);
+        peers.serve(Topic.RESULTS, (_, request) -> {
+            CompletableFuture<byte[]> reply = new CompletableFuture<>();
+            loop.execute(() -> serve(new Waiter(ResultRequest.decode(request), reply)));
+            return reply;
+        });
     }
 
-    /** Lets gateways that cannot wait any longer have the results that are ready. */
-    public synchronized void inProgress(long tick, Supplier<List<Result>> results) {
-        unfinished.put(tick, results);
+    /** Lets gateways that cannot wait any longer have the results that are ready. The supplier is called on workers. */
+    public void inProgress(long tick, Supplier<List<Result>> results) {
+        loop.execute(() -> {
+            unfinished.put(tick, results);
+            if (unfinished.size() > 2) {
+                // A search that was abandoned. The live run's is the newest.
+                unfinished.remove(unfinished.firstKey() == tick ? unfinished.higherKey(tick) : unfinished.firstKey());
+            }
+        });
     }
 
-    /** Keeps a search's results; {@code complete} if every query whose rider the region owns is among them. */
+    /**
+     * Packs a search's results, on the caller's thread, and keeps them.
+     *
+     * @param complete whether every query whose rider the region owns is in this list, if only as incomplete
+     */
     public void add(long tick, RegionMap map, List<Result> results, boolean complete) {
-        Part part = new Part(
-                new PackedResults(results),
-                complete ? new ResultReply.Coverage(map.number(), map.servers().length) : null,
-                System.nanoTime());
-        synchronized (this) {
-            parts.merge(
-                    tick,
-                    List.of(part),
-                    (old, added) -> Stream.concat(added.stream(), old.stream()).toList());
-            storedBytes += part.results().bytes();
+        PackedResults packed = PackedResults.of(results);
+        boolean gaveUp = !complete || results.stream().anyMatch(result -> result.status() == Status.INCOMPLETE);
+        ResultReply.Coverage coverage = complete ? new ResultReply.Coverage(map.number(), map.servers().length) : null;
+        loop.execute(() -> {
+            archive.add(tick, packed, coverage);
             unfinished.remove(tick);
-        }
-        wakeWaiters();
+            if (tick >= newestAdded) {
+                ticksGivenUp = gaveUp ? ticksGivenUp + (tick > newestAdded ? 1 : 0) : 0;
+                newestAdded = tick;
+            }
+            answerWaiters();
+        });
     }
 
     /** No vehicle is live anywhere from one tick until before another. */
-    public synchronized void addSilence(long from, long until) {
-        silences.put(from, until);
-        if (silences.size() > KEPT_SILENCES) {
-            silences.pollFirstEntry();
-        }
-    }
-
-    private boolean isSilent(long tick) {
-        Map.Entry<Long, Long> silence = silences.floorEntry(tick);
-        return silence != null && tick < silence.getValue();
+    public void addSilence(long from, long until) {
+        loop.execute(() -> {
+            silences.put(from, until);
+            if (silences.size() > KEPT_SILENCES) {
+                silences.pollFirstEntry();
+            }
+        });
     }
 
     /** The live run will add nothing more to ticks before this one, unless a recovery takes it back. */
     public void liveRunAt(long tick) {
-        synchronized (this) {
+        loop.execute(() -> {
             liveTick = tick;
-            unfinished.headMap(tick - Schedule.KEPT_TICKS).clear();
-            while (!parts.isEmpty()
-                    && parts.firstKey() < tick - Schedule.KEPT_TICKS
-                    && !isYoung(parts.firstEntry().getValue().getFirst())) {
-                parts.pollFirstEntry()
-                        .getValue()
-                        .forEach(part -> storedBytes -= part.results().bytes());
-            }
+            archive.expire(tick);
+            answerWaiters();
+        });
+    }
+
+    public long heapBytes() {
+        return archive.heapBytes();
+    }
+
+    public long fileBytes() {
+        return archive.fileBytes();
+    }
+
+    private void serve(Waiter waiter) {
+        if (hasNews(waiter.request())) {
+            answer(waiter);
+        } else {
+            waiters.put(waiter, loop.after(Duration.ofMillis(waiter.request().waitMillis()), () -> {
+                waiters.remove(waiter);
+                answer(waiter);
+            }));
         }
-        wakeWaiters();
     }
 
-    private boolean isYoung(Part part) {
-        return storedBytes <= YOUNG_BYTES && System.nanoTime() - part.storedNanos() < YOUNG_NANOS;
-    }
-
-    private int revision(long tick) {
-        return 2 * parts.getOrDefault(tick, List.of()).size() + (liveTick > tick ? 1 : 0);
+    private void answerWaiters() {
+        waiters.entrySet().removeIf(waiter -> {
+            boolean due = hasNews(waiter.getKey().request());
+            if (due) {
+                waiter.getValue().cancel();
+                answer(waiter.getKey());
+            }
+            return due;
+        });
     }
 
     private boolean hasNews(ResultRequest request) {
-        return revision(request.tick()) != request.seen();
+        long revision = revision(request.fromTick());
+        return revision != 0 && revision != request.seen();
     }
 
-    private void wakeWaiters() {
-        List<Waiter> due = new ArrayList<>();
-        synchronized (this) {
-            waiters.stream().filter(waiter -> hasNews(waiter.request())).forEach(due::add);
+    private long revision(long tick) {
+        List<Archive.Part> parts = archive.at(tick);
+        if (parts.isEmpty()) {
+            return liveTick > tick ? 1 : 0;
         }
-        due.forEach(waiter -> waiter.news().complete(null));
+        return liveTick > tick || parts.getLast().complete != null ? 1 + parts.getLast().serial : 0;
     }
 
-    private CompletableFuture<byte[]> serve(ResultRequest request) {
-        CompletableFuture<Void> news = new CompletableFuture<>();
-        synchronized (this) {
-            if (hasNews(request)) {
-                news.complete(null);
-            } else {
-                Waiter waiter = new Waiter(request, news);
-                waiters.add(waiter);
-                var _ = news.thenRun(() -> waiters.remove(waiter));
+    /** Copying a tick's records from the heap takes less time than waking a worker would. */
+    private void answer(Waiter waiter) {
+        ResultRequest request = waiter.request();
+        List<Known> ticks = LongStream.range(request.fromTick(), request.fromTick() + request.ticks())
+                .mapToObj(this::known)
+                .toList();
+        boolean past = ticks.size() > 1 || !ticks.getFirst().parts().stream().allMatch(PackedResults::isOnHeap);
+        if (!past && ticks.getFirst().unfinished() == null) {
+            waiter.reply().complete(encode(ticks, request.ids()));
+            return;
+        }
+        List<Archive.Part> read = LongStream.range(request.fromTick(), request.fromTick() + request.ticks())
+                .mapToObj(archive::at)
+                .flatMap(List::stream)
+                .toList();
+        read.forEach(archive::hold);
+        platform.workers(past ? Priority.CATCHING_UP : Priority.LIVE).execute(() -> {
+            try {
+                waiter.reply().complete(encode(ticks, request.ids()));
+            } finally {
+                loop.execute(() -> read.forEach(archive::letGo));
             }
-        }
-        return news.completeOnTimeout(null, request.waitMillis(), TimeUnit.MILLISECONDS)
-                .thenApplyAsync(_ -> reply(request), executor);
+        });
     }
 
-    private byte[] reply(ResultRequest request) {
-        long tick = request.tick();
-        List<Part> stored;
-        Supplier<List<Result>> running;
-        ResultReply head;
-        synchronized (this) {
-            stored = parts.getOrDefault(tick, List.of());
-            running = unfinished.get(tick);
-            head = new ResultReply(
-                    revision(tick),
-                    liveTick > tick,
-                    isSilent(tick)
-                            ? EVERYWHERE
-                            : stored.stream()
-                                    .flatMap(part -> Stream.ofNullable(part.complete()))
-                                    .toList());
-        }
-        ByteWriter out = new ByteWriter(32 * request.queries().length);
-        head.write(out);
-        stored.forEach(part -> part.results().select(request.queries(), out));
-        if (running != null) {
-            new PackedResults(running.get()).select(request.queries(), out);
+    private Known known(long tick) {
+        List<Archive.Part> parts = archive.at(tick);
+        Map.Entry<Long, Long> silence = silences.floorEntry(tick);
+        List<ResultReply.Coverage> complete = silence != null && tick < silence.getValue()
+                ? EVERYWHERE
+                : parts.stream()
+                        .flatMap(part -> Stream.ofNullable(part.complete))
+                        .toList();
+        return new Known(
+                new ResultReply(revision(tick), ticksGivenUp >= OVERLOADED_TICKS, complete),
+                parts.stream().map(part -> part.results).toList(),
+                unfinished.get(tick));
+    }
+
+    private static byte[] encode(List<Known> ticks, long[] wanted) {
+        ByteWriter out = new ByteWriter(4096);
+        for (Known tick : ticks) {
+            tick.head().write(out);
+            tick.parts().forEach(part -> part.select(wanted, out));
+            if (tick.unfinished() != null) {
+                PackedResults.of(tick.unfinished().get().stream()
+                                .filter(result -> Arrays.binarySearch(wanted, result.query()) >= 0)
+                                .toList())
+                        .select(wanted, out);
+            }
+            out.unsigned(0);
         }
         return out.toArray();
     }

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.wire.FeedCodec;
 import io.tailwatch.model.wire.ResultJson;
-import io.vertx.core.buffer.Buffer;
+import java.util.List;
 
 /** How events are framed on the wire. */
 public enum Format {
@@ -14,7 +14,9 @@ public enum Format {
     BINARY,
     BINARY_V1;
 
-    String mediaType() {
+    private static final byte[] EVENT_END = {'\n', '\n'};
+
+    public String mediaType() {
         return switch (this) {
             case QUERY_EVENTS, FEED_EVENTS -> "text/event-stream";
             case BINARY -> FeedCodec.MEDIA_TYPE;
@@ -22,26 +24,21 @@ public enum Format {
         };
     }
 
-    Buffer encode(FeedEvent event) {
+    /** The event's bytes, in pieces. */
+    List<byte[]> encode(FeedEvent event) {
         return switch (this) {
             case QUERY_EVENTS -> serverSentEvent(event.tick(), ResultJson.writeQueryEvent(event));
             case FEED_EVENTS -> serverSentEvent(event.tick(), ResultJson.writeFeedEvent(event));
-            case BINARY -> Buffer.buffer(FeedCodec.frame(event));
-            case BINARY_V1 -> Buffer.buffer(FeedCodec.frameV1(event));
+            case BINARY -> List.of(FeedCodec.frame(event));
+            case BINARY_V1 -> List.of(FeedCodec.frameV1(event));
         };
     }
 
-    Buffer keepAlive() {
-        return this == BINARY || this == BINARY_V1
-                ? Buffer.buffer(FeedCodec.keepAlive())
-                : Buffer.buffer(": keep-alive\n\n");
+    byte[] keepAlive() {
+        return this == BINARY || this == BINARY_V1 ? FeedCodec.keepAlive() : ": keep-alive\n\n".getBytes(UTF_8);
     }
 
-    private static Buffer serverSentEvent(long tick, byte[] data) {
-        byte[] head = ("id: " + tick + "\ndata: ").getBytes(UTF_8);
-        return Buffer.buffer(head.length + data.length + 2)
-                .appendBytes(head)
-                .appendBytes(data)
-                .appendString("\n\n");
+    private static List<byte[]> serverSentEvent(long tick, byte[] data) {
+        return List.of(("id: " + tick + "\ndata: ").getBytes(UTF_8), data, EVENT_END);
     }
 }

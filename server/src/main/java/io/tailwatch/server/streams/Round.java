@@ -1,80 +1,242 @@
 package io.tailwatch.server.streams;
 
+import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Result;
-import io.tailwatch.model.StandingQuery;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import io.tailwatch.runtime.Priority;
+import io.tailwatch.server.results.Gathering;
+import io.tailwatch.server.results.Gathering.Prospect;
+import io.tailwatch.server.results.ResultSource;
+import io.tailwatch.server.streams.StreamMeters.Ending;
+import io.tailwatch.server.streams.Subscriber.State;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** One call of {@link ResultSource#collect}: a tick, and the subjects that streams want it for. */
+/** Takes streams that need the same tick from there to their writes: order, collect, encode. On the loop. */
 final class Round {
-    /** One subject's share of a round. */
-    static final class Claim {
-        final Round round;
-        final Subject subject;
-        final Effort effort;
-        final CompletableFuture<Publication> publication = new CompletableFuture<>();
-        int holders;
+    private static final Logger LOG = LoggerFactory.getLogger(Round.class);
 
-        Claim(Round round, Subject subject, Effort effort) {
-            this.effort = effort;
-            this.round = round;
-            this.subject = subject;
+    enum Kind {
+        /** One tick, before its cutoff. Each subject's event leaves as soon as its own results are in. */
+        LIVE(Priority.LIVE),
+        /** What the regions have kept of past ticks. It never waits for anything to be computed again. */
+        CATCH_UP(Priority.CATCHING_UP),
+        /** Ticks too old for results. */
+        HISTORY(Priority.CATCHING_UP);
+
+        private final Priority priority;
+
+        Kind(Priority priority) {
+            this.priority = priority;
         }
     }
 
-    /** The queries behind a round's claims. */
-    static final class Order {
-        private final Map<Claim, List<StandingQuery>> byClaim = new LinkedHashMap<>();
-        private final Long2IntOpenHashMap places = new Long2IntOpenHashMap();
-        private final List<StandingQuery> distinct = new ArrayList<>();
+    /** A share whose event has not left yet, and how many of its queries are known to be answered. */
+    private static final class Pending {
+        final Order.Share share;
+        int answered;
 
-        void add(Claim claim, List<StandingQuery> queries) {
-            byClaim.put(claim, queries);
-            for (StandingQuery standing : queries) {
-                if (!places.containsKey(standing.query().id())) {
-                    places.put(standing.query().id(), distinct.size());
-                    distinct.add(standing);
-                }
+        Pending(Order.Share share) {
+            this.share = share;
+        }
+    }
+
+    private final Delivery delivery;
+    private final Delivery.Parts parts;
+    private final Kind kind;
+    private final long fromTick;
+    private final List<Subscriber> streams;
+    private final Runnable onEnd;
+    private final List<Pending> pending = new ArrayList<>();
+    private List<Gathering> gatherings = List.of();
+    private List<Parcel> unencoded = new ArrayList<>();
+    private long unencodedWeight;
+
+    /** Steps under way: jobs of workers, writes that have not begun, and one for collecting. */
+    private int steps = 1;
+
+    /** @param onEnd runs when all of the round's writes have begun */
+    Round(Delivery delivery, Kind kind, long fromTick, List<Subscriber> streams, Runnable onEnd) {
+        this.delivery = delivery;
+        this.kind = kind;
+        this.fromTick = fromTick;
+        this.streams = streams;
+        this.onEnd = onEnd;
+        parts = delivery.parts();
+    }
+
+    void start(int mostTicks) {
+        streams.forEach(stream -> stream.become(State.COLLECTING));
+        compute(() -> Order.of(parts.book(), streams, fromTick, mostTicks), this::collect, () -> {
+            fail(streams);
+            stepEnded();
+        });
+    }
+
+    private void collect(Order order) {
+        order.shares().forEach(share -> pending.add(new Pending(share)));
+        gatherings = LongStream.range(fromTick, fromTick + order.ticks())
+                .mapToObj(tick -> new Gathering(tick, order.queries()))
+                .toList();
+        if (kind == Kind.HISTORY || order.queries().length == 0) {
+            gatherings.forEach(gathering -> gathering.end(Prospect.NONE));
+            release();
+        } else if (kind == Kind.LIVE) {
+            parts.source().follow(gatherings.getFirst(), parts.timetable().cutoffMillis(fromTick), this::release);
+        } else {
+            parts.source().fetch(gatherings, this::release);
+        }
+    }
+
+    private void release() {
+        if (pending.isEmpty()) {
+            return;
+        }
+        long now = parts.liveness().nowMillis();
+        long untilClose = parts.timetable().closeMillis(fromTick) - now;
+        if (untilClose > 0) {
+            parts.loop()
+                    .after(
+                            Duration.ofMillis(
+                                    Math.min(untilClose, parts.durations().leadMillis())),
+                            this::release);
+            return;
+        }
+        pending.removeIf(next -> {
+            boolean answered = isAnswered(next);
+            if (answered) {
+                pack(next.share, now);
+            }
+            return answered;
+        });
+        encode();
+        if (pending.isEmpty()) {
+            stepEnded();
+        }
+    }
+
+    private boolean isAnswered(Pending next) {
+        Gathering gathering = gatherings.getFirst();
+        if (gathering.hasEnded() || next.share.lines().isEmpty()) {
+            return true;
+        }
+        int[] places = next.share.lines().getFirst().places();
+        while (next.answered < places.length && gathering.isAnswered(places[next.answered])) {
+            next.answered++;
+        }
+        return next.answered == places.length;
+    }
+
+    /** Gives each stream the events before the first that it would rather wait for. */
+    private void pack(Order.Share share, long now) {
+        List<Order.Line> lines = share.lines();
+        int whole = 0;
+        while (whole < lines.size() && prospect(lines, whole) == Prospect.NONE) {
+            whole++;
+        }
+        List<Parcel> parcels = new ArrayList<>(1);
+        for (Subscriber stream : share.streams()) {
+            if (!stream.is(State.COLLECTING)) {
+                continue;
+            }
+            int ticks = whole < lines.size() && waits(stream, fromTick + whole, now) ? whole : lines.size();
+            if (lines.isEmpty()) {
+                delivery.end(stream, Ending.FINISHED);
+            } else if (ticks == 0) {
+                delivery.lookAgainLater(stream, prospect(lines, 0) == Prospect.RECOMPUTE);
+            } else {
+                stream.weight = lines.get(ticks - 1).weight();
+                parcel(parcels, lines.subList(0, ticks), stream.subscription.format())
+                        .streams
+                        .add(stream);
             }
         }
-
-        /** Each query once, though a feed and a single stream may both want it. */
-        List<StandingQuery> queries() {
-            return distinct;
-        }
-
-        /** Hands each claim its part of the results, which are in the order of {@link #queries()}. */
-        void distribute(List<Result> results, BiConsumer<Claim, List<Result>> receiver) {
-            byClaim.forEach((claim, queries) -> {
-                List<Result> part = new ArrayList<>(queries.size());
-                for (StandingQuery standing : queries) {
-                    part.add(results.get(places.get(standing.query().id())));
-                }
-                receiver.accept(claim, part);
-            });
+        unencoded.addAll(parcels);
+        if (unencodedWeight >= Order.WRITE_WEIGHT && kind == Kind.LIVE) {
+            encode();
         }
     }
 
-    final long tick;
-    volatile Effort effort = Effort.NONE;
-    final long openedNanos = System.nanoTime();
+    private boolean waits(Subscriber stream, long tick, long now) {
+        return parts.timetable().cutoffMillis(tick) == ResultSource.NEVER || stream.waitsFor(tick, now);
+    }
 
-    /** Completes when no stream is waiting for this round any more. */
-    final CompletableFuture<Boolean> abandoned = new CompletableFuture<>();
+    private Prospect prospect(List<Order.Line> lines, int index) {
+        for (int place : lines.get(index).places()) {
+            Prospect prospect = gatherings.get(index).prospect(place);
+            if (prospect != Prospect.NONE) {
+                return prospect;
+            }
+        }
+        return Prospect.NONE;
+    }
 
-    // Guarded by the pump.
-    final Set<Claim> claims = new HashSet<>();
-    long lastJoinedNanos = openedNanos;
-    boolean timerSet;
+    private Parcel parcel(List<Parcel> known, List<Order.Line> lines, Format format) {
+        for (Parcel parcel : known) {
+            if (parcel.ticks() == lines.size() && parcel.format() == format) {
+                return parcel;
+            }
+        }
+        List<Supplier<FeedEvent>> events = new ArrayList<>(lines.size());
+        for (Order.Line line : lines) {
+            long tick = fromTick + events.size();
+            long deadline = parts.timetable().deadlineMillis(tick);
+            Supplier<List<Result>> results = gatherings.get(events.size()).results(line.places());
+            List<Long> started = line.started();
+            events.add(() -> new FeedEvent(tick, deadline, results.get(), started));
+            unencodedWeight += line.weight();
+        }
+        known.add(new Parcel(events, format));
+        return known.getLast();
+    }
 
-    Round(long tick) {
-        this.tick = tick;
+    private void encode() {
+        List<Parcel> parcels = unencoded;
+        if (parcels.isEmpty()) {
+            return;
+        }
+        unencoded = new ArrayList<>();
+        unencodedWeight = 0;
+        compute(
+                () -> {
+                    parcels.forEach(parcel -> parcel.at(parts.liveness().nowMillis()));
+                    return parcels;
+                },
+                encoded -> {
+                    steps++;
+                    delivery.outbox().write(encoded, this::stepEnded);
+                },
+                () -> parcels.forEach(parcel -> fail(parcel.streams)));
+    }
+
+    private <T> void compute(Supplier<T> job, Consumer<T> next, Runnable onFailure) {
+        steps++;
+        parts.platform().workers(kind.priority).execute(() -> {
+            Runnable then = onFailure;
+            try {
+                T value = job.get();
+                then = () -> next.accept(value);
+            } catch (RuntimeException failure) {
+                LOG.error("Could not prepare tick {}; its streams end", fromTick, failure);
+            } finally {
+                parts.loop().execute(then);
+                parts.loop().execute(this::stepEnded);
+            }
+        });
+    }
+
+    private void fail(List<Subscriber> failed) {
+        failed.forEach(stream -> delivery.end(stream, Ending.FAILED));
+    }
+
+    private void stepEnded() {
+        if (--steps == 0) {
+            onEnd.run();
+        }
     }
 }

@@ -4,8 +4,6 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
-import io.tailwatch.model.FeedEvent;
-import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.Status;
 import java.time.Duration;
@@ -13,7 +11,9 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /** What an operator sees of the streams. */
@@ -30,11 +30,15 @@ final class StreamMeters {
     private final Map<Status, Counter> results = new EnumMap<>(Status.class);
     private final Map<Ending, Counter> endings = new EnumMap<>(Ending.class);
     private final Timer latency;
+    private final AtomicInteger open = new AtomicInteger();
 
-    StreamMeters(MeterRegistry registry, Schedule schedule, AtomicInteger open) {
+    StreamMeters(MeterRegistry registry, Schedule schedule, Supplier<Number> unsentBytes) {
         this.schedule = schedule;
         Gauge.builder("tailwatch.streams", open, AtomicInteger::get)
                 .description("Open result streams")
+                .register(registry);
+        Gauge.builder("tailwatch.streams.unsent.bytes", unsentBytes)
+                .description("Memory held by events that subscribers have not taken yet")
                 .register(registry);
         for (Status status : Status.values()) {
             results.put(
@@ -61,31 +65,31 @@ final class StreamMeters {
     }
 
     void ended(Ending ending) {
+        open.decrementAndGet();
         Objects.requireNonNull(endings.get(ending)).increment();
     }
 
-    void delivered(FeedEvent event, boolean late, long nowMillis) {
-        int exact = 0;
-        int noPath = 0;
-        for (Result result : event.results()) {
-            exact += result.status() == Status.EXACT ? 1 : 0;
-            noPath += result.status() == Status.NO_PATH ? 1 : 0;
-        }
-        count(late ? Status.LATE : Status.EXACT, exact);
-        count(late ? Status.LATE : Status.NO_PATH, noPath);
-        count(Status.INCOMPLETE, event.results().size() - exact - noPath);
-        if (!schedule.manual() && !event.results().isEmpty()) {
-            latency.record(Duration.ofMillis(Math.max(0, nowMillis - schedule.closeMillis(event.tick()))));
+    void opened() {
+        open.incrementAndGet();
+    }
+
+    int openCount() {
+        return open.get();
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    void delivered(Parcel.Encoding encoding, long nowMillis) {
+        results.forEach((status, counter) -> {
+            if (encoding.results()[status.ordinal()] > 0) {
+                counter.increment(encoding.results()[status.ordinal()]);
+            }
+        });
+        for (long deadline : encoding.deadlines()) {
+            latency.record(Math.max(0, nowMillis - deadline + schedule.tickMillis()), TimeUnit.MILLISECONDS);
         }
     }
 
     long total(Status status) {
         return (long) Objects.requireNonNull(results.get(status)).count();
-    }
-
-    private void count(Status status, int amount) {
-        if (amount > 0) {
-            Objects.requireNonNull(results.get(status)).increment(amount);
-        }
     }
 }

@@ -2,8 +2,10 @@ package io.tailwatch.server.streams;
 
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.model.Query;
+import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
 import java.util.List;
+import java.util.Optional;
 
 /** What a stream is about. Streams with equal subjects share the work of collecting and encoding. */
 public sealed interface Subject {
@@ -33,28 +35,54 @@ public sealed interface Subject {
         }
     }
 
-    /** One query. Its first tick tells it apart from a later query that takes over its id. */
-    record Single(long id, String feed, long firstTick) implements Subject {
+    /** One query, and none that has its id before or after it. */
+    record Single(Query query, long firstTick) implements Subject {
         public static Single of(StandingQuery standing) {
-            return new Single(standing.query().id(), standing.query().feed(), standing.firstTick());
+            return new Single(standing.query(), standing.firstTick());
+        }
+
+        /**
+         * The query whose event of that tick a subscriber has had, or else the next with its id. Empty if there is none,
+         * or if the tick is so old that it may be of a query which is forgotten.
+         */
+        public static Optional<Single> after(QueryBook book, long id, long tick) {
+            boolean remembered = tick < 0 || tick >= book.fixedThrough() - Schedule.KEPT_TICKS;
+            return book.find(id, tick)
+                    .filter(found -> remembered || found.firstTick() <= tick)
+                    .map(Single::of);
+        }
+
+        /** The query that has this tick, or else one that ended just before it, or else the newest with the id. */
+        public static Optional<Single> from(QueryBook book, long id, long tick) {
+            List<StandingQuery> lives = book.lives(id).reversed();
+            return lives.stream()
+                    .filter(life -> life.covers(tick) || life.covers(tick - 1))
+                    .findFirst()
+                    .or(() -> lives.stream().findFirst())
+                    .map(Single::of);
         }
 
         @Override
         public List<StandingQuery> queries(QueryBook book, long tick) {
-            StandingQuery latest = book.find(id).orElse(null);
-            if (latest != null && is(latest)) {
-                return latest.covers(tick) ? List.of(latest) : List.of();
+            for (StandingQuery life : book.lives(query.id())) {
+                if (is(life) && life.covers(tick)) {
+                    return List.of(life);
+                }
             }
-            return book.ofFeed(feed, tick).stream().filter(this::is).toList();
+            return List.of();
         }
 
         @Override
         public long lastTick(QueryBook book) {
-            return book.find(id).filter(this::is).map(StandingQuery::lastTick).orElse(Query.FOREVER);
+            long last = -1;
+            for (StandingQuery life : book.lives(query.id())) {
+                last = is(life) ? life.lastTick() : last;
+            }
+            return last;
         }
 
-        private boolean is(StandingQuery standing) {
-            return standing.query().id() == id && standing.firstTick() == firstTick;
+        private boolean is(StandingQuery life) {
+            return life.firstTick() == firstTick && life.query().equals(query);
         }
     }
 }

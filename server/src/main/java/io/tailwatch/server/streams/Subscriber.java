@@ -1,233 +1,96 @@
 package io.tailwatch.server.streams;
 
-import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Schedule;
-import io.tailwatch.server.streams.Round.Claim;
-import io.tailwatch.server.streams.StreamMeters.Ending;
-import io.vertx.core.Context;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpServerRequest;
-import io.vertx.core.http.HttpServerResponse;
-import io.vertx.core.net.impl.ConnectionBase;
-import java.util.ArrayDeque;
-import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
-/** One open stream. It writes its claims strictly in tick order, and is used only on its connection's event loop. */
+/** One open stream. It is in one place at a time and has one next tick, so no tick can be skipped or repeated. */
 final class Subscriber {
-    /** How long a subscriber may take nothing before its stream is closed. */
-    static final long MAX_STALL_MILLIS = 30_000;
+    enum State {
+        /** For its next tick to come due, or for its turn to catch up. */
+        WAITING,
+        /** In a round. */
+        COLLECTING,
+        /** Until the network has taken all of its write. It is in no round meanwhile, so it costs no work. */
+        WRITING,
+        /** Between two looks for a tick that is being computed again, or after its last event. */
+        RESTING,
+        ENDED;
 
-    /** Bounds the results that a stream has asked for and not yet written. */
-    private static final int RESULTS_AHEAD = 32_000;
+        boolean leadsTo(State next) {
+            return switch (this) {
+                case WAITING -> next == COLLECTING || next == ENDED;
+                case COLLECTING -> next == WRITING || next == RESTING || next == ENDED;
+                case WRITING -> next == WAITING || next == RESTING || next == ENDED;
+                case RESTING -> next == WAITING || next == ENDED;
+                case ENDED -> false;
+            };
+        }
+    }
 
-    private static final int MIN_TICKS_AHEAD = 3;
-    private static final int MAX_TICKS_AHEAD = 64;
-    private static final long NOT_KNOWN = -1;
-    private static final long FINISH_DELAY_MILLIS = 250;
+    /** Its next tick, if it was opened before there was any. */
+    static final long BEFORE_ANY_TICK = -1;
 
     /** Ticks age while a client connects. */
     private static final int SLACK_TICKS = 5;
 
-    private final Streams streams;
-    private final Context context;
-    private final Subscription subscription;
-    private final HttpServerRequest request;
-    private final HttpServerResponse response;
-    private final Consumer<Subscriber> onEnd;
-    private final ArrayDeque<Claim> claims = new ArrayDeque<>();
-
+    final Subscription subscription;
+    final Sink sink;
     private final long closedAtStart;
 
-    private long nextTick;
-    private int ticksAhead;
-    private long lastWriteMillis;
-    private @Nullable CompletableFuture<?> awaited;
-    private boolean finishing;
-    private boolean ended;
+    long nextTick;
 
-    Subscriber(
-            Streams streams,
-            Context context,
-            Subscription subscription,
-            HttpServerRequest request,
-            Consumer<Subscriber> onEnd) {
-        this.streams = streams;
-        this.context = context;
+    /** The size of its last event, as {@link Order#weight} counts it. */
+    int weight;
+
+    long keepAliveDueMillis;
+    long lastEventMillis;
+
+    /** The tick that it last found missing. */
+    long stuckAt = Long.MIN_VALUE;
+
+    private boolean patient = true;
+    private State state = State.RESTING;
+
+    Subscriber(Subscription subscription, Sink sink, long nextTick, long closedAtStart, long nowMillis) {
         this.subscription = subscription;
-        this.request = request;
-        this.response = request.response();
-        this.onEnd = onEnd;
-        closedAtStart = streams.newestClosedTick();
-        ticksAhead = ticksAhead(subscription
-                .subject()
-                .queries(streams.book(), streams.newestClosedTick())
-                .size());
+        this.sink = sink;
+        this.nextTick = nextTick;
+        this.closedAtStart = closedAtStart;
+        weight = subject() instanceof Subject.Single single ? Order.weight(single.query()) : Order.WRITE_WEIGHT;
+        wrote(nowMillis);
     }
 
-    /** @param firstTick empty if the manual clock has no tick yet; the stream then starts with its first */
-    void start(OptionalLong firstTick) {
-        nextTick = firstTick.orElse(NOT_KNOWN);
-        lastWriteMillis = streams.liveness().nowMillis();
-        response.closeHandler(_ -> end(Ending.LEFT))
-                .drainHandler(_ -> advance())
-                .setChunked(true)
-                .putHeader("Content-Type", subscription.format().mediaType())
-                .putHeader("Cache-Control", "no-store")
-                .putHeader("X-Accel-Buffering", "no")
-                .writeHead();
-        advance();
+    Subject subject() {
+        return subscription.subject();
     }
 
-    /** Does what no event prompts: keep-alives, noticing a stall, and noticing that the query was deleted. */
-    void sweep(long nowMillis) {
-        long silence = nowMillis - lastWriteMillis;
-        if (response.writeQueueFull()) {
-            if (silence > MAX_STALL_MILLIS) {
-                end(Ending.TOO_SLOW);
-            }
-            return;
-        }
-        if (silence + Streams.SWEEP_MILLIS / 2 >= subscription.keepAliveMillis()) {
-            write(subscription.format().keepAlive(), nowMillis);
-        }
-        // A live stream on the wall clock is woken by every tick anyway.
-        if (streams.schedule().manual() || claims.isEmpty() || nextTick < streams.newestClosedTick()) {
-            advance();
-        }
+    boolean is(State wanted) {
+        return state == wanted;
     }
 
-    void end(Ending ending) {
-        if (ended) {
-            return;
+    void become(State next) {
+        if (!state.leadsTo(next)) {
+            throw new IllegalStateException("A stream cannot go from " + state + " to " + next);
         }
-        ended = true;
-        claims.forEach(streams.pump()::release);
-        claims.clear();
-        streams.meters().ended(ending);
-        onEnd.accept(this);
-        if (response.closed()) {
-            return;
-        }
-        if (ending != Ending.FINISHED && response.writeQueueFull()) {
-            // An orderly close would wait for the unread bytes, for ever.
-            var _ = ((ConnectionBase) request.connection())
-                    .channelHandlerContext()
-                    .close();
-        } else {
-            response.end();
-        }
+        state = next;
     }
 
-    private void advance() {
-        if (nextTick == NOT_KNOWN) {
-            OptionalLong first = streams.book().firstTick();
-            if (first.isEmpty()) {
-                return;
-            }
-            nextTick = Math.max(first.getAsLong(), subscription.subject().firstTick());
-        }
-        while (!ended) {
-            long lastTick = subscription.subject().lastTick(streams.book());
-            if (nextTick > lastTick) {
-                finishAfter(lastTick);
-                return;
-            }
-            claimAhead(lastTick);
-            if (response.writeQueueFull() || !writeNext()) {
-                return;
-            }
-        }
+    void wrote(long nowMillis) {
+        lastEventMillis = nowMillis;
+        keepAliveDueMillis = nowMillis + subscription.keepAliveMillis();
     }
 
-    /** Ending costs more than an event does, so it waits while other streams may need this tick's by its deadline. */
-    private void finishAfter(long lastTick) {
-        Schedule schedule = streams.schedule();
-        if (schedule.manual() || streams.liveness().nowMillis() > schedule.deadlineMillis(lastTick)) {
-            end(Ending.FINISHED);
-        } else if (!finishing) {
-            finishing = true;
-            context.owner().setTimer(FINISH_DELAY_MILLIS, _ -> end(Ending.FINISHED));
-        }
+    /** Ticks before this are incomplete without a search. */
+    long oldestReal(long newestClosed) {
+        return Math.max(
+                closedAtStart - Schedule.RESUMABLE_TICKS - SLACK_TICKS, newestClosed - Schedule.RECOMPUTABLE_TICKS);
     }
 
-    private void claimAhead(long lastTick) {
-        // Two ticks past the newest closed: the claim is then in good time even if the event before it is at its
-        // cutoff.
-        long horizon = Math.min(lastTick, Math.max(nextTick, streams.newestClosedTick() + 2));
-        while (claims.size() < ticksAhead && nextTick + claims.size() <= horizon) {
-            long tick = nextTick + claims.size();
-            claims.add(streams.pump().claim(tick, subscription.subject(), effortFor(tick)));
-        }
-    }
-
-    private Effort effortFor(long tick) {
-        if (tick > closedAtStart) {
-            return Effort.COLLECT;
-        }
-        return tick >= closedAtStart - Schedule.RESUMABLE_TICKS - SLACK_TICKS ? Effort.RECOMPUTE : Effort.NONE;
-    }
-
-    /** False if the next event is not ready, or the stream has ended. */
-    private boolean writeNext() {
-        Publication publication = valueOrAwait(claims.getFirst().publication);
-        if (publication == null) {
-            return false;
-        }
-        FeedEvent event = publication.event();
-        if (event.results().isEmpty() && subscription.subject() instanceof Subject.Single) {
-            end(Ending.FINISHED);
-            return false;
-        }
-        boolean late = event.isLateAt(streams.liveness().nowMillis());
-        Buffer bytes = valueOrAwait(publication.encoded(subscription.format(), late));
-        if (bytes == null) {
-            return false;
-        }
-        // The clock is read after the encoding, and trusted only with a majority.
-        long now = streams.liveness().nowMillis();
-        if (!streams.liveness().hasMajority()) {
-            end(Ending.NO_MAJORITY);
-            return false;
-        }
-        if (event.isLateAt(now) && !late) {
-            return true;
-        }
-        // The state moves on first, since a write may call the drain handler.
-        claims.removeFirst();
-        nextTick++;
-        ticksAhead = ticksAhead(event.results().size());
-        write(bytes, now);
-        streams.meters().delivered(event, late, now);
-        return true;
-    }
-
-    private static int ticksAhead(int resultsPerTick) {
-        return Math.clamp(RESULTS_AHEAD / Math.max(1, resultsPerTick), MIN_TICKS_AHEAD, MAX_TICKS_AHEAD);
-    }
-
-    private void write(Buffer bytes, long nowMillis) {
-        lastWriteMillis = nowMillis;
-        response.write(bytes);
-    }
-
-    /** The future's value if it has one. If not, the stream advances again once it has, or ends if it fails. */
-    @SuppressWarnings("ReferenceEquality")
-    private <T> @Nullable T valueOrAwait(CompletableFuture<T> future) {
-        if (!future.isDone()) {
-            if (awaited != future) {
-                awaited = future;
-                var _ = future.whenComplete((_, _) -> context.runOnContext(_ -> advance()));
-            }
-            return null;
-        }
-        awaited = null;
-        if (future.isCompletedExceptionally()) {
-            end(Ending.FAILED);
-            return null;
-        }
-        return future.join();
+    /**
+     * Only the ticks that a stream resumes are worth waiting for after their cutoff, and only until one has been waited
+     * for in vain. Computing more for a stream that fell behind would add to an overload, and it would never catch up.
+     */
+    boolean waitsFor(long tick, long nowMillis) {
+        patient &= tick != stuckAt || nowMillis - lastEventMillis < Durations.RECOMPUTE_MILLIS;
+        return patient && tick <= closedAtStart;
     }
 }

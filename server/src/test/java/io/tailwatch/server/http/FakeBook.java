@@ -19,7 +19,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** A query book in memory. */
-final class FakeBook implements QueryBook {
+public final class FakeBook implements QueryBook {
     /** Changes fail in this way, if it is set. */
     volatile ChangeException.Kind failure;
 
@@ -38,14 +38,14 @@ final class FakeBook implements QueryBook {
     private volatile long fixedThrough = -1;
     private volatile long firstTick = -1;
 
-    synchronized void fix(long tick) {
+    public synchronized void fix(long tick) {
         fixedThrough = Math.max(fixedThrough, tick);
         while (!waiting.isEmpty() && waiting.firstKey() <= tick) {
             waiting.pollFirstEntry().getValue().complete(null);
         }
     }
 
-    synchronized List<StandingQuery> addNow(List<Query> added) {
+    public synchronized List<StandingQuery> addNow(List<Query> added) {
         if (failure != null) {
             throw new ChangeException(failure, "planted failure");
         }

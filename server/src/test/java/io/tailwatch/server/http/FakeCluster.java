@@ -8,10 +8,13 @@ import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.Status;
+import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.model.wire.ResultCodec;
 import io.tailwatch.net.Liveness;
 import io.tailwatch.net.Member;
 import io.tailwatch.paths.RegionMap;
 import io.tailwatch.roads.Point;
+import io.tailwatch.server.results.Gathering;
 import io.tailwatch.server.results.ResultSource;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,17 +26,19 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.stream.LongStream;
 
 /** Everything behind a gateway, in memory, with a clock that only the test moves. */
-public final class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
-    record Collect(long tick, int queries, long giveUpMillis, CompletableFuture<List<Result>> future) {}
+public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
+    record Collect(long tick, int queries, long cutoffMillis) {}
 
     final Schedule schedule;
-    final FakeBook book;
+    public final FakeBook book;
     final List<Collect> collects = new CopyOnWriteArrayList<>();
     final List<Member> members = new CopyOnWriteArrayList<>();
     final Map<Long, NavigableMap<Long, Long>> saved = new HashMap<>();
+    Executor loop = Runnable::run;
     volatile boolean majority = true;
     volatile boolean ready = true;
     volatile long now;
@@ -57,7 +62,7 @@ public final class FakeCluster implements Liveness, PositionLog, ResultSource, A
         book = new FakeBook();
     }
 
-    static Result usualResult(Query query, long tick) {
+    public static Result usualResult(Query query, long tick) {
         long[] ranks = LongStream.rangeClosed(1, query.k()).toArray();
         long[] scores =
                 LongStream.of(ranks).map(rank -> 1000 * rank + tick % 1000).toArray();
@@ -111,18 +116,46 @@ public final class FakeCluster implements Liveness, PositionLog, ResultSource, A
     }
 
     @Override
-    public synchronized CompletableFuture<List<Result>> collect(long tick, List<StandingQuery> queries, long giveUp) {
-        if (tick > book.fixedThrough() || !queries.stream().allMatch(standing -> standing.covers(tick))) {
-            throw new AssertionError("tick " + tick + " is not fixed, or a query does not cover it");
-        }
+    public synchronized void follow(Gathering gathering, long cutoffMillis, Runnable onNews) {
+        long tick = gathering.tick();
         CompletableFuture<Boolean> done = tick <= computedThrough || schedule.manual()
                 ? CompletableFuture.completedFuture(true)
                 : computed.computeIfAbsent(tick, _ -> new CompletableFuture<>());
-        CompletableFuture<List<Result>> future = done.thenApply(_ -> queries.stream()
-                .map(standing -> answers.answer(standing.query(), tick))
-                .toList());
-        collects.add(new Collect(tick, queries.size(), giveUp, future));
-        return future;
+        collects.add(new Collect(tick, gathering.queries().length, cutoffMillis));
+        var _ = done.thenRunAsync(
+                () -> {
+                    fill(gathering);
+                    onNews.run();
+                },
+                loop);
+    }
+
+    @Override
+    public void fetch(List<Gathering> gatherings, Runnable onEnd) {
+        for (Gathering gathering : gatherings) {
+            collects.add(new Collect(gathering.tick(), gathering.queries().length, NEVER));
+            fill(gathering);
+        }
+        onEnd.run();
+    }
+
+    @Override
+    public void recompute(long tick) {
+        throw new AssertionError("nothing is ever lost here");
+    }
+
+    private void fill(Gathering gathering) {
+        long tick = gathering.tick();
+        for (long id : gathering.queries()) {
+            for (StandingQuery life : book.lives(id)) {
+                if (life.covers(tick)) {
+                    ByteWriter record = new ByteWriter(0);
+                    ResultCodec.write(answers.answer(life.query(), tick), record);
+                    gathering.add(record.toArray());
+                }
+            }
+        }
+        gathering.end(Gathering.Prospect.NONE);
     }
 
     @Override

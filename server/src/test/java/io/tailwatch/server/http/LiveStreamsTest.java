@@ -43,21 +43,22 @@ class LiveStreamsTest {
         EventStream binary = api.stream("/v1/feeds/default/results?from=1002", "Accept", FeedCodec.MEDIA_TYPE);
 
         cluster.publish(1001);
-        cluster.now = WALL.closeMillis(1002) - 100;
+        cluster.now = WALL.closeMillis(1002) - 40;
         await("the tick is asked for", () -> !cluster.collectsOf(1002).isEmpty());
         cluster.publish(1002);
 
         for (int i = 0; i < singles.size(); i++) {
             Result expected = FakeCluster.usualResult(Query.of(100 + i, 0, 1), 1002);
             assertThat(singles.get(i).next())
-                    .hasToString(new FeedEvent(1002, WALL.deadlineMillis(1002), List.of(expected)).toString());
+                    .hasToString(new FeedEvent(1002, WALL.deadlineMillis(1002), List.of(expected), List.of(100L + i))
+                            .toString());
         }
         FeedEvent event = feed.next();
         assertThat(event.results()).hasSize(101);
         assertThat(binary.next()).hasToString(event.toString());
         assertThat(cluster.collectsOf(1002)).singleElement().satisfies(collect -> {
             assertThat(collect.queries()).isEqualTo(101);
-            assertThat(collect.giveUpMillis()).isEqualTo(WALL.cutoffMillis(1002));
+            assertThat(collect.cutoffMillis()).isEqualTo(WALL.cutoffMillis(1002));
         });
     }
 
@@ -88,33 +89,6 @@ class LiveStreamsTest {
             assertThat(stream.nextSummary()).isEqualTo(tick + " [" + status + "]");
         }
         assertThat(cluster.collectsOf(934)).isEmpty();
-        assertThat(cluster.collectsOf(940).getFirst().giveUpMillis()).isEqualTo(cluster.now + 45_000);
-    }
-
-    @Test
-    void aReconnectGetsTheWholeWaitThoughAnotherStreamHasLongWaitedForItsTick() throws IOException {
-        cluster.book.fix(1050);
-        cluster.now = WALL.closeMillis(1005);
-        EventStream first = api.stream("/v1/queries/7/results?from=1001");
-        await("the first has asked", () -> cluster.collectsOf(1001).size() == 1);
-        cluster.now = WALL.closeMillis(1049);
-        EventStream second = api.stream("/v1/queries/7/results?from=1001");
-        await("the second has asked", () -> cluster.collectsOf(1001).size() == 2);
-        assertThat(cluster.collectsOf(1001).getLast().giveUpMillis()).isEqualTo(cluster.now + 45_000);
-
-        cluster.compute(1001);
-        assertThat(first.nextSummary()).isEqualTo("1001 [LATE]");
-        assertThat(second.nextSummary()).isEqualTo("1001 [LATE]");
-    }
-
-    @Test
-    void aStreamThatFellBehindDoesNotWaitForItsTicksToBeComputedAgain() throws IOException {
-        EventStream stream = api.stream("/v1/queries/7/results");
-        cluster.publish(1010);
-        for (long tick = 1001; tick < 1010; tick++) {
-            assertThat(stream.nextSummary()).isEqualTo(tick + " [LATE]");
-        }
-        assertThat(cluster.collectsOf(1005).getFirst().giveUpMillis()).isEqualTo(cluster.now + WALL.tickMillis());
     }
 
     @Test
@@ -138,13 +112,14 @@ class LiveStreamsTest {
                         .tick())
                 .isEqualTo(998);
         api.get("/v1/queries/7/results", "Last-Event-ID", "x").assertRefused(400, "Last-Event-ID");
+        api.get("/v1/feeds/a/results?from=1800000000000").assertRefused(400, "milliseconds");
         api.get("/v1/queries/7/results?from=-1").assertRefused(400, "from");
     }
 
     @Test
     void streamsThatAreFarBehindOrAheadDelayNobody() throws IOException {
         EventStream ancient = api.stream("/v1/feeds/default/results?from=0");
-        EventStream future = api.stream("/v1/feeds/default/results?from=4000000000000000000&keepalive_ms=100");
+        EventStream future = api.stream("/v1/feeds/default/results?from=90000&keepalive_ms=100");
         EventStream live = api.stream("/v1/feeds/default/results");
         cluster.publish(1001);
         assertThat(live.nextSummary()).isEqualTo("1001 [EXACT]");
@@ -170,15 +145,14 @@ class LiveStreamsTest {
     }
 
     @Test
-    void losingTheMajorityEndsStreamsAndCancelsTheirCollects() throws IOException {
-        cluster.now = WALL.closeMillis(1001) - 100;
+    void losingTheMajorityEndsStreams() throws IOException {
+        cluster.now = WALL.closeMillis(1001) - 40;
         EventStream stream = api.stream("/v1/queries/7/results");
         await("the tick is asked for", () -> !cluster.collectsOf(1001).isEmpty());
         cluster.majority = false;
         assertThat(stream.next()).isNull();
         api.get("/v1/queries/7/results").assertRefused(503, "majority");
         api.get("/v1/feeds/default/results").assertRefused(503, "majority");
-        await("the collect is cancelled", cluster.collectsOf(1001).getFirst().future()::isCancelled);
     }
 
     @Test

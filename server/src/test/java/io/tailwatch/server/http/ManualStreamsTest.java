@@ -44,7 +44,7 @@ class ManualStreamsTest {
             Result result = FakeCluster.usualResult(Query.of(7, 5, 1), tick);
             assertThat(feed.next()).hasToString(new FeedEvent(tick, FeedEvent.NO_DEADLINE, List.of(result)).toString());
         }
-        assertThat(api.cluster.collects).hasSize(501).allMatch(collect -> collect.giveUpMillis() == ResultSource.NEVER);
+        assertThat(api.cluster.collects).hasSize(501).allMatch(collect -> collect.cutoffMillis() == ResultSource.NEVER);
     }
 
     @Test
@@ -69,6 +69,43 @@ class ManualStreamsTest {
         assertThat(stream.nextSummary()).isEqualTo("2 [EXACT]");
         api.send("DELETE", "/v1/queries/7", "");
         assertThat(stream.next()).isNull();
+    }
+
+    /** Query 7 has ticks 0 to 4 and one match. Made again for another rider it has two, from tick 5 on. */
+    @Test
+    void aReusedIdNeverPassesOneRidersSubscriberToAnotherUntold() throws IOException {
+        api.send("PUT", "/v1/queries/7", "{'rider':5,'k':1,'from_tick':0}");
+        close(4);
+        api.send("DELETE", "/v1/queries/7", "");
+        api.send("PUT", "/v1/queries/7", "{'rider':6,'k':2}");
+        close(6);
+
+        String results = "/v1/queries/7/results";
+        for (EventStream resumed :
+                List.of(api.stream(results, "Last-Event-ID", "1"), api.stream(results + "?from=2"))) {
+            for (long tick = 2; tick <= 4; tick++) {
+                assertThat(resumed.next().results())
+                        .singleElement()
+                        .hasToString(
+                                FakeCluster.usualResult(Query.of(7, 5, 1), tick).toString());
+            }
+            assertThat(resumed.next()).isNull();
+        }
+        assertThat(api.get(results + "?from=0", "Last-Event-ID", "4").status()).isEqualTo(204);
+        for (String target : List.of(results + "?from=5", "/v1/feeds/default/results?from=5")) {
+            EventStream stream = api.stream(target);
+            FeedEvent first = stream.next();
+            assertThat(first.results().getFirst().vehicles()).hasSize(2);
+            assertThat(first.started()).containsExactly(7L);
+            assertThat(stream.next().started()).isEmpty();
+        }
+    }
+
+    @Test
+    void aResumeFromATickThatAForgottenQueryMayHaveHadIsRefused() {
+        close(500);
+        api.send("PUT", "/v1/queries/7", "{'rider':6}");
+        api.get("/v1/queries/7/results", "Last-Event-ID", "3").assertRefused(404, "began at tick 501");
     }
 
     @Test

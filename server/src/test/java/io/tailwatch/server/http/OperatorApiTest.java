@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.net.Member;
-import io.tailwatch.server.streams.Streams;
 import io.vertx.ext.web.Route;
 import java.util.HashSet;
 import java.util.Locale;
@@ -60,28 +59,24 @@ class OperatorApiTest {
 
     @Test
     void namesAPortThatIsInUse() {
-        Gateway.Parts samePort = TestGateway.parts(api.parts.self(), api.cluster, TestGateway.TWO_ROADS, null, null);
-        assertThatThrownBy(() -> Gateway.start(api.vertx, samePort))
+        Gateway.Parts samePort = api.parts(api.parts.self(), api.cluster, TestGateway.TWO_ROADS, null, null);
+        assertThatThrownBy(() -> Gateway.start(samePort))
                 .isInstanceOf(BadInputException.class)
-                .hasMessageContaining(api.parts.self().httpPort() + ": Address already in use");
+                .hasMessageContainingAll(":" + api.parts.self().httpPort(), "Address already in use");
     }
 
     @Test
     void theOpenApiDocumentListsExactlyTheRoutes() {
-        Gateway.Parts parts = TestGateway.parts(api.parts.self(), api.cluster, TestGateway.TWO_ROADS, null, null);
+        Gateway.Parts parts = api.parts(api.parts.self(), api.cluster, TestGateway.TWO_ROADS, null, null);
         Set<String> served = new HashSet<>();
-        try (Bodies bodies = new Bodies();
-                Streams streams = new Streams(
-                        api.vertx, Schedule.WALL, api.cluster, parts.book(), api.cluster, parts.registry())) {
-            for (Route route : new Routes(parts, bodies, streams, new LoadBoard(parts, streams))
-                    .router(api.vertx.getOrCreateContext(), 1)
-                    .getRoutes()) {
-                if (route.getPath() == null) {
-                    continue;
-                }
-                String path = route.getPath().replaceAll(":(\\w+)", "{$1}");
-                route.methods().forEach(method -> served.add(method.name().toLowerCase(Locale.ROOT) + " " + path));
+        for (Route route : new Routes(parts, new Bodies(parts.platform()), new LoadBoard(parts))
+                .router(api.vertx.getOrCreateContext(), 1)
+                .getRoutes()) {
+            if (route.getPath() == null) {
+                continue;
             }
+            String path = route.getPath().replaceAll(":(\\w+)", "{$1}");
+            route.methods().forEach(method -> served.add(method.name().toLowerCase(Locale.ROOT) + " " + path));
         }
         served.removeIf(route -> route.startsWith("head ") || route.equals("get /") || route.contains("."));
         Set<String> documented = new HashSet<>();

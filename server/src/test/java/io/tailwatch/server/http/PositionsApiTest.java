@@ -205,6 +205,29 @@ class PositionsApiTest {
     }
 
     @Test
+    void stalledUploadsGiveWayToOnesThatArrive() throws IOException {
+        List<java.net.Socket> stalled = new java.util.ArrayList<>();
+        // Ever smaller ones, which fill the budget to its last few kilobytes.
+        for (int size = 16 << 20; size >= 1 << 10; size /= 2) {
+            for (int i = 0; i < 10; i++) {
+                stalled.add(new java.net.Socket(
+                        java.net.InetAddress.getLoopbackAddress(),
+                        api.parts.self().httpPort()));
+                String head = "POST /v1/positions HTTP/1.1\r\nHost: localhost\r\nContent-Length: 30000000\r\n\r\n";
+                stalled.getLast().getOutputStream().write((head + " ".repeat(size)).getBytes(StandardCharsets.UTF_8));
+            }
+        }
+        for (int i = 0; i < 20; i++) {
+            post(batchOf(65_536)).join().assertJson("{'tick':1,'accepted':65536,'rejected':[]}");
+        }
+        assertThat(api.gauge("tailwatch.request.bytes")).isBetween(64e6, (double) Bodies.MAX_BYTES_IN_FLIGHT);
+        for (java.net.Socket socket : stalled) {
+            socket.close();
+        }
+        TestGateway.await("their bytes are refunded", () -> api.gauge("tailwatch.request.bytes") == 0);
+    }
+
+    @Test
     void aLargeRefusalKeepsItsCauseAndGivesBackItsBytes() {
         api.cluster.disk = CompletableFuture.failedFuture(new PositionLog.OverloadedException("too many"));
         post(batchOf(65_536)).join().assertRefused(429, "too many");

@@ -77,9 +77,9 @@ class SecurityTest {
             Tokens tokens = Tokens.create(folder.resolve("tokens.json"));
             Keys keys = new Keys(folder, folder, folder);
             for (Gateway.Parts parts : List.of(
-                    TestGateway.parts(exposed, api.cluster, TestGateway.TWO_ROADS, null, tokens),
-                    TestGateway.parts(exposed, api.cluster, TestGateway.TWO_ROADS, keys, null))) {
-                assertThatThrownBy(() -> Gateway.start(api.vertx, parts)).hasMessageContaining("needs keys and tokens");
+                    api.parts(exposed, api.cluster, TestGateway.TWO_ROADS, null, tokens),
+                    api.parts(exposed, api.cluster, TestGateway.TWO_ROADS, keys, null))) {
+                assertThatThrownBy(() -> Gateway.start(parts)).hasMessageContaining("needs keys and tokens");
             }
         }
     }

@@ -13,6 +13,10 @@ import io.tailwatch.net.Member;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.roads.distance.RoadIndexes;
+import io.tailwatch.runtime.Loop;
+import io.tailwatch.runtime.Platform;
+import io.tailwatch.runtime.ThreadPlatform;
+import io.tailwatch.server.streams.Streams;
 import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -60,6 +64,7 @@ final class TestGateway implements AutoCloseable {
     final Vertx vertx = Vertx.vertx();
     final HttpClient client;
     private final Gateway gateway;
+    private final Platform platform = new ThreadPlatform(2);
 
     TestGateway(Schedule schedule) {
         this(schedule, TWO_ROADS, null, null, HttpClient.newBuilder());
@@ -69,23 +74,27 @@ final class TestGateway implements AutoCloseable {
         cluster = new FakeCluster(schedule);
         parts = parts(new Member(0, "127.0.0.1", freePort(), 1), cluster, roads, keys, tokens);
         cluster.members.add(parts.self());
-        gateway = Gateway.start(vertx, parts, new ConnectionLimit(MAX_CONNECTIONS));
+        gateway = Gateway.start(parts, new ConnectionLimit(MAX_CONNECTIONS));
         client = clientBuilder.build();
     }
 
-    static Gateway.Parts parts(Member self, FakeCluster cluster, RoadIndex roads, Keys keys, Tokens tokens) {
+    Gateway.Parts parts(Member self, FakeCluster cluster, RoadIndex roads, Keys keys, Tokens tokens) {
+        PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+        Loop loop = platform.newLoop("streams");
+        cluster.loop = loop;
         return new Gateway.Parts(
+                platform,
                 self,
                 new ClusterConfig(ClusterConfig.FORMAT, "test", List.of(self), 1, 60, cluster.schedule, "cost"),
                 roads,
                 cluster,
                 cluster,
                 cluster.book,
-                cluster,
+                new Streams(platform, loop, cluster.schedule, cluster, cluster.book, cluster, registry),
                 () -> cluster.ready,
                 cluster::status,
                 cluster,
-                new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
+                registry,
                 keys,
                 tokens);
     }
@@ -141,6 +150,7 @@ final class TestGateway implements AutoCloseable {
         client.shutdownNow();
         gateway.close();
         vertx.close().await();
+        platform.close();
     }
 
     /** Below the ports that outgoing connections take, so that none takes it before the gateway does. */

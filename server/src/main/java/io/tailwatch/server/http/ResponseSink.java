@@ -1,0 +1,79 @@
+package io.tailwatch.server.http;
+
+import io.netty.buffer.Unpooled;
+import io.tailwatch.server.streams.Sink;
+import io.vertx.core.Context;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.internal.buffer.BufferInternal;
+import io.vertx.core.net.impl.ConnectionBase;
+
+/** Writes a stream to its HTTP response, on the connection's event loop. */
+final class ResponseSink implements Sink {
+    private final Context eventLoop;
+    private final HttpServerRequest request;
+    private final HttpServerResponse response;
+
+    ResponseSink(Context eventLoop, HttpServerRequest request) {
+        this.eventLoop = eventLoop;
+        this.request = request;
+        response = request.response();
+    }
+
+    @Override
+    public void write(Write write) {
+        eventLoop.runOnContext(_ -> {
+            byte[] bytes = write.begin();
+            if (bytes != null) {
+                writeFrom(0, bytes, write);
+            }
+        });
+    }
+
+    /** Other connections get their turn between slices. */
+    private void writeFrom(int at, byte[] bytes, Write write) {
+        if (response.closed()) {
+            return;
+        }
+        int length = Math.min(SLICE_BYTES, bytes.length - at);
+        response.write(BufferInternal.buffer(Unpooled.wrappedBuffer(bytes, at, length)))
+                .onFailure(_ -> close())
+                .onSuccess(_ -> {
+                    if (at + length == bytes.length) {
+                        write.finished();
+                    } else {
+                        write.progressed();
+                        eventLoop.runOnContext(_ -> writeFrom(at + length, bytes, write));
+                    }
+                });
+    }
+
+    @Override
+    public void keepAlive(byte[] bytes) {
+        eventLoop.runOnContext(_ -> {
+            if (!response.closed() && !response.writeQueueFull()) {
+                response.write(Buffer.buffer(bytes));
+            }
+        });
+    }
+
+    @Override
+    public void end() {
+        eventLoop.runOnContext(_ -> {
+            if (!response.closed()) {
+                response.end();
+            }
+        });
+    }
+
+    @Override
+    public void abort() {
+        eventLoop.runOnContext(_ -> close());
+    }
+
+    /** An orderly close would wait for the unread bytes, for ever. */
+    private void close() {
+        var _ = ((ConnectionBase) request.connection()).channelHandlerContext().close();
+    }
+}
