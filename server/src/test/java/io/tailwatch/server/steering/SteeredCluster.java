@@ -31,7 +31,7 @@ final class SteeredCluster {
     private static final RoadIndex ROADS = RoadIndexes.build(CityGenerator.generate(500, 1));
     private static final int STEP_MILLIS = 10;
 
-    final SoleVoter groups = new SoleVoter();
+    final SoleVoter groups = new SoleVoter(0, 1);
     final List<Command> proposed = new ArrayList<>();
     final SteppedNetwork network;
     final Steering steering;

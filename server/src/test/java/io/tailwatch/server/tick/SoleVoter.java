@@ -4,28 +4,33 @@ import io.tailwatch.consensus.HostedGroups;
 import io.tailwatch.consensus.Machine;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
-/** A control group whose one voter is server 0, and which commits at once. */
+/** Groups whose one voter is server 0, and which commit at once. */
 public final class SoleVoter implements HostedGroups {
-    public boolean leads = true;
-    private @Nullable Machine machine;
+    public boolean leads;
+    private final int groups;
+    private List<Machine> machines = List.of();
     private long index;
+
+    public SoleVoter(int self, int groups) {
+        leads = self == 0;
+        this.groups = leads ? groups : 0;
+    }
 
     @Override
     public void start(IntFunction<Machine> newMachine) {
-        machine = newMachine.apply(CONTROL);
+        machines = IntStream.range(0, groups).mapToObj(newMachine).toList();
     }
 
     @Override
     public CompletableFuture<byte[]> propose(int group, byte[] entry) {
         return CompletableFuture.completedFuture(
-                Objects.requireNonNull(machine).apply(++index, ByteBuffer.wrap(entry)));
+                machines.get(group).apply(++index, ByteBuffer.wrap(entry)));
     }
 
     @Override
