@@ -101,7 +101,8 @@ final class MapPlanner {
                 .toArray();
         if (settled.fromTick() > tick
                 || wanted.length == 0
-                || (Arrays.equals(wanted, settled.map().servers()) && !takeFreshReports(settled))) {
+                || (Arrays.equals(wanted, settled.map().servers())
+                        && !(takeFreshReports(settled) && hasSpareTime(settled.map())))) {
             return Optional.empty();
         }
         boolean rehearse = !Arrays.stream(wanted).allMatch(settled::includes) && !joinsAtOnce(settled, tick);
@@ -135,7 +136,7 @@ final class MapPlanner {
         return !clock.hasDeadlines()
                 || MapMaker.isEmpty(inForce.map(), reports)
                 || Progress.lags(liveness, inForce.map(), tick - 2)
-                || Progress.isOverloaded(liveness, inForce.map());
+                || Progress.countOverloaded(liveness, inForce.map()) > 0;
     }
 
     /** The rehearsed map once the joiners keep up, or the old one again if they fail. */
@@ -153,6 +154,11 @@ final class MapPlanner {
         return warm || joinsAtOnce(inForce, tick) || tick - rehearsedSinceTick > LONGEST_REHEARSAL_TICKS
                 ? Optional.of(map)
                 : Optional.empty();
+    }
+
+    /** With most regions overloaded there is nowhere to move work to, and what moves has to be searched afresh. */
+    private boolean hasSpareTime(RegionMap map) {
+        return 2 * Progress.countOverloaded(liveness, map) <= map.servers().length;
     }
 
     private boolean isSteady(int server, long nowNanos) {

@@ -38,9 +38,10 @@ public record Progress(long tick, long map, boolean overloaded, long endedBackfi
                 .anyMatch(server -> of(liveness, server).finishedThrough() < tick);
     }
 
-    public static boolean isOverloaded(Liveness liveness, RegionMap map) {
+    public static long countOverloaded(Liveness liveness, RegionMap map) {
         return Arrays.stream(map.servers())
-                .anyMatch(server -> of(liveness, server).overloaded());
+                .filter(server -> of(liveness, server).overloaded())
+                .count();
     }
 
     public static Progress of(Liveness liveness, int server) {

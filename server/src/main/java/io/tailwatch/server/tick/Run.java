@@ -257,7 +257,7 @@ final class Run {
         }
         course.finished(now);
         Holding next = new Holding(now.tick(), parts.window().epochOf(now.tick() + 1), course.nextMap(now));
-        if (held().holds(next) || hasCome(course.yieldMillis(now))) {
+        if (held().holds(next)) {
             return plan(now, null);
         }
         held().read(next, false);
@@ -266,13 +266,12 @@ final class Run {
 
     private Phase awaitPaths(Task now) {
         byte[][] replies = held().takeReplies();
-        return replies != null || hasCome(course.yieldMillis(now)) ? plan(now, replies) : phase;
+        return replies == null ? phase : plan(now, replies);
     }
 
     /** It runs at the run's own priority: on a thread that can starve, it would keep the region from the next tick. */
     private Phase plan(Task now, byte @Nullable [][] replies) {
         HeldRegion holder = held();
-        holder.cancelRead();
         jobs.startAlone(hurry -> {
             if (replies != null) {
                 holder.load(replies, jobs.workers());

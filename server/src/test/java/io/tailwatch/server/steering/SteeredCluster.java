@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 
 /** Server 0's steering over the real control state, with regions that only say what the test tells them to. */
@@ -86,8 +87,8 @@ final class SteeredCluster {
         }
     }
 
-    /** Each region reports the same cost, in a hundred pieces at the start of its first range. */
-    void reportEvenCosts() {
+    /** Each region reports its cost, in a hundred pieces at the start of its first range. */
+    void reportCosts(IntUnaryOperator millisOfServer) {
         RegionMap map = layout().latestPlan().orElseThrow().map();
         for (int server : map.servers()) {
             List<Cut> bounds = map.boundsOf(server);
@@ -96,7 +97,7 @@ final class SteeredCluster {
             int[] paths = new int[keys.length];
             for (int piece = 0; piece < keys.length; piece++) {
                 keys[piece] = bounds.getFirst().key() + 1 + piece;
-                costs[piece] = 1_000_000;
+                costs[piece] = 10_000L * millisOfServer.applyAsInt(server);
                 paths[piece] = 100;
             }
             CostProfile profile = new CostProfile(closedTick(), bounds, keys, new long[keys.length], costs, paths, 0);

@@ -86,12 +86,25 @@ class SteeringTest {
         assertThat(latest().includes(2)).isTrue();
     }
 
+    @Test
+    void workMovesOffAnOverloadedRegionUnlessMostAre() {
+        cluster.advance(3000);
+        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 0, server > 0, 0, 0);
+        cluster.reportCosts(server -> server == 3 ? 900 : 100);
+        cluster.advance(5000);
+        assertThat(latest().map().number()).isOne();
+
+        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 0, server == 3, 0, 0);
+        cluster.reportCosts(server -> server == 3 ? 900 : 100);
+        assertThat(latest().map().number()).isEqualTo(2);
+    }
+
     private RegionMap rehearse(int server) {
         cluster.advance(3000);
-        cluster.reportEvenCosts();
+        cluster.reportCosts(_ -> 100);
         cluster.network.down.add(server);
         cluster.advance(1000);
-        cluster.reportEvenCosts();
+        cluster.reportCosts(_ -> 100);
         cluster.network.down.clear();
         cluster.advance(MapPlanner.JOIN_AFTER.plus(Duration.ofMillis(100)).toMillis());
         assertThat(latest().rehearsal()).isTrue();

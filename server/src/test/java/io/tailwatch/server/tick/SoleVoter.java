@@ -29,8 +29,7 @@ public final class SoleVoter implements HostedGroups {
 
     @Override
     public CompletableFuture<byte[]> propose(int group, byte[] entry) {
-        return CompletableFuture.completedFuture(
-                machines.get(group).apply(++index, ByteBuffer.wrap(entry)));
+        return CompletableFuture.completedFuture(machines.get(group).apply(++index, ByteBuffer.wrap(entry)));
     }
 
     @Override

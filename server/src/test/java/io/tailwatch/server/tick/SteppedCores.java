@@ -81,8 +81,9 @@ final class SteppedCores {
                 .mapToObj(id -> Query.of(id, riders[id], 10))
                 .toList();
         time.advance(Duration.ofMillis(500));
-        var added = gateway.queries().version().thenCompose(version -> gateway.queries()
-                .add(queries, version));
+        var added = gateway.queries()
+                .version()
+                .thenCompose(version -> gateway.queries().add(queries, version));
         time.advance(Duration.ofMillis(1500));
         assertThat(added).isCompleted();
     }

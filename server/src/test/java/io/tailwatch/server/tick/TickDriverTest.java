@@ -151,13 +151,16 @@ class TickDriverTest {
     @Test
     void aBackfillRestoresLostResultsAndHoldsUpNoLiveTickHoweverSlowItIs() {
         Live live = new Live(4, 1);
-        long lost = live.tick - 1;
+        long lost = live.tick - 2;
         live.cores.network.down.add(2);
         assertThat(live.certainBy(500)).isEqualTo(QUERIES);
         assertThat(live.certainNow(lost)).isLessThan(QUERIES);
 
         live.cores.platforms.forEach(platform -> platform.jobTimes.put(Priority.CATCHING_UP, Duration.ofSeconds(2)));
-        var _ = live.cores.gateway.control().submit(new Command.SetBackfill(new Backfill(7, lost - 1, lost, live.map())));
+        var _ = live.cores
+                .gateway
+                .control()
+                .submit(new Command.SetBackfill(new Backfill(7, lost - 1, lost, live.map())));
         for (int i = 0; i < 6; i++) {
             assertThat(live.certainBy(50)).isEqualTo(QUERIES);
         }
@@ -180,9 +183,9 @@ class TickDriverTest {
         cores.time.advance(Duration.ofSeconds(1));
         cores.platforms.getLast().jobTimes.put(Priority.MATCHING, Duration.ofSeconds(3));
         var _ = cores.gateway.queries().close(1);
-        cores.time.advance(Duration.ofSeconds(1));
+        cores.time.advance(Duration.ofSeconds(400));
         Gathering slow = cores.follow(1);
-        cores.time.advance(Duration.ofSeconds(200));
+        cores.time.advance(Duration.ofSeconds(1));
         assertThat(cores.countCertain(slow)).isEqualTo(QUERIES);
 
         cores.platforms.getLast().jobTimes.clear();
