@@ -11,7 +11,9 @@ public final class Checker {
     public static Findings check(Evidence evidence, RoadGraph graph) {
         Findings findings = new Findings();
         NavigableMap<Long, PositionCheck.Tick> positions = new PositionCheck(evidence, graph, findings).run();
-        Map<Long, QueryCheck.Life> lives = new QueryCheck(evidence, findings).run();
+        Lives lives = new Lives();
+        new QueryCheck(evidence, findings).run().values().forEach(lives::add);
+        new ReuseCheck(evidence, lives, findings).run();
         new StreamCheck(evidence, lives, findings).run();
         new ResultCheck(evidence, graph, positions, lives, findings).run();
         new MajorityCheck(evidence, findings).run();

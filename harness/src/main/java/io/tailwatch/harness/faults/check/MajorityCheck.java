@@ -23,16 +23,18 @@ final class MajorityCheck {
     }
 
     void run() {
-        List<Event.Put> puts = evidence.all(Event.Put.class);
-        List<Event.Deleted> deletions = evidence.all(Event.Deleted.class);
+        List<Exchange> changes = Stream.of(
+                        evidence.all(Event.Put.class).stream().map(Event.Put::exchange),
+                        evidence.all(Event.Deleted.class).stream().map(Event.Deleted::exchange),
+                        evidence.all(Event.Reused.class).stream().map(Event.Reused::exchange))
+                .flatMap(exchanges -> exchanges)
+                .toList();
         for (Minority minority : evidence.all(Minority.class)) {
             evidence.sentByTick.values().stream()
                     .flatMap(List::stream)
                     .filter(sent -> isInside(sent.exchange(), minority))
                     .forEach(sent -> judge(sent.exchange(), refusesAll(sent), minority));
-            Stream.concat(
-                            puts.stream().map(Event.Put::exchange),
-                            deletions.stream().map(Event.Deleted::exchange))
+            changes.stream()
                     .filter(exchange -> isInside(exchange, minority))
                     .forEach(exchange -> judge(exchange, exchange.isRefusal(), minority));
             evidence.connections.values().forEach(connection -> checkStream(connection, minority));

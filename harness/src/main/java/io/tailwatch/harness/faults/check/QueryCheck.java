@@ -19,11 +19,9 @@ final class QueryCheck {
         long firstTick = Long.MAX_VALUE;
         /** It surely stood through this tick. */
         long sureUntil;
-        /** It surely did not stand after this tick, unless a request with no known outcome created it again. */
+        /** It surely did not stand after this tick. */
         long lastTick;
 
-        long acknowledgedMs = Long.MAX_VALUE;
-        long deletionMs = Long.MAX_VALUE;
         boolean hasLoosePut;
 
         Life(Query query) {
@@ -37,8 +35,7 @@ final class QueryCheck {
         }
 
         boolean mayStand(long tick) {
-            boolean createdUnseen = hasLoosePut && (firstTick == Long.MAX_VALUE || tick > lastTick);
-            return (firstTick <= tick && tick <= lastTick) || (createdUnseen && tick <= query.untilTick());
+            return (firstTick <= tick || (hasLoosePut && firstTick == Long.MAX_VALUE)) && tick <= lastTick;
         }
     }
 
@@ -98,7 +95,6 @@ final class QueryCheck {
             findings.breach(Rule.LATE_START, "query %d: %s", life.query.id(), exchange);
         }
         life.firstTick = Math.min(life.firstTick, first);
-        life.acknowledgedMs = Math.min(life.acknowledgedMs, exchange.repliedMs());
     }
 
     private void onDelete(Life life, Exchange exchange, Set<Long> deletedUnseen) {

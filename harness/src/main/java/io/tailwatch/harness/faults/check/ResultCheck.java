@@ -24,7 +24,7 @@ final class ResultCheck {
 
     private final Evidence evidence;
     private final NavigableMap<Long, PositionCheck.Tick> positions;
-    private final Map<Long, Life> lives;
+    private final Lives lives;
     private final Findings findings;
     private final Oracle oracle;
     private final int window;
@@ -33,7 +33,7 @@ final class ResultCheck {
             Evidence evidence,
             RoadGraph graph,
             NavigableMap<Long, PositionCheck.Tick> positions,
-            Map<Long, Life> lives,
+            Lives lives,
             Findings findings) {
         this.evidence = evidence;
         this.positions = positions;
@@ -49,7 +49,7 @@ final class ResultCheck {
             for (Delivery delivery : connection.deliveries) {
                 for (Result result : delivery.event().results()) {
                     findings.count("results " + result.status().label(), 1);
-                    if (result.status() != Status.INCOMPLETE && lives.containsKey(result.query())) {
+                    if (result.status() != Status.INCOMPLETE && lives.at(result.query(), result.tick()) != null) {
                         byTick.computeIfAbsent(result.tick(), _ -> new ArrayList<>())
                                 .add(new Copy(connection, result));
                     }
@@ -73,7 +73,7 @@ final class ResultCheck {
     /** Compares all the copies of one query's result for one tick. */
     private void compare(List<Copy> copies) {
         Result first = copies.getFirst().result();
-        Query query = Objects.requireNonNull(lives.get(first.query())).query;
+        Query query = Objects.requireNonNull(lives.at(first.query(), first.tick())).query;
         Result truth = oracle.answer(query, first.tick());
         findings.count("answers of the oracle", 1);
         if (Arrays.stream(truth.scoresDm()).distinct().count() < truth.scoresDm().length) {

@@ -20,7 +20,7 @@ final class StreamCheck {
     private static final int RESUME_TICKS = 60;
 
     private final Evidence evidence;
-    private final Map<Long, Life> lives;
+    private final Lives lives;
     private final Findings findings;
     private final Schedule schedule;
     private final List<Event.Stalled> stalls;
@@ -28,7 +28,7 @@ final class StreamCheck {
     private final List<Event.Minority> minorities;
     private final Map<Long, List<Life>> standingByTick = new HashMap<>();
 
-    StreamCheck(Evidence evidence, Map<Long, Life> lives, Findings findings) {
+    StreamCheck(Evidence evidence, Lives lives, Findings findings) {
         this.evidence = evidence;
         this.lives = lives;
         this.findings = findings;
@@ -61,7 +61,7 @@ final class StreamCheck {
 
     private void checkHead(Connection connection) {
         Exchange head = connection.head();
-        Life life = lives.get(connection.opened.topic().query());
+        Life life = lives.of(connection.opened.topic());
         if (head.isOk()) {
             findings.count("streams opened", 1);
         } else if (head.status() == 404 && life != null) {
@@ -82,14 +82,14 @@ final class StreamCheck {
         Event.Topic topic = connection.opened.topic();
         Set<Long> seen = new HashSet<>();
         for (Result result : delivery.event().results()) {
-            Life life = lives.get(result.query());
-            boolean belongs = life != null && covers(topic, life.query) && life.mayStand(tick);
+            Life life = lives.at(result.query(), tick);
+            boolean belongs = life != null && covers(topic, life);
             if (!seen.add(result.query()) || !belongs || result.tick() != tick) {
                 findings.breach(Rule.WRONG_QUERIES, "%s has at tick %d: %s", connection, tick, result);
             }
         }
         for (Life life : standingByTick.computeIfAbsent(tick, this::standing)) {
-            if (covers(topic, life.query) && !seen.contains(life.query.id())) {
+            if (covers(topic, life) && !seen.contains(life.query.id())) {
                 findings.breach(
                         Rule.WRONG_QUERIES,
                         "%s lacks query %d (ticks %d to %d) at tick %d, received %d",
@@ -104,11 +104,13 @@ final class StreamCheck {
     }
 
     private List<Life> standing(long tick) {
-        return lives.values().stream().filter(life -> life.mustStand(tick)).toList();
+        return lives.all().filter(life -> life.mustStand(tick)).toList();
     }
 
-    private static boolean covers(Event.Topic topic, Query query) {
-        return topic.wholeFeed() ? topic.feed().equals(query.feed()) : topic.query() == query.id();
+    private boolean covers(Event.Topic topic, Life life) {
+        return topic.wholeFeed()
+                ? topic.feed().equals(life.query.feed())
+                : topic.query() == life.query.id() && life.equals(lives.of(topic));
     }
 
     private void checkTime(Connection connection, Delivery delivery) {

@@ -54,9 +54,25 @@ public sealed interface Event {
 
     record Deleted(long query, Exchange exchange) implements Event {}
 
-    /** What a subscriber follows: a feed, or one query of it. */
-    record Topic(String feed, long query) {
+    /**
+     * One copy of a request that adds or ends the query, whose id is used again and again.
+     *
+     * @param use counts the queries of this id
+     * @param settles this repeats the copy whose reply the client took as the outcome, before its next change
+     */
+    record Reused(Query query, int use, boolean ends, boolean settles, Exchange exchange) implements Event {}
+
+    /**
+     * What a subscriber follows: a feed, or one query of it.
+     *
+     * @param firstTick tells the queries apart, if there are several with the id
+     */
+    record Topic(String feed, long query, long firstTick) {
         private static final long WHOLE_FEED = -1;
+
+        public Topic(String feed, long query) {
+            this(feed, query, 0);
+        }
 
         public static Topic ofFeed(String feed) {
             return new Topic(feed, WHOLE_FEED);

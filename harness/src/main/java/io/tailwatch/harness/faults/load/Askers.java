@@ -20,7 +20,7 @@ final class Askers {
     private static final Duration TIMEOUT = Duration.ofSeconds(4);
     private static final int[] KS = {10, 1, 10, 25, 3};
     private static final long IDS_A_TICK = 1_000_000;
-    /** Ends a brief query even if a request that was held up creates it again after its deletion. */
+    /** Ends a brief query even if the test is stopped. */
     private static final int BRIEF_QUERY_TICKS = 900;
 
     private final Crew crew;
@@ -119,6 +119,11 @@ final class Askers {
         lastTick.set(delete(query).orElse(Long.MIN_VALUE));
     }
 
+    Reuser reuser(Reuser.Style style, int server, SplittableRandom random) {
+        long id = ids.getAndIncrement();
+        return new Reuser(crew, style, server, id, feeds.get((int) (id % 2)), riders, random);
+    }
+
     /** States standing queries again, unchanged and changed, which shows whether they are still known. */
     void audit(SplittableRandom random) throws InterruptedException {
         while (!crew.isFinishing()) {
@@ -137,13 +142,17 @@ final class Askers {
         }
     }
 
-    private Exchange put(Query query, boolean rival, int server) throws InterruptedException {
+    static Map<String, Object> body(Query query) {
         Map<String, Object> body = new HashMap<>(
                 Map.of("rider", query.rider(), "k", query.k(), "feed", query.feed(), "exclude", query.exclude()));
         if (query.untilTick() != Query.FOREVER) {
             body.put("until_tick", query.untilTick());
         }
-        Exchange exchange = crew.wire.call(server, "PUT", "/v1/queries/" + query.id(), body, TIMEOUT);
+        return body;
+    }
+
+    private Exchange put(Query query, boolean rival, int server) throws InterruptedException {
+        Exchange exchange = crew.wire.call(server, "PUT", "/v1/queries/" + query.id(), body(query), TIMEOUT);
         crew.record(new Event.Put(query, rival, exchange));
         return exchange;
     }

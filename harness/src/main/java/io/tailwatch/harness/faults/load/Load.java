@@ -38,6 +38,7 @@ public final class Load implements AutoCloseable {
 
     private final Crew crew;
     private final Health health = new Health();
+    private final long seed;
     private final SplittableRandom random;
     private final Senders senders;
     private final Askers askers;
@@ -57,6 +58,7 @@ public final class Load implements AutoCloseable {
         int window = status.required("window").asInt();
         history.accept(new Event.Setup(History.FORMAT, schedule, window, faultsKnown));
         crew = new Crew(wire, schedule, history.andThen(health));
+        this.seed = seed;
         random = new SplittableRandom(seed);
         ShiftingTraffic traffic = new ShiftingTraffic(graph, size, seed);
         senders = new Senders(crew, window, traffic, random.split());
@@ -118,6 +120,11 @@ public final class Load implements AutoCloseable {
         crew.start(() -> senders.probe(server));
         SplittableRandom own = random.split();
         crew.start(() -> askers.probe(server, own));
+        // Seeded apart, so that the other clients' draws do not depend on these.
+        SplittableRandom forReuse = new SplittableRandom(seed + server);
+        for (Reuser.Style style : Reuser.Style.values()) {
+            crew.start(askers.reuser(style, server, forReuse.split())::run);
+        }
         subscribe(Topic.ofFeed(askers.feeds().get(server % 2)), Habit.PINNED, server, crew.currentTick());
     }
 

@@ -49,7 +49,8 @@ final class Subscriber {
         try {
             while (wantsMore()) {
                 long before = nextTick;
-                if (connect() == 404) {
+                int status = connect();
+                if (status == 404 || status == 204) {
                     return;
                 }
                 if (nextTick == before) {

@@ -206,6 +206,67 @@ class CheckerTest {
         assertThat(broken()).containsExactly(Rule.LOST_QUERY);
     }
 
+    private void change(Query query, int use, boolean ends, long atMs, int status, long first, long last) {
+        String body = "{\"rider\":%d,\"first_tick\":%d,\"last_tick\":%d}".formatted(query.rider(), first, last);
+        events.add(new Event.Reused(query, use, ends, true, reply(atMs, status, body)));
+    }
+
+    private static Query reused(long rider) {
+        return new Query(8, rider, 2, "other", List.of(), Query.AT_ONCE, Query.FOREVER);
+    }
+
+    /** Query 8 is for rider 98 at ticks 101 and 102, and for rider 99 from 103. */
+    private void reuseAnId() {
+        change(reused(98), 0, false, 100_500, 200, 101, 0);
+        change(reused(98), 0, true, 102_500, 200, 101, 102);
+        change(reused(99), 1, false, 102_600, 200, 103, 0);
+    }
+
+    @Test
+    void findsAQueryThatAnOldCopyEnded() throws IOException {
+        reuseAnId();
+        change(reused(99), 1, true, 108_500, 200, 103, 108);
+        assertThat(broken()).isEmpty();
+        events.removeLast();
+        change(reused(99), 1, true, 108_500, 200, 103, 104);
+        assertThat(broken()).containsExactly(Rule.UNDONE_CHANGE);
+    }
+
+    @Test
+    void findsAQueryThatAnOldCopyRevived() throws IOException {
+        reuseAnId();
+        change(reused(99), 1, true, 104_500, 200, 103, 104);
+        change(reused(99), 2, false, 108_500, 200, 106, 0);
+        assertThat(broken()).containsExactly(Rule.UNDONE_CHANGE);
+        events.removeLast();
+        change(reused(97), 2, false, 108_500, 409, 0, 0);
+        assertThat(broken()).containsExactly(Rule.UNDONE_CHANGE);
+    }
+
+    @Test
+    void findsADeletedQueryThatALostRequestBroughtBack() throws IOException {
+        events.add(new Event.Put(QUERY, false, reply(98_000, Exchange.NO_REPLY, "")));
+        events.add(new Event.Deleted(QUERY.id(), reply(START_MS, 200, "{\"last_tick\":105}")));
+        assertThat(broken()).containsExactly(Rule.WRONG_QUERIES);
+    }
+
+    @Test
+    void findsAStreamThatPassesToTheNextQueryOfItsId() throws IOException {
+        reuseAnId();
+        events.add(new Event.Opened(2, new Topic("other", 8, 101), 102, false, reply(103_000, 200, "")));
+        events.add(received(2, CLOCK.closeMillis(102), Result.noPath(8, 102)));
+        assertThat(broken()).isEmpty();
+        events.add(received(2, CLOCK.closeMillis(103), Result.noPath(8, 103)));
+        assertThat(broken()).containsExactly(Rule.WRONG_QUERIES);
+    }
+
+    @Test
+    void findsAResumeThatIsDeniedTheRestOfItsQuery() throws IOException {
+        reuseAnId();
+        events.add(new Event.Opened(2, new Topic("other", 8, 101), 102, false, reply(104_000, 204, "")));
+        assertThat(broken()).containsExactly(Rule.UNEXPECTED);
+    }
+
     @Test
     void findsAnIncompleteResultOnAReconnect() throws IOException {
         events.add(new Event.Opened(2, FEED, TICK, false, reply(START_MS + 60_000, 200, "")));
