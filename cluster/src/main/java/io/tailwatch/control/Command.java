@@ -6,7 +6,7 @@ import io.tailwatch.net.Member;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An entry of the control log, stored as JSON. Applying one twice does no harm, so proposers may retry. A change of a
+ * A step of the control log, stored as JSON. Applying one twice does no harm, so proposers may retry. A change of a
  * query has no effect if its id has been changed after version {@code unchangedSince}. That and the limit are null only
  * in entries that the first release wrote.
  */

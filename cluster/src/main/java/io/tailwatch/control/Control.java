@@ -29,6 +29,7 @@ public final class Control implements AutoCloseable {
     private final Surroundings here;
     private final ControlView view;
     private final ControlNews news;
+    private final Batcher<byte[], byte[]> entries;
     private final AtomicInteger pending = new AtomicInteger();
     private volatile @Nullable ControlMachine machine;
 
@@ -37,7 +38,11 @@ public final class Control implements AutoCloseable {
         here = new Surroundings(platform, platform.newLoop("control"), peers, liveness, groups);
         view = new ControlView(here, founding);
         news = new ControlNews(here, founding);
-        peers.serve(Topic.CONTROL_PROPOSE, (_, entry) -> lead(entry));
+        entries = new Batcher<>(
+                here.loop(),
+                command -> command.length,
+                commands -> groups.propose(Groups.CONTROL, ControlEntry.join(commands)).thenApply(ControlEntry::split));
+        peers.serve(Topic.CONTROL_PROPOSE, (_, command) -> lead(command));
         peers.serve(
                 Topic.CONTROL_SEEN,
                 (_, version) ->
@@ -60,9 +65,9 @@ public final class Control implements AutoCloseable {
         ControlMachine fresh = new ControlMachine(
                 founding,
                 here.platform().workers(Priority.CATCHING_UP),
-                (entry, state) -> here.loop().execute(() -> {
+                (commands, state) -> here.loop().execute(() -> {
                     view.offer(state);
-                    news.add(entry, state);
+                    news.add(commands, state);
                 }));
         machine = fresh;
         return fresh;
@@ -96,33 +101,32 @@ public final class Control implements AutoCloseable {
         return limited(Proposal.VERSION_REQUEST).thenApply(CommandReply::version);
     }
 
-    private CompletableFuture<CommandReply> limited(byte[] entry) {
+    private CompletableFuture<CommandReply> limited(byte[] command) {
         CompletableFuture<CommandReply> outcome = pending.incrementAndGet() <= MAX_PENDING
-                ? propose(entry)
+                ? propose(command)
                 : CompletableFuture.failedFuture(
                         new ChangeException(ChangeException.Kind.TOO_MANY, "too many query changes are waiting"));
         return outcome.whenComplete((_, _) -> pending.decrementAndGet());
     }
 
-    private CompletableFuture<CommandReply> propose(byte[] entry) {
+    private CompletableFuture<CommandReply> propose(byte[] command) {
         CompletableFuture<CommandReply> outcome = new CompletableFuture<>();
-        here.loop().execute(() -> Proposal.start(here, view, entry, outcome));
+        here.loop().execute(() -> Proposal.start(here, view, command, outcome));
         return outcome;
     }
 
-    private CompletableFuture<byte[]> lead(byte[] entry) {
+    private CompletableFuture<byte[]> lead(byte[] command) {
         ControlMachine replica = machine;
         if (replica == null || !here.liveness().hasMajority()) {
             return CompletableFuture.completedFuture(NOT_PROPOSED);
         }
-        if (entry.length == 0) {
+        if (command.length == 0) {
             return CompletableFuture.completedFuture(
                     here.groups().leads(Groups.CONTROL)
                             ? Json.write(CommandReply.done(replica.version()))
                             : NOT_PROPOSED);
         }
-        return here.groups()
-                .propose(Groups.CONTROL, entry)
+        return entries.add(command)
                 .exceptionallyCompose(failure -> Failures.cause(failure) instanceof Groups.NotProposedException
                         ? CompletableFuture.completedFuture(NOT_PROPOSED)
                         : CompletableFuture.failedFuture(failure));

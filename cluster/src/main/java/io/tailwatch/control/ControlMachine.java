@@ -1,5 +1,7 @@
 package io.tailwatch.control;
 
+import java.util.List;
+import java.util.ArrayList;
 import io.tailwatch.consensus.Machine;
 import io.tailwatch.model.wire.Json;
 import java.nio.ByteBuffer;
@@ -11,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 /** A voter's replica. */
 final class ControlMachine implements Machine {
     interface Listener {
-        /** The entry is null if the state comes from a checkpoint, or the replica has gone. */
-        void reached(byte @Nullable [] entry, ControlState state);
+        /** There are no commands if the state comes from a checkpoint, or the replica has gone. */
+        void reached(List<byte[]> commands, ControlState state);
     }
 
     /** A checkpoint is due once the log has grown by this share of it, so that both cost in proportion to change. */
@@ -43,13 +45,18 @@ final class ControlMachine implements Machine {
     public byte[] apply(long index, ByteBuffer entry) {
         byte[] bytes = new byte[entry.remaining()];
         entry.get(bytes);
-        Transition.Outcome outcome = Transition.apply(state, bytes);
-        state = outcome.state();
+        List<byte[]> commands = ControlEntry.split(bytes);
+        List<byte[]> replies = new ArrayList<>();
+        for (byte[] command : commands) {
+            Transition.Outcome outcome = Transition.apply(state, command);
+            state = outcome.state();
+            replies.add(Json.write(outcome.reply()));
+            // An ended query costs a replay as much as one that is added, though its command may not name it.
+            bytesLogged += command.length + 16L * outcome.reply().ended();
+        }
         appliedIndex = index;
-        // An ended query costs a replay as much as one that is added, though its entry may not name it.
-        bytesLogged += bytes.length + 16L * outcome.reply().ended();
-        listener.reached(bytes, outcome.state());
-        return Json.write(outcome.reply());
+        listener.reached(commands, state);
+        return ControlEntry.join(replies);
     }
 
     /** Never waits: it hands over what a worker has encoded since an earlier call. */
@@ -76,12 +83,12 @@ final class ControlMachine implements Machine {
         state = ControlState.restore(checkpoint.state(), state.manual());
         appliedIndex = checkpoint.index();
         checkpointBytes = checkpoint.state().length;
-        listener.reached(null, state);
+        listener.reached(List.of(), state);
     }
 
     @Override
     public void close() {
         state = founding;
-        listener.reached(null, founding);
+        listener.reached(List.of(), founding);
     }
 }

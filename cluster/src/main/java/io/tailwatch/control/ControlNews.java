@@ -12,15 +12,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes what this server's voter has applied on to the servers that follow it. It runs on the control loop. */
 final class ControlNews {
-    /** A reply starts with one of these. The entries after the version asked for follow as blocks. */
-    static final int ENTRIES = 0;
+    /** A reply starts with one of these. The commands after the version asked for follow as blocks. */
+    static final int COMMANDS = 0;
 
     static final int ASK_FOR_SNAPSHOT = 1;
 
     /** A follower that is further behind than this needs a snapshot. */
     private static final int RECENT_BYTES = 16 << 20;
 
-    private static final int BYTES_TO_HOLD_AN_ENTRY = 80;
+    private static final int BYTES_TO_HOLD_A_COMMAND = 80;
 
     /** Replies share their connection with heartbeats. */
     private static final int REPLY_BYTES = 256 << 10;
@@ -56,18 +56,19 @@ final class ControlNews {
         here.loop().every(Timing.CALL.dividedBy(2), this::answerAll);
     }
 
-    void add(byte @Nullable [] entry, ControlState after) {
-        if (entry == null || after.version() != latest.version() + 1) {
+    void add(List<byte[]> commands, ControlState after) {
+        long version = after.version() - commands.size();
+        if (version != latest.version()) {
             recent.clear();
             recentBytes = 0;
         }
         latest = after;
-        if (entry != null) {
-            recent.put(after.version(), entry);
-            recentBytes += entry.length + BYTES_TO_HOLD_AN_ENTRY;
+        for (byte[] command : commands) {
+            recent.put(++version, command);
+            recentBytes += command.length + BYTES_TO_HOLD_A_COMMAND;
         }
         while (recentBytes > RECENT_BYTES) {
-            recentBytes -= recent.pollFirstEntry().getValue().length + BYTES_TO_HOLD_AN_ENTRY;
+            recentBytes -= recent.pollFirstEntry().getValue().length + BYTES_TO_HOLD_A_COMMAND;
         }
         answerAll();
     }
@@ -81,10 +82,10 @@ final class ControlNews {
         long version = follower.version();
         // Replaying from the start would show a server every old map and list of members on the way.
         boolean tooFarBehind = version < latest.version() && (version == 0 || !recent.containsKey(version + 1));
-        ByteWriter out = new ByteWriter(256).unsigned(tooFarBehind ? ASK_FOR_SNAPSHOT : ENTRIES);
+        ByteWriter out = new ByteWriter(256).unsigned(tooFarBehind ? ASK_FOR_SNAPSHOT : COMMANDS);
         if (!tooFarBehind) {
-            for (byte[] entry : recent.tailMap(version, false).values()) {
-                if (out.block(entry).size() >= REPLY_BYTES) {
+            for (byte[] command : recent.tailMap(version, false).values()) {
+                if (out.block(command).size() >= REPLY_BYTES) {
                     break;
                 }
             }

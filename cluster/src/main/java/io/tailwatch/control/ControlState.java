@@ -11,7 +11,7 @@ import java.util.stream.LongStream;
 /**
  * What the control log adds up to. Immutable: a {@link Transition} gives the next one, which shares nearly all of it.
  *
- * @param version how many entries have been applied
+ * @param version how many commands have been applied
  * @param recentlyFixed wall clock: the last few values of {@link Layout#fixedThrough}, oldest first
  */
 record ControlState(

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * Idle      -> Asking     a voter is up
- * Asking    -> Asking     entries came and were applied, or a snapshot is needed
+ * Asking    -> Asking     commands came and were applied, or a snapshot is needed
  * Asking    -> Restoring  the snapshot came
  * Restoring -> Asking     a worker has decoded it
  * any       -> Idle       something failed, or there is a better voter to ask
@@ -47,7 +47,7 @@ public final class ControlView implements ManualTicks, AutoCloseable {
     private final Thresholds versions;
     private final Thresholds fixedTicks;
     private Stage stage = new Idle();
-    private boolean entriesFailed;
+    private boolean commandsFailed;
     private boolean caughtUp;
 
     /** Ahead of what is shown only at a start, when this server's own voter may be replaying the distant past. */
@@ -141,7 +141,7 @@ public final class ControlView implements ManualTicks, AutoCloseable {
         }
     }
 
-    /** The leader knows of a commit first, but any voter that is up has only committed entries. */
+    /** The leader knows of a commit first, but any voter that is up has only committed commands. */
     private int bestVoter() {
         return IntStream.concat(
                         here.groups().leader(Groups.CONTROL).stream(),
@@ -152,10 +152,10 @@ public final class ControlView implements ManualTicks, AutoCloseable {
     }
 
     private void ask() {
-        if (entriesFailed) {
+        if (commandsFailed) {
             askForSnapshot();
         } else {
-            // One entry back at first, so that a voter with nothing newer answers at once, and so confirms the rest.
+            // One command back at first, so that a voter with nothing newer answers at once, and so confirms the rest.
             long from = caughtUp ? newest.version() : Math.max(0, newest.version() - 1);
             byte[] request = new ByteWriter(0).unsigned(from).toArray();
             call(Topic.CONTROL_FOLLOW, request, Timing.CALL, news -> apply(from, news));
@@ -187,8 +187,8 @@ public final class ControlView implements ManualTicks, AutoCloseable {
                     try {
                         next.accept(result);
                     } catch (RuntimeException bug) {
-                        LOG.error("Could not apply the control group's entries; asking for a snapshot", bug);
-                        entriesFailed = true;
+                        LOG.error("Could not apply the control group's commands; asking for a snapshot", bug);
+                        commandsFailed = true;
                     }
                 },
                 here.loop());
@@ -205,16 +205,16 @@ public final class ControlView implements ManualTicks, AutoCloseable {
             return;
         }
         for (long version = from + 1; news.hasMore(); version++) {
-            byte[] entry = news.block();
+            byte[] command = news.block();
             if (version == newest.version() + 1) {
-                newest = Transition.apply(newest, entry).state();
+                newest = Transition.apply(newest, command).state();
             }
         }
         followed();
     }
 
     private void restore(byte[] snapshot) {
-        if (!entriesFailed && ControlState.versionOf(snapshot) <= newest.version()) {
+        if (!commandsFailed && ControlState.versionOf(snapshot) <= newest.version()) {
             followed();
             return;
         }
@@ -225,7 +225,7 @@ public final class ControlView implements ManualTicks, AutoCloseable {
                         () -> ControlState.restore(snapshot, manual),
                         here.platform().workers(Priority.LIVE)),
                 restored -> {
-                    entriesFailed = false;
+                    commandsFailed = false;
                     newest = restored.version() > newest.version() ? restored : newest;
                     followed();
                 },

@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One entry on its way through the control group. It runs on the control loop.
+ * One command on its way through the control group. It runs on the control loop.
  *
  * <pre>
  * Seeking  -> Sent       a leader is up
@@ -37,22 +37,22 @@ final class Proposal {
 
     private final Surroundings here;
     private final ControlView view;
-    private final byte[] entry;
+    private final byte[] command;
     private final CompletableFuture<CommandReply> outcome;
     private final long giveUpNanos;
     private Stage stage = new Seeking();
     private boolean mayHaveCommitted;
 
-    private Proposal(Surroundings here, ControlView view, byte[] entry, CompletableFuture<CommandReply> outcome) {
+    private Proposal(Surroundings here, ControlView view, byte[] command, CompletableFuture<CommandReply> outcome) {
         this.here = here;
         this.view = view;
-        this.entry = entry;
+        this.command = command;
         this.outcome = outcome;
         giveUpNanos = inNanos(Timing.FIND_LEADER);
     }
 
-    static void start(Surroundings here, ControlView view, byte[] entry, CompletableFuture<CommandReply> outcome) {
-        Proposal proposal = new Proposal(here, view, entry, outcome);
+    static void start(Surroundings here, ControlView view, byte[] command, CompletableFuture<CommandReply> outcome) {
+        Proposal proposal = new Proposal(here, view, command, outcome);
         Loop.Timer rechecks = here.loop().every(Timing.RECHECK, proposal::check);
         var _ = outcome.whenComplete((_, _) -> rechecks.cancel());
         proposal.check();
@@ -79,7 +79,7 @@ final class Proposal {
         if (isPast(giveUpNanos) || !here.liveness().hasMajority()) {
             refuse(Kind.UNAVAILABLE, "the control group has no leader that this server can reach");
         } else if (leader >= 0 && here.liveness().isUp(leader)) {
-            CompletableFuture<byte[]> call = here.peers().call(leader, Topic.CONTROL_PROPOSE, entry, Timing.CALL);
+            CompletableFuture<byte[]> call = here.peers().call(leader, Topic.CONTROL_PROPOSE, command, Timing.CALL);
             stage = new Sent(leader, call);
             var _ = call.whenCompleteAsync(this::answered, here.loop());
         }
@@ -88,13 +88,13 @@ final class Proposal {
     private void answered(byte[] answer, @Nullable Throwable failure) {
         stage = new Seeking();
         if (failure != null) {
-            mayHaveCommitted |= entry.length > 0 && !(Failures.cause(failure) instanceof NotSentException);
+            mayHaveCommitted |= command.length > 0 && !(Failures.cause(failure) instanceof NotSentException);
             return;
         }
         CommandReply reply = Json.read(answer, CommandReply.class);
         if (reply.refusal() == null) {
             stage = new Committed(inNanos(Timing.CALL));
-            var _ = entry.length == 0
+            var _ = command.length == 0
                     ? outcome.complete(reply)
                     : view.whenVersion(reply.version()).thenRun(() -> outcome.complete(reply));
         } else if (reply.refusal() != Kind.UNAVAILABLE) {

@@ -21,7 +21,7 @@ public final class ReplicatedQueryBook implements QueryBook {
     private final Control control;
     private final ControlView view;
     private final Supplier<QueryLimit> limit;
-    private final SharedBarrier syncs;
+    private final Batcher<Command, Command> syncs;
     private final Pauses pauses;
 
     public ReplicatedQueryBook(
@@ -31,7 +31,7 @@ public final class ReplicatedQueryBook implements QueryBook {
         this.control = control;
         this.limit = limit;
         view = control.view();
-        syncs = new SharedBarrier(control.loop(), () -> control.submit(Command.NOTHING));
+        syncs = new Batcher<>(control.loop(), _ -> 0, all -> control.submit(Command.NOTHING).thenApply(_ -> all));
         pauses = new Pauses(
                 platform.newLoop("pauses"), platform::nanos, () -> view.state().version());
     }
@@ -91,7 +91,7 @@ public final class ReplicatedQueryBook implements QueryBook {
 
     @Override
     public CompletableFuture<Void> sync() {
-        return syncs.pass();
+        return syncs.add(Command.NOTHING).thenAccept(_ -> {});
     }
 
     @Override

@@ -20,4 +20,12 @@ final class Timing {
     static final Duration PAUSE = Duration.ofMillis(200);
 
     private Timing() {}
+
+    /**
+     * An entry costs a write on every voter and a message to every server, so under load there are at most 100 a second.
+     * Callers that wait for their replies still get 1,000 a second between them.
+     */
+    static Duration gapAfterBatch(int size) {
+        return Duration.ofMillis(size == 1 ? 0 : Math.min(10, size));
+    }
 }

@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one entry of the control log does: every legal change of the control state is here. It depends on nothing but
- * the state and the entry, and touches a bounded number of queries, so that no entry holds up the next tick's.
+ * What one command of the control log does: every legal change of the control state is here. It depends on nothing but
+ * the state and the command, and touches a bounded number of queries, so that no command holds up the next tick's.
  */
 final class Transition {
     record Outcome(ControlState state, CommandReply reply) {}
@@ -24,7 +24,7 @@ final class Transition {
     /** Ended queries are kept while a resumed stream or a recomputed tick may need them. */
     private static final int ENDED_KEPT_TICKS = Schedule.KEPT_TICKS + 15;
 
-    /** More than one entry can add, so that forgetting keeps up. */
+    /** More than one command can add, so that forgetting keeps up. */
     private static final int MOST_FORGOTTEN = Query.MAX_PER_REQUEST + 1;
 
     private final long version;
@@ -41,11 +41,11 @@ final class Transition {
         queries = before.queries();
     }
 
-    static Outcome apply(ControlState before, byte[] entry) {
+    static Outcome apply(ControlState before, byte[] command) {
         Transition step = new Transition(before);
         CommandReply reply;
         try {
-            reply = step.execute(Json.read(entry, Command.class));
+            reply = step.execute(Json.read(command, Command.class));
         } catch (ChangeException refused) {
             reply = CommandReply.refused(step.version, refused.kind(), String.valueOf(refused.getMessage()));
         }

@@ -58,7 +58,7 @@ class ControlTest {
     void aViewThatCannotApplyAnEntryRecoversFromASnapshot() {
         cluster.await(add(follower, Query.of(1, 5, 10)));
         follower.damageNews =
-                _ -> new ByteWriter(0).unsigned(ControlNews.ENTRIES).text("{").toArray();
+                _ -> new ByteWriter(0).unsigned(ControlNews.COMMANDS).text("{").toArray();
         cluster.await(add(follower, Query.of(2, 5, 10)));
         follower.damageNews = UnaryOperator.identity();
         cluster.await(add(follower, Query.of(3, 5, 10)));
@@ -133,6 +133,20 @@ class ControlTest {
                 .isEqualTo(6000);
         cluster.advanceMillis(100);
         assertThat(machine.checkpoint()).as("after one small change").isEmpty();
+    }
+
+    @Test
+    void aSteadyStreamOfChangesSharesEntriesAndEachGetsItsOwnReply() {
+        List<CompletableFuture<List<StandingQuery>>> changes = new ArrayList<>();
+        for (int id = 0; id < 2000; id++) {
+            Query query = new Query(id, 5, 10, "app", List.of(), 5000 + id, Query.FOREVER);
+            changes.add(add(cluster.servers.get(id % 4), query));
+            cluster.advanceMillis(id % 4 == 3 ? 2 : 0);
+        }
+        for (int id = 0; id < 2000; id++) {
+            assertThat(cluster.await(changes.get(id)).getFirst().firstTick()).isEqualTo(5000 + id);
+        }
+        assertThat(cluster.entries()).isLessThan(120);
     }
 
     @Test

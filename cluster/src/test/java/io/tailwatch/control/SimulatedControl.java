@@ -39,6 +39,10 @@ final class SimulatedControl {
         servers.forEach(server -> server.control.start());
     }
 
+    long entries() {
+        return index;
+    }
+
     Machine voter(int id) {
         return voters.get(id);
     }
