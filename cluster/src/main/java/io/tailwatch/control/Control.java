@@ -41,7 +41,8 @@ public final class Control implements AutoCloseable {
         entries = new Batcher<>(
                 here.loop(),
                 command -> command.length,
-                commands -> groups.propose(Groups.CONTROL, ControlEntry.join(commands)).thenApply(ControlEntry::split));
+                commands -> groups.propose(Groups.CONTROL, ControlEntry.join(commands))
+                        .thenApply(ControlEntry::split));
         peers.serve(Topic.CONTROL_PROPOSE, (_, command) -> lead(command));
         peers.serve(
                 Topic.CONTROL_SEEN,

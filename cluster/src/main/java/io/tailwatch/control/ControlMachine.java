@@ -1,10 +1,10 @@
 package io.tailwatch.control;
 
-import java.util.List;
-import java.util.ArrayList;
 import io.tailwatch.consensus.Machine;
 import io.tailwatch.model.wire.Json;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;

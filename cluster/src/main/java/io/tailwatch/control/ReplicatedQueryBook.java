@@ -31,7 +31,8 @@ public final class ReplicatedQueryBook implements QueryBook {
         this.control = control;
         this.limit = limit;
         view = control.view();
-        syncs = new Batcher<>(control.loop(), _ -> 0, all -> control.submit(Command.NOTHING).thenApply(_ -> all));
+        syncs = new Batcher<>(
+                control.loop(), _ -> 0, all -> control.submit(Command.NOTHING).thenApply(_ -> all));
         pauses = new Pauses(
                 platform.newLoop("pauses"), platform::nanos, () -> view.state().version());
     }

@@ -34,7 +34,8 @@ class ReleasedFormatsTest {
         }
         for (String line : lines("entries-1.tsv").subList(checkpointed, 160)) {
             String[] entryAndReply = line.split("\t", -1);
-            CommandReply reply = log.apply(ControlEntry.split(entryAndReply[0].getBytes(UTF_8)).getFirst());
+            CommandReply reply = log.apply(
+                    ControlEntry.split(entryAndReply[0].getBytes(UTF_8)).getFirst());
             long[] ticks = reply.lastEnded() == null
                     ? reply.ticks()
                     : new long[] {

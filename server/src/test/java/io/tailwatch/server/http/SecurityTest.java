@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.client.ClientOptions;
+import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.net.CertificateAuthority;
@@ -44,6 +46,26 @@ class SecurityTest {
                                     api, tokens, method.toUpperCase(Locale.ROOT), target, operation.path("security"));
                         }
                     }));
+        }
+    }
+
+    @Test
+    void theClientTrustsEveryCertificateInItsFile() throws Exception {
+        Path other = Files.createDirectory(folder.resolve("other"));
+        Member member = new Member(0, "127.0.0.1", 0, 0);
+        Keys retired =
+                CertificateAuthority.create(other, "old").issue(member, other.resolve("0.pem"), other.resolve("0.key"));
+        Keys keys = CertificateAuthority.create(folder, "test")
+                .issue(member, folder.resolve("0.pem"), folder.resolve("0.key"));
+        Path both = Files.writeString(
+                folder.resolve("both.pem"), Files.readString(retired.caCert()) + Files.readString(keys.caCert()));
+        try (TestGateway api = new TestGateway(Schedule.MANUAL, TestGateway.TWO_ROADS, keys, null, trusting(keys))) {
+            ClientOptions options = ClientOptions.of(List.of(api.uri("")));
+            try (TailwatchClient right = new TailwatchClient(options.withCredentials(both, null));
+                    TailwatchClient wrong = new TailwatchClient(options.withCredentials(retired.caCert(), null))) {
+                assertThat(right.isReady(api.uri(""))).isTrue();
+                assertThatThrownBy(wrong::status).hasMessageContaining("not trusted");
+            }
         }
     }
 

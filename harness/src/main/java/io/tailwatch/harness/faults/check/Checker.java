@@ -1,7 +1,6 @@
 package io.tailwatch.harness.faults.check;
 
 import io.tailwatch.roads.RoadGraph;
-import java.util.Map;
 import java.util.NavigableMap;
 
 /** Checks a history against every promise. */

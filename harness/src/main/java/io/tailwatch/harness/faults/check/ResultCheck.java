@@ -2,7 +2,6 @@ package io.tailwatch.harness.faults.check;
 
 import io.tailwatch.harness.faults.check.Evidence.Connection;
 import io.tailwatch.harness.faults.check.Evidence.Delivery;
-import io.tailwatch.harness.faults.check.QueryCheck.Life;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Status;

@@ -5,7 +5,6 @@ import io.tailwatch.harness.faults.check.Evidence.Delivery;
 import io.tailwatch.harness.faults.check.QueryCheck.Life;
 import io.tailwatch.harness.faults.history.Event;
 import io.tailwatch.harness.faults.history.Event.Exchange;
-import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.Status;
