@@ -158,3 +158,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: 'The busiest server does 2 times the mean matching work'}
+  - name: the fleet outgrows the memory
+    interval: 1m
+    input_series:
+      - {series: 'tailwatch_vehicles{instance="a"}', values: 500x10 900x10}
+      - {series: 'tailwatch_room_vehicles{instance="a"}', values: 500x10 100x10}
+    alert_rule_test:
+      - {alertname: TailwatchNearlyFull, eval_time: 10m}
+      - alertname: TailwatchNearlyFull
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: 'Only 10% of the room for vehicles or queries is left: add servers'}

@@ -66,6 +66,13 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: 'Read the problems in /v1/status of {{ $labels.instance }}'}
+      - alert: TailwatchNearlyFull
+        expr: >
+          min(tailwatch_room_vehicles / (tailwatch_room_vehicles + tailwatch_vehicles)) < 0.2
+          or min(tailwatch_room_queries / (tailwatch_room_queries + tailwatch_queries)) < 0.2
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: 'Only {{ $value | humanizePercentage }} of the room for vehicles or queries is left: add servers'}
       - alert: TailwatchUnbalanced
         expr: >
           max(tailwatch_region_match_cpu_seconds) / avg(tailwatch_region_match_cpu_seconds) > 1.5

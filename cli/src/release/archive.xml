@@ -9,7 +9,7 @@
       <fileMode>0755</fileMode>
     </file>
     <file>
-      <source>../harness/src/main/resources/server-jvm.options</source>
+      <source>../server/src/main/resources/server-jvm.options</source>
       <outputDirectory>conf</outputDirectory>
     </file>
     <file>

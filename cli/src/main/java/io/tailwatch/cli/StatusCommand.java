@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -60,7 +61,7 @@ final class StatusCommand implements Callable<Integer> {
     private static void printSummary(JsonNode status, long leaderless) {
         JsonNode leader = status.path("control_leader");
         System.out.printf(
-                "As server %s sees it: %s clock, ticks of %s ms, window %s, control leader %s, %d shards (%d without a leader)%n%n",
+                "As server %s sees it: %s clock, ticks of %s ms, window %s, control leader %s, %d shards (%d without a leader)%n",
                 status.path("server").asText(),
                 status.path("clock").asText(),
                 status.path("tick_ms").asText(),
@@ -68,6 +69,14 @@ final class StatusCommand implements Callable<Integer> {
                 isServer(leader) ? leader.asText() : "none",
                 status.path("shards").size(),
                 leaderless);
+        JsonNode headroom = status.path("headroom");
+        System.out.printf(
+                Locale.ROOT,
+                "%,d vehicles, with room for %,d more; %,d queries, with room for %,d more%n%n",
+                headroom.path("vehicles").asLong(),
+                headroom.path("room_for_vehicles").asLong(),
+                headroom.path("queries").asLong(),
+                headroom.path("room_for_queries").asLong());
     }
 
     private static void printServer(TailwatchClient client, JsonNode status, JsonNode server)

@@ -141,6 +141,14 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
         return machine == null ? -1 : machine.table().sealed();
     }
 
+    /** The most vehicles that a replica on this server holds. */
+    public int fullestShard() {
+        return replicas.open().stream()
+                .mapToInt(ShardMachine::vehicleCount)
+                .max()
+                .orElse(0);
+    }
+
     /** Whether a replica here has yet to apply ticks that closed a while ago. */
     public boolean isBehind() {
         long recent = closings.closed() - BEHIND_TICKS;

@@ -24,6 +24,11 @@ public interface Platform extends AutoCloseable {
     /** CPU nanoseconds that the calling thread has used. */
     long threadCpuNanos();
 
+    /** The most that the heap may grow to. */
+    default long heapBytes() {
+        return Runtime.getRuntime().maxMemory();
+    }
+
     /** Monotonic time. */
     long nanos();
 

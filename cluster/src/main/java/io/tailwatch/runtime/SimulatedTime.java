@@ -70,6 +70,11 @@ public final class SimulatedTime implements Platform {
     }
 
     @Override
+    public long heapBytes() {
+        return 4L << 30;
+    }
+
+    @Override
     public long nanos() {
         return nanos;
     }

@@ -23,11 +23,6 @@ final class ServerJvm {
     /** Leaves the rest for the index, the servers' native memory and a load generator. */
     private static final double HEAPS_SHARE_OF_MEMORY = 0.5;
 
-    /** This much may be taken before it is needed. */
-    private static final double SPARE_SHARE_OF_MEMORY = 0.25;
-
-    private static final long CITY_EDGES_BYTES = 10_000_000;
-
     private ServerJvm() {}
 
     /** Each server's share of the cores. Without it, every JVM would size its pools for the whole machine. */
@@ -36,8 +31,7 @@ final class ServerJvm {
     }
 
     /** The command up to the name of the main class. */
-    static List<String> command(Path graph, int servers, int threads, Stint stint, boolean hasDeadlines)
-            throws IOException {
+    static List<String> command(int servers, int threads, Stint stint) throws IOException {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(
@@ -48,9 +42,6 @@ final class ServerJvm {
                 });
         command.addAll(archiveFlags());
         command.add("-Xmx" + heapMegabytes(servers) + "m");
-        if (hasDeadlines && stint != Stint.LIGHT && takesHeapAtStart(graph, servers)) {
-            command.addAll(List.of("-XX:InitialRAMPercentage=100", "-XX:+AlwaysPreTouch"));
-        }
         command.add("-XX:ActiveProcessorCount=" + Math.max(2, threads));
         Arrays.stream(System.getenv().getOrDefault("TAILWATCH_JAVA_OPTS", "").split("\\s+"))
                 .filter(flag -> !flag.isEmpty())
@@ -88,12 +79,6 @@ final class ServerJvm {
     /** The launcher's archive of classes, if it has made one, and the flags that go with it. */
     private static List<String> archiveFlags() {
         return System.getProperty("tailwatch.archiveFlags", "").lines().toList();
-    }
-
-    /** A collection that is first to touch a page pauses many times longer. Only a city's load would fill the heaps. */
-    private static boolean takesHeapAtStart(Path graph, int servers) {
-        return graph.resolve("edges.csv").toFile().length() > CITY_EDGES_BYTES
-                && (double) ((servers * heapMegabytes(servers)) << 20) <= SPARE_SHARE_OF_MEMORY * memoryBytes();
     }
 
     private static long heapMegabytes(int servers) {

@@ -34,8 +34,7 @@ public final class ServerProcess {
     public static ServerProcess of(
             ClusterFolder folder, Member member, Path graph, int servers, int threads, Stint stint) throws IOException {
         Path data = folder.dataOf(member);
-        List<String> command = ServerJvm.command(
-                graph, servers, threads, stint, !folder.config().schedule().manual());
+        List<String> command = ServerJvm.command(servers, threads, stint);
         command.addAll(List.of("server", "--config", folder.configFile().toString()));
         command.addAll(List.of("--id", Integer.toString(member.id())));
         command.addAll(List.of("--graph", graph.toAbsolutePath().normalize().toString()));

@@ -43,6 +43,23 @@ class BalancerTest {
     }
 
     @Test
+    void aRentKeepsEveryRegionWithinItsRoomForPaths() {
+        City city = new City(5, 12).settled();
+        long room = PATHS / 3;
+        assertThat(city.mostPaths()).isGreaterThan(room * 5 / 4);
+        Map<Integer, PathRent> rents = new HashMap<>();
+        for (int step = 0; step < 40; step++) {
+            Map<Integer, CostProfile> profiles = city.profiles(city.map);
+            profiles.replaceAll((server, profile) ->
+                    rents.computeIfAbsent(server, _ -> new PathRent()).addTo(profile, room));
+            city.adopt(city.balancer.next(city.map, profiles, city.map.servers()));
+            assertThat(city.mostPaths()).isLessThan(step < 5 ? 2 * room : room);
+        }
+        // Equal counts would give over 3.
+        assertThat(city.busiest()).isLessThan(2);
+    }
+
+    @Test
     void givesASlowServerLess() {
         City city = new City(5, 1);
         city.slowness[2] = 2;
@@ -283,6 +300,13 @@ class BalancerTest {
             double[] loads = new double[slowness.length];
             IntStream.range(0, PATHS).forEach(i -> loads[owner(under, i)] += costs[i] * slowness[owner(under, i)]);
             return loads;
+        }
+
+        long mostPaths() {
+            return Collections.max(IntStream.range(0, PATHS)
+                    .boxed()
+                    .collect(Collectors.groupingBy(i -> owner(map, i), Collectors.counting()))
+                    .values());
         }
 
         double mean() {

@@ -8,7 +8,6 @@ import io.tailwatch.control.Control;
 import io.tailwatch.control.ControlView;
 import io.tailwatch.control.Membership;
 import io.tailwatch.control.QueryBook;
-import io.tailwatch.control.QueryLimit;
 import io.tailwatch.control.ReplicatedQueryBook;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.ShardedLog;
@@ -16,28 +15,38 @@ import io.tailwatch.net.ClusterConfig;
 import io.tailwatch.net.Liveness;
 import io.tailwatch.net.Member;
 import io.tailwatch.net.Peers;
+import io.tailwatch.partition.CostProfile;
+import io.tailwatch.partition.PathRent;
 import io.tailwatch.paths.Window;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.server.http.Admin;
+import io.tailwatch.server.memory.MemoryAccount;
 import io.tailwatch.server.results.ResultCollector;
 import io.tailwatch.server.results.ResultSpace;
 import io.tailwatch.server.results.ResultStore;
 import io.tailwatch.server.steering.Growth;
 import io.tailwatch.server.steering.Steering;
 import io.tailwatch.server.streams.Streams;
+import io.tailwatch.server.tick.RegionReport;
 import io.tailwatch.server.tick.TickDriver;
 import io.tailwatch.server.tick.TickParts;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** All of a server but its sockets, Raft and HTTP. It knows the world only by what it is given, so it can be simulated. */
 public final class Core implements Admin, AutoCloseable {
+    private static final Duration ACCOUNTING_PAUSE = Duration.ofMillis(250);
+
     private final int self;
     private final Liveness liveness;
     private final HostedGroups groups;
     private final Control control;
     private final ControlView view;
+    private final MemoryAccount memory;
+    private final Loop accounting;
+    private final PathRent rent = new PathRent();
     private final ShardedLog log;
     private final Steering steering;
     private final TickDriver ticks;
@@ -61,8 +70,9 @@ public final class Core implements Admin, AutoCloseable {
         control = new Control(platform, config, peers, liveness, groups);
         view = control.view();
         view.onChange(this::applyMembership);
-        log = new ShardedLog(
-                config, roads, platform, peers, liveness, groups, view, () -> 50_000_000 / config.shards(), storage);
+        memory = new MemoryAccount(liveness, config, roads.graph().edgeCount(), platform.heapBytes());
+        accounting = platform.newLoop("memory");
+        log = new ShardedLog(config, roads, platform, peers, liveness, groups, view, memory::shardVehicles, storage);
         log.onShortOfDisk(groups::setAvoided);
         steering = new Steering(new Steering.Parts(
                 platform,
@@ -76,8 +86,8 @@ public final class Core implements Admin, AutoCloseable {
                 control::submit));
         results = new ResultStore(platform, peers, resultSpace);
         ticks = new TickDriver(
-                new TickParts(platform, config, roads, peers, liveness, log, view, results), steering::report);
-        queries = new ReplicatedQueryBook(platform, config.schedule(), liveness, control, () -> QueryLimit.NONE);
+                new TickParts(platform, config, roads, peers, liveness, log, view, results), this::report);
+        queries = new ReplicatedQueryBook(platform, config.schedule(), liveness, control, memory::queryLimit);
         Loop delivery = platform.newLoop("streams");
         ResultCollector collector = new ResultCollector(
                 delivery, config.schedule(), peers, liveness, steering::newestTick, steering::requestBackfill);
@@ -90,6 +100,12 @@ public final class Core implements Admin, AutoCloseable {
         log.start();
         steering.start();
         ticks.start();
+        var _ = accounting.every(
+                ACCOUNTING_PAUSE,
+                () -> memory.update(
+                        log.fullestShard(),
+                        view.queryLoad(),
+                        view.layout().membership().retiring()));
     }
 
     public PositionLog log() {
@@ -106,6 +122,10 @@ public final class Core implements Admin, AutoCloseable {
 
     public ResultStore results() {
         return results;
+    }
+
+    public MemoryAccount memory() {
+        return memory;
     }
 
     public Control control() {
@@ -133,6 +153,10 @@ public final class Core implements Admin, AutoCloseable {
     @Override
     public CompletableFuture<Void> retireMember(int id) {
         return control.submit(new Command.RetireMember(id));
+    }
+
+    private void report(CostProfile profile) {
+        steering.report(RegionReport.of(rent.addTo(profile, memory.regionPaths())));
     }
 
     private void applyMembership() {

@@ -17,6 +17,7 @@ import io.tailwatch.roads.distance.RoadIndexes;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.ThreadPlatform;
 import io.tailwatch.server.http.Gateway;
+import io.tailwatch.server.memory.FirstTouch;
 import io.tailwatch.server.results.ResultSpace;
 import io.tailwatch.server.tick.WarmUp;
 import io.vertx.core.Vertx;
@@ -43,7 +44,7 @@ public final class Server implements AutoCloseable {
     public static Server start(ServerOptions options) {
         Server server = new Server();
         try {
-            server.assemble(Identity.read(options.configFile(), options.id()), options);
+            server.assemble(Identity.read(options), options);
         } catch (RuntimeException failure) {
             server.close();
             throw failure;
@@ -69,6 +70,9 @@ public final class Server implements AutoCloseable {
         int threads =
                 options.threads() > 0 ? options.threads() : Runtime.getRuntime().availableProcessors();
         Platform platform = own(new ThreadPlatform(threads));
+        if (!config.schedule().manual()) {
+            FirstTouch.growHeap(platform, config, roads.graph());
+        }
         Vertx vertx = Network.newVertx();
         onClose(() -> vertx.close().await());
         Network network = own(Network.start(vertx, config, self, data, graph, identity.keys()));
@@ -96,12 +100,7 @@ public final class Server implements AutoCloseable {
                         platform,
                         parts.ticks().whenBusy());
 
-        Supplier<ServerStatus> status = () -> ServerStatus.of(
-                identity,
-                liveness,
-                groups,
-                parts.control().view().layout(),
-                parts.ticks().recentTicks());
+        Supplier<ServerStatus> status = () -> ServerStatus.of(identity, liveness, groups, parts);
         ServerGauges.register(registry, status);
         own(Gateway.start(new Gateway.Parts(
                 platform,

@@ -46,6 +46,19 @@ final class ServerGauges {
                         .filter(shard -> shard.replicas().size()
                                 < Math.min(3, now.servers().size()))
                         .count());
+        gauges.add(
+                "vehicles",
+                "Vehicles with a position in the log",
+                now -> now.headroom().vehicles());
+        gauges.add("queries", "Standing queries", now -> now.headroom().queries());
+        gauges.add(
+                "room.vehicles",
+                "Further vehicles that would be admitted",
+                now -> now.headroom().roomForVehicles());
+        gauges.add(
+                "room.queries",
+                "Further queries with k = 10 that would be admitted",
+                now -> now.headroom().roomForQueries());
         gauges.add("region.paths", "Paths in this server's region", now -> perTick(now, TickStats::paths));
         gauges.add(
                 "region.match.cpu.seconds",

@@ -7,6 +7,7 @@ import io.tailwatch.control.MapPlan;
 import io.tailwatch.net.ClusterConfig;
 import io.tailwatch.net.Liveness;
 import io.tailwatch.paths.RegionMap;
+import io.tailwatch.server.memory.Headroom;
 import io.tailwatch.server.tick.TickStats;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -36,6 +37,7 @@ record ServerStatus(
         List<String> problems,
         long processCpuMs,
         long rssBytes,
+        Headroom headroom,
         List<TickStats> ticks) {
     record Peer(int id, String url, boolean up, boolean retiring) {}
 
@@ -43,7 +45,8 @@ record ServerStatus(
 
     record Recomputing(long fromTick, long toTick) {}
 
-    static ServerStatus of(Identity identity, Liveness liveness, Groups groups, Layout layout, List<TickStats> ticks) {
+    static ServerStatus of(Identity identity, Liveness liveness, Groups groups, Core core) {
+        Layout layout = core.control().view().layout();
         ClusterConfig config = identity.config();
         Backfill backfill = layout.backfill();
         return new ServerStatus(
@@ -72,7 +75,8 @@ record ServerStatus(
                 groups.problems(),
                 TickStats.processCpuNanos() / 1_000_000,
                 residentBytes(),
-                ticks);
+                core.memory().headroom(),
+                core.ticks().recentTicks());
     }
 
     private static @Nullable Integer leader(Groups groups, int group) {

@@ -4,6 +4,7 @@ import io.tailwatch.control.Backfill;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.net.Topic;
+import io.tailwatch.partition.CostProfile;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Priority;
 import java.util.List;
@@ -26,7 +27,7 @@ public final class TickDriver implements AutoCloseable {
     private @Nullable Progress told;
 
     /** Reports are given on a worker. */
-    public TickDriver(TickParts parts, Consumer<RegionReport> reports) {
+    public TickDriver(TickParts parts, Consumer<CostProfile> reports) {
         this.parts = parts;
         loop = parts.platform().newLoop("tick");
         Schedule schedule = parts.config().schedule();

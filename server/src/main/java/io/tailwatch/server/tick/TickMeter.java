@@ -1,6 +1,7 @@
 package io.tailwatch.server.tick;
 
 import io.tailwatch.partition.Cadence;
+import io.tailwatch.partition.CostProfile;
 import io.tailwatch.paths.Holding;
 import io.tailwatch.region.Region;
 import io.tailwatch.runtime.Priority;
@@ -18,7 +19,7 @@ final class TickMeter {
     private record Totals(long lookups, long migrated, long matchNanos, long readNanos, long processNanos) {}
 
     private final TickParts parts;
-    private final Consumer<RegionReport> reports;
+    private final Consumer<CostProfile> reports;
     private final ArrayDeque<TickStats> recent = new ArrayDeque<>();
     private Totals last;
     private WeakReference<Region> counted = new WeakReference<>(null);
@@ -27,7 +28,7 @@ final class TickMeter {
     /** Of the tick that is measured next: see {@link TickStats}. */
     record Timeline(long loadedMs, long searchedMs, boolean overloaded) {}
 
-    TickMeter(TickParts parts, Consumer<RegionReport> reports) {
+    TickMeter(TickParts parts, Consumer<CostProfile> reports) {
         this.parts = parts;
         this.reports = reports;
         last = totals(0, 0);
@@ -62,8 +63,7 @@ final class TickMeter {
             // A tick that was cut short says nothing of its speed.
             long nanos =
                     times.overloaded() ? 0 : nanosPerTick() / parts.platform().width(Priority.MATCHING);
-            reports.accept(RegionReport.of(
-                    region.profile(nanos, parts.config().partition().equals("count"))));
+            reports.accept(region.profile(nanos, parts.config().partition().equals("count")));
         }
     }
 

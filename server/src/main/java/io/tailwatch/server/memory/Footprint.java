@@ -1,0 +1,57 @@
+package io.tailwatch.server.memory;
+
+/**
+ * The heap that a load takes on the fullest server, after another has been lost and while results are being computed
+ * again. The figures are measured, and docs/memory.md has the method.
+ */
+record Footprint(int servers, int window, int edges) {
+    /** A region may hold this many times its even share of the paths. {@code PathRent} keeps it to that. */
+    private static final double UNEVEN = 1.25;
+
+    /** Catching up runs a second region beside the live one. */
+    private static final int REGIONS = 2;
+
+    private static final int REPLICAS = 3;
+    private static final int REPLICA_BYTES = 100;
+    /** What a leader keeps to serve each run of regions. */
+    private static final int SERVING_BYTES = 100;
+
+    private static final int WATCH_BYTES = 4000;
+    private static final int WATCH_BYTES_PER_K = 600;
+    private static final int EDGE_BYTES = 100;
+
+    /** Raft's buffers, recent results, request bodies and streams, each of which has a bound of its own. */
+    private static final long BUFFER_BYTES = 160L << 20;
+
+    /** What a server holds whatever the load. */
+    long fixedBytes() {
+        return BUFFER_BYTES + (long) EDGE_BYTES * edges;
+    }
+
+    long bytesPerVehicle() {
+        return (long) Math.ceil(REPLICA_BYTES * share(REPLICAS) + REGIONS * SERVING_BYTES * share(1))
+                + inRegions(200 + 10 * window);
+    }
+
+    long bytesPerQuery() {
+        return inRegions(WATCH_BYTES);
+    }
+
+    long bytesPerK() {
+        return inRegions(WATCH_BYTES_PER_K);
+    }
+
+    /** The part of all paths that one region may hold. */
+    double regionShare() {
+        return share(UNEVEN);
+    }
+
+    private long inRegions(int bytes) {
+        return (long) Math.ceil(REGIONS * bytes * regionShare());
+    }
+
+    /** Fewer than three servers stop when one is lost, so they need no room for that. */
+    private double share(double copies) {
+        return Math.min(1, copies / (servers < REPLICAS ? servers : servers - 1));
+    }
+}

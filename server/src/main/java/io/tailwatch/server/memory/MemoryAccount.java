@@ -1,0 +1,122 @@
+package io.tailwatch.server.memory;
+
+import io.tailwatch.control.QueryLimit;
+import io.tailwatch.control.QueryLoad;
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.net.ClusterConfig;
+import io.tailwatch.net.Liveness;
+import io.tailwatch.net.Member;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Divides the smallest server's heap between vehicles and queries. Each may take what the other leaves, but for a part
+ * that is kept for it, so that a flood of one never shuts out the other. Any thread may read the limits.
+ */
+public final class MemoryAccount {
+    private record Limits(long shardVehicles, long regionPaths, QueryLimit queries, Headroom headroom) {}
+
+    private static final String SUBJECT = "memory";
+
+    /** The collector needs the rest. */
+    private static final double USABLE_SHARE = 0.75;
+
+    private static final double KEPT_FOR_QUERIES = 0.15;
+    private static final double KEPT_FOR_VEHICLES = 0.3;
+    static final int USUAL_K = 10;
+
+    private final Liveness liveness;
+    private final ClusterConfig config;
+    private final int edges;
+    private final long heapBytes;
+    private volatile Limits limits;
+
+    public MemoryAccount(Liveness liveness, ClusterConfig config, int edges, long heapBytes) {
+        this.liveness = liveness;
+        this.config = config;
+        this.edges = edges;
+        this.heapBytes = heapBytes;
+        limits = divide(0, QueryLoad.NONE, Set.of());
+    }
+
+    /**
+     * Tells the other servers what this one holds, and divides the heap again. From one thread, a few times a second.
+     *
+     * @param fullestShard the most vehicles in a replica here
+     * @param retiring servers whose heaps no longer count
+     */
+    public void update(long fullestShard, QueryLoad queries, Set<Integer> retiring) {
+        liveness.mention(
+                SUBJECT,
+                new ByteWriter(16)
+                        .unsigned(heapBytes)
+                        .unsigned(rounded(fullestShard))
+                        .toArray());
+        limits = divide(fullestShard, queries, retiring);
+    }
+
+    /** Up, to seven bits, so that a steady fleet makes no news. */
+    private static long rounded(long count) {
+        long step = Math.max(1, Long.highestOneBit(count) >> 6);
+        return Math.ceilDiv(count, step) * step;
+    }
+
+    private Limits divide(long ownFullestShard, QueryLoad queries, Set<Integer> retiring) {
+        long heap = heapBytes;
+        long fullestShard = ownFullestShard;
+        int servers = 0;
+        List<Member> members = liveness.members();
+        for (Member member : members) {
+            var said = liveness.announced(member.id(), SUBJECT).map(ByteReader::new);
+            // A server that was added counts only once it has been heard from.
+            if (!retiring.contains(member.id())
+                    && (said.isPresent() || config.members().contains(member))) {
+                servers++;
+            }
+            if (said.isPresent()) {
+                heap = Math.min(heap, said.get().unsigned());
+                long theirs = said.get().unsigned();
+                fullestShard = Math.max(fullestShard, liveness.isUp(member.id()) ? theirs : 0);
+            }
+        }
+        Footprint footprint = new Footprint(Math.max(1, servers), config.window(), edges);
+        // A heap that is too small even for the buffers' bounds can still serve a small fleet, which never fills them.
+        double pool = Math.max(USABLE_SHARE * (double) heap - (double) footprint.fixedBytes(), (double) heap / 4);
+        long vehicles = fullestShard * config.shards();
+        double forQueries =
+                pool - Math.max(KEPT_FOR_VEHICLES * pool, (double) (vehicles * footprint.bytesPerVehicle()));
+        QueryLimit queryLimit =
+                new QueryLimit((long) Math.max(0, forQueries), footprint.bytesPerQuery(), footprint.bytesPerK());
+        double forVehicles = pool - Math.max(KEPT_FOR_QUERIES * pool, (double) queryLimit.bytesOf(queries));
+        long vehicleLimit = (long) Math.max(0, forVehicles) / footprint.bytesPerVehicle();
+        return new Limits(
+                vehicleLimit / config.shards(),
+                (long) ((double) vehicleLimit * footprint.regionShare()),
+                queryLimit,
+                new Headroom(
+                        vehicles,
+                        Math.max(0, vehicleLimit - vehicles),
+                        queries.standing(),
+                        queryLimit.roomFor(USUAL_K, queries),
+                        heap));
+    }
+
+    /** The vehicles that one shard may hold. */
+    public long shardVehicles() {
+        return limits.shardVehicles();
+    }
+
+    /** The paths that one region has room for. */
+    public long regionPaths() {
+        return limits.regionPaths();
+    }
+
+    public QueryLimit queryLimit() {
+        return limits.queries();
+    }
+
+    public Headroom headroom() {
+        return limits.headroom();
+    }
+}

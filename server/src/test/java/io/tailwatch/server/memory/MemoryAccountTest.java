@@ -1,0 +1,73 @@
+package io.tailwatch.server.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.control.QueryLoad;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.net.ClusterConfig;
+import io.tailwatch.runtime.SimulatedTime;
+import io.tailwatch.server.tick.SteppedNetwork;
+import java.time.Instant;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class MemoryAccountTest {
+    private static final int SHARDS = 12;
+    private static final int CITY_EDGES = 767_096;
+    private static final long SMALL_MACHINE = (8L << 30) * 60 / 100;
+    private static final QueryLoad CITY_QUERIES = new QueryLoad(50_000, 50_000, 500_000);
+
+    private final SteppedNetwork network = new SteppedNetwork(new SimulatedTime(1, Instant.EPOCH), 5);
+    private final ClusterConfig foundedByThree = new ClusterConfig(
+            ClusterConfig.FORMAT, "c", network.members.subList(0, 3), SHARDS, 60, Schedule.WALL, "cost");
+
+    private MemoryAccount account(int server, long heap, long vehicles, QueryLoad queries) {
+        MemoryAccount account = new MemoryAccount(network.ends.get(server), foundedByThree, CITY_EDGES, heap);
+        account.update(vehicles / SHARDS, queries, Set.of());
+        return account;
+    }
+
+    @Test
+    void theCityFitsThreeSmallMachinesWithItsTurnoverButThreeCitiesDoNot() {
+        Headroom headroom = account(0, SMALL_MACHINE, 2_000_000, CITY_QUERIES).headroom();
+        assertThat(headroom.roomForVehicles()).isBetween(400_000L, 4_000_000L);
+        assertThat(headroom.roomForQueries()).isPositive();
+    }
+
+    @Test
+    void aFloodOfVehiclesOrOfQueriesLeavesRoomForTheOther() {
+        long mostVehicles =
+                SHARDS * account(0, SMALL_MACHINE, 0, QueryLoad.NONE).shardVehicles();
+        Headroom crowded =
+                account(0, SMALL_MACHINE, mostVehicles, QueryLoad.NONE).headroom();
+        assertThat(crowded.roomForVehicles()).isLessThan(SHARDS);
+        assertThat(crowded.roomForQueries()).isGreaterThan(20_000);
+
+        long most = account(0, SMALL_MACHINE, 0, QueryLoad.NONE).headroom().roomForQueries();
+        Headroom asked = account(0, SMALL_MACHINE, 0, new QueryLoad(most, most, 10 * most))
+                .headroom();
+        assertThat(asked.roomForQueries()).isZero();
+        assertThat(asked.roomForVehicles()).isGreaterThan(mostVehicles / 4);
+    }
+
+    @Test
+    void theSmallestHeapAndTheFullestShardCountWhereverTheyAre() {
+        Headroom own = account(1, 700 << 20, 120_000, QueryLoad.NONE).headroom();
+        Headroom other = account(0, SMALL_MACHINE, 0, QueryLoad.NONE).headroom();
+        assertThat(other.smallestHeapBytes()).isEqualTo(700 << 20);
+        assertThat(other.vehicles()).isBetween(120_000L, 123_000L);
+        assertThat(other.vehicles() + other.roomForVehicles()).isEqualTo(own.vehicles() + own.roomForVehicles());
+    }
+
+    @Test
+    void roomGrowsOnceAddedServersAreHeardAndShrinksAsTheyRetire() {
+        MemoryAccount account = account(0, SMALL_MACHINE, 0, QueryLoad.NONE);
+        long ofThree = account.shardVehicles();
+        var _ = account(3, SMALL_MACHINE, 0, QueryLoad.NONE);
+        var _ = account(4, SMALL_MACHINE, 0, QueryLoad.NONE);
+        account.update(0, QueryLoad.NONE, Set.of());
+        assertThat(account.shardVehicles()).isGreaterThan(ofThree * 3 / 2);
+        account.update(0, QueryLoad.NONE, Set.of(3, 4));
+        assertThat(account.shardVehicles()).isEqualTo(ofThree);
+    }
+}
