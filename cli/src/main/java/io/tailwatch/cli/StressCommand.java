@@ -8,6 +8,7 @@ import io.tailwatch.harness.stress.Caller;
 import io.tailwatch.harness.stress.Churn;
 import io.tailwatch.harness.stress.DeafSubscribers;
 import io.tailwatch.harness.stress.Flood;
+import io.tailwatch.harness.stress.Resumes;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
@@ -25,7 +26,7 @@ import picocli.CommandLine.Option;
         name = "stress",
         description = "Misbehaves towards a running test cluster, and tallies its answers. Run bench beside it.",
         footer = "  tailwatch stress flood --cluster marrow --graph city --rate 10000000 --seconds 30",
-        synopsisSubcommandLabel = "(flood | churn | deaf)")
+        synopsisSubcommandLabel = "(flood | churn | deaf | resume)")
 final class StressCommand {
     /** What every kind of stress needs. */
     static final class Target {
@@ -91,10 +92,23 @@ final class StressCommand {
                             paramLabel = "N",
                             defaultValue = "100",
                             description = "Subscribers (default: 100).")
-                    int streams)
+                    int streams,
+@Option(names = "--back", paramLabel = "TICKS", defaultValue = "0", description = "Wait so many ticks, and resume from before them (default: 0).") int back)
             throws IOException, InterruptedException {
         ClusterSettings.requireRange("--streams", streams, 1, 100_000);
-        run(target, new DeafSubscribers(streams)::run);
+ClusterSettings.requireRange("--back", back, 0, 86_400);
+        run(target, new DeafSubscribers(streams, back)::run);
+    }
+
+    @Command(name = "resume", description = "Starts queries, and later opens a stream for each from its start, all at once.")
+    void resume(
+            @Mixin Target target,
+            @Option(names = "--streams", paramLabel = "N", defaultValue = "10000", description = "Queries (default: 10000).") int streams,
+            @Option(names = "--back", paramLabel = "TICKS", defaultValue = "58", description = "How much later (default: 58).") int back)
+            throws IOException, InterruptedException {
+        ClusterSettings.requireRange("--streams", streams, 1, 1_000_000);
+        ClusterSettings.requireRange("--back", back, 0, 86_400);
+        run(target, new Resumes(streams, back)::run);
     }
 
     private static void run(Target target, Stress stress) throws IOException, InterruptedException {

@@ -3,6 +3,8 @@ package io.tailwatch.harness.stress;
 import io.tailwatch.client.ClientOptions;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -53,9 +55,15 @@ public final class Caller implements AutoCloseable {
         }
     }
 
-    InputStream open(String path) throws IOException, InterruptedException {
-        return http.send(request(path).build(), HttpResponse.BodyHandlers.ofInputStream())
-                .body();
+    /** Sends a GET on a connection of its own. In HTTP/1.0, so that the body comes as it is and ends with the socket. */
+    Socket connect(String path) throws IOException {
+        URI server = nextServer();
+        Socket socket = server.getScheme().equals("https")
+                ? http.sslContext().getSocketFactory().createSocket(server.getHost(), server.getPort())
+                : new Socket(server.getHost(), server.getPort());
+        String token = options.token() == null ? "" : "Authorization: Bearer " + options.token() + "\r\n";
+        socket.getOutputStream().write(("GET " + path + " HTTP/1.0\r\n" + token + "\r\n").getBytes(StandardCharsets.UTF_8));
+        return socket;
     }
 
     void count(String what, long more) {
@@ -75,17 +83,19 @@ public final class Caller implements AutoCloseable {
         return lines;
     }
 
-    private void time(String answer, long startNanos) {
+    void time(String answer, long startNanos) {
         microsByAnswer
                 .computeIfAbsent(answer.replaceAll("[0-9]{5,}", "N"), _ -> new ConcurrentHistogram(2))
                 .recordValue(TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos));
     }
 
+    private URI nextServer() {
+        return options.servers().get(Math.floorMod(turn.getAndIncrement(), options.servers().size()));
+    }
+
     private HttpRequest.Builder request(String path) {
-        URI server = options.servers()
-                .get(Math.floorMod(turn.getAndIncrement(), options.servers().size()));
         HttpRequest.Builder request =
-                HttpRequest.newBuilder(server.resolve(path)).timeout(TIMEOUT);
+                HttpRequest.newBuilder(nextServer().resolve(path)).timeout(TIMEOUT);
         return options.token() == null ? request : request.header("Authorization", "Bearer " + options.token());
     }
 
