@@ -93,18 +93,35 @@ final class StressCommand {
                             defaultValue = "100",
                             description = "Subscribers (default: 100).")
                     int streams,
-@Option(names = "--back", paramLabel = "TICKS", defaultValue = "0", description = "Wait so many ticks, and resume from before them (default: 0).") int back)
+            @Option(
+                            names = "--back",
+                            paramLabel = "TICKS",
+                            defaultValue = "0",
+                            description = "Wait so many ticks, and resume from before them (default: 0).")
+                    int back)
             throws IOException, InterruptedException {
         ClusterSettings.requireRange("--streams", streams, 1, 100_000);
-ClusterSettings.requireRange("--back", back, 0, 86_400);
+        ClusterSettings.requireRange("--back", back, 0, 86_400);
         run(target, new DeafSubscribers(streams, back)::run);
     }
 
-    @Command(name = "resume", description = "Starts queries, and later opens a stream for each from its start, all at once.")
+    @Command(
+            name = "resume",
+            description = "Starts queries, and later opens a stream for each from its start, all at once.")
     void resume(
             @Mixin Target target,
-            @Option(names = "--streams", paramLabel = "N", defaultValue = "10000", description = "Queries (default: 10000).") int streams,
-            @Option(names = "--back", paramLabel = "TICKS", defaultValue = "58", description = "How much later (default: 58).") int back)
+            @Option(
+                            names = "--streams",
+                            paramLabel = "N",
+                            defaultValue = "10000",
+                            description = "Queries (default: 10000).")
+                    int streams,
+            @Option(
+                            names = "--back",
+                            paramLabel = "TICKS",
+                            defaultValue = "58",
+                            description = "How much later (default: 58).")
+                    int back)
             throws IOException, InterruptedException {
         ClusterSettings.requireRange("--streams", streams, 1, 1_000_000);
         ClusterSettings.requireRange("--back", back, 0, 86_400);

@@ -2,13 +2,12 @@ package io.tailwatch.harness.stress;
 
 import io.tailwatch.client.ClientOptions;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.Socket;
-import java.nio.charset.StandardCharsets;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +15,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
@@ -28,6 +28,10 @@ public final class Caller implements AutoCloseable {
 
     private final ClientOptions options;
     private final HttpClient http;
+
+    /** The JDK's are slow, and a server ends one that takes ten seconds. */
+    private final Semaphore handshakes = new Semaphore(256);
+
     private final AtomicInteger turn = new AtomicInteger();
     private final Map<String, Histogram> microsByAnswer = new ConcurrentSkipListMap<>();
     private final Map<String, LongAdder> counts = new ConcurrentSkipListMap<>();
@@ -57,12 +61,22 @@ public final class Caller implements AutoCloseable {
 
     /** Sends a GET on a connection of its own. In HTTP/1.0, so that the body comes as it is and ends with the socket. */
     Socket connect(String path) throws IOException {
+        handshakes.acquireUninterruptibly();
+        try {
+            return get(path);
+        } finally {
+            handshakes.release();
+        }
+    }
+
+    private Socket get(String path) throws IOException {
         URI server = nextServer();
         Socket socket = server.getScheme().equals("https")
                 ? http.sslContext().getSocketFactory().createSocket(server.getHost(), server.getPort())
                 : new Socket(server.getHost(), server.getPort());
         String token = options.token() == null ? "" : "Authorization: Bearer " + options.token() + "\r\n";
-        socket.getOutputStream().write(("GET " + path + " HTTP/1.0\r\n" + token + "\r\n").getBytes(StandardCharsets.UTF_8));
+        socket.getOutputStream()
+                .write(("GET " + path + " HTTP/1.0\r\n" + token + "\r\n").getBytes(StandardCharsets.UTF_8));
         return socket;
     }
 
@@ -90,7 +104,8 @@ public final class Caller implements AutoCloseable {
     }
 
     private URI nextServer() {
-        return options.servers().get(Math.floorMod(turn.getAndIncrement(), options.servers().size()));
+        return options.servers()
+                .get(Math.floorMod(turn.getAndIncrement(), options.servers().size()));
     }
 
     private HttpRequest.Builder request(String path) {

@@ -22,12 +22,16 @@ public record DeafSubscribers(int count, int ticksBack) {
         long firstId = System.currentTimeMillis() << 20;
         long untilTick = schedule.tickAt(System.currentTimeMillis() + duration.toMillis()) + ticksBack;
         long firstTick = client.addQueries(LongStream.range(0, Query.MAX_PER_REQUEST)
-                .mapToObj(i -> new Query(firstId + i, Traffic.sparse(i), 10, "stress-deaf", List.of(), Query.AT_ONCE, untilTick))
-                .toList()).getFirst().firstTick();
-Thread.sleep(ticksBack * schedule.tickMillis());
+                        .mapToObj(i -> new Query(
+                                firstId + i, Traffic.sparse(i), 10, "stress-deaf", List.of(), Query.AT_ONCE, untilTick))
+                        .toList())
+                .getFirst()
+                .firstTick();
+        Thread.sleep(ticksBack * schedule.tickMillis());
         List<InputStream> streams = new ArrayList<>();
         for (int i = 0; i < count; i++) {
-            streams.add(caller.connect("/v1/feeds/stress-deaf/results?from=" + firstTick).getInputStream());
+            streams.add(caller.connect("/v1/feeds/stress-deaf/results?from=" + firstTick)
+                    .getInputStream());
         }
         Thread.sleep(duration);
         AtomicInteger closed = new AtomicInteger();

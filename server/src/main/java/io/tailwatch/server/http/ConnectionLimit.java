@@ -14,6 +14,7 @@ final class ConnectionLimit {
 
     private final int max;
     private final AtomicInteger open = new AtomicInteger();
+    private final AcceptPace pace = new AcceptPace();
 
     ConnectionLimit(int max) {
         this.max = max;
@@ -32,6 +33,7 @@ final class ConnectionLimit {
     }
 
     void admit(HttpConnection connection) {
+        pace.installBy(connection);
         connection
                 .closeHandler(_ -> open.decrementAndGet())
                 .exceptionHandler(failure -> LOG.debug("A client's connection broke", failure));

@@ -55,6 +55,7 @@ final class PositionRoutes {
     private final Snapper snapper;
     private final Counter[] byOutcome = new Counter[Outcome.values().length];
     private final Timer acknowledgement;
+    private final ArrivalDelays delays = new ArrivalDelays();
 
     PositionRoutes(Gateway.Parts parts, Bodies bodies) {
         this.parts = parts;
@@ -67,6 +68,7 @@ final class PositionRoutes {
                     .tag("outcome", outcome.reason())
                     .register(parts.registry());
         }
+        parts.registry().getPrometheusRegistry().register(delays);
         acknowledgement = Timer.builder("tailwatch.ack")
                 .description("From a batch's arrival until its outcomes are known")
                 .serviceLevelObjectives(LongStream.of(2, 5, 10, 25, 50, 100, 250, 500, 1000, 2500)
@@ -130,6 +132,9 @@ final class PositionRoutes {
                 outcomes[i] = (positions.detail(i) == null ? Outcome.EARLY : Outcome.INVALID).code();
             }
             return CompletableFuture.completedFuture(outcomes);
+        }
+        if (!schedule.manual()) {
+            delays.record(parts.liveness().nowMillis() - (tick + 1) * schedule.tickMillis(), positions.size());
         }
         if (schedule.manual() && parts.book().currentTick().isEmpty()) {
             return Refusal.unavailableIfFails(parts.book().nameTick(tick), "start the manual clock")

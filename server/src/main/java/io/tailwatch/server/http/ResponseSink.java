@@ -1,6 +1,7 @@
 package io.tailwatch.server.http;
 
 import io.netty.buffer.Unpooled;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.tailwatch.server.streams.Sink;
 import io.vertx.core.Context;
 import io.vertx.core.buffer.Buffer;
@@ -19,6 +20,11 @@ final class ResponseSink implements Sink {
         this.eventLoop = eventLoop;
         this.request = request;
         response = request.response();
+        // Otherwise the kernel takes megabytes for a subscriber that reads nothing. It has no effect without epoll.
+        ((ConnectionBase) request.connection())
+                .channel()
+                .config()
+                .setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, 2L * SLICE_BYTES);
     }
 
     @Override

@@ -157,6 +157,19 @@ class PositionsApiTest {
     }
 
     @Test
+    void countsHowLongAfterItsTickEachPositionArrives() {
+        api.cluster.now = 1900;
+        post(batchOf(3)).join();
+        api.cluster.now = 2700;
+        post(batchOf(10)).join();
+        assertThat(api.get("/metrics").body())
+                .contains(
+                        "tailwatch_position_delay_seconds_bucket{le=\"0.5\"} 3",
+                        "tailwatch_position_delay_seconds_bucket{le=\"0.75\"} 13",
+                        "tailwatch_position_delay_seconds_sum 7.0");
+    }
+
+    @Test
     void takesBinaryBatchesUpToTheLimit() {
         post(batchOf(65_536)).join().assertJson("{'tick':1,'accepted':65536,'rejected':[]}");
         post(batchOf(65_537)).join().assertRefused(413, "65536 positions");
