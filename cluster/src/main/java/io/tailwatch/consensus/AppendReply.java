@@ -1,6 +1,7 @@
 package io.tailwatch.consensus;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 
@@ -13,9 +14,14 @@ record AppendReply(long usable, AppendEntriesReplyProto proto) {
     /** Sent instead by a server that has no replica to append to. */
     static final byte[] NEEDS_SNAPSHOT = {0};
 
-    static AppendReply decode(byte[] bytes) throws IOException {
-        return new AppendReply(
-                ByteBuffer.wrap(bytes).getLong(), Messenger.parse(AppendEntriesReplyProto.parser(), bytes, Long.BYTES));
+    static AppendReply decode(byte[] bytes) {
+        try {
+            return new AppendReply(
+                    ByteBuffer.wrap(bytes).getLong(),
+                    Messenger.parse(AppendEntriesReplyProto.parser(), bytes, Long.BYTES));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     byte[] encode() {

@@ -1,18 +1,16 @@
 package io.tailwatch.consensus;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
@@ -20,40 +18,46 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * A leader's thread for one follower. One batch is in flight at a time, and heartbeats go on beside it, so a slow disk
- * is not taken for a dead server. A follower that the log cannot serve gets a {@link Snapshot} and starts afresh, because
- * Ratis's own snapshot install wedges replicas.
+ * Feeds one follower, one round trip at a time. It has no thread: whoever adds an entry or gets a reply sends the next
+ * batch, unless that may read the disk. A follower that the log cannot serve gets a {@link Snapshot} and starts afresh,
+ * because Ratis's own snapshot install wedges replicas.
  */
 final class Appender extends LogAppenderBase {
-    static final int HEARTBEAT_MILLIS = 60;
+    private static final Logger LOG = LoggerFactory.getLogger(Appender.class);
+
+    /** Heartbeats only keep Ratis's timers quiet. The failure detector notices a lost leader. */
+    private static final int HEARTBEAT_MILLIS = 150;
+
+    private static final int RETRY_MILLIS = 50;
+    private static final int KEPT_UP_MILLIS = 1_500;
     private static final int BATCH_BYTES = 512 << 10;
+
+    /** Ratis never evicts the segment that a follower has reached, so one this close is served from memory. */
+    private static final int NEAR_ENTRIES = 4;
+
     /** A replica that is only moving house is fed slowly, so that it makes no tick late. */
     private static final int MOVE_BYTES_PER_MILLI = 32_000;
-    /** Followers hear at once of the commit of an entry this small, such as a seal; of others, with the next append. */
-    private static final int URGENT_ENTRY_BYTES = 256;
-
-    private static final int KEPT_UP_MILLIS = 1_500;
-    private static final int GONE_MILLIS = 2_000;
-    private static final int SNAPSHOT_RETRY_MILLIS = 500;
 
     private final LocalServer local;
-    private final Messenger messenger;
     private final int group;
     private final int follower;
     private final HostedMachine machine;
 
-    private volatile @Nullable Thread thread;
-    private CompletableFuture<?> heartbeat = CompletableFuture.completedFuture(null);
-    private boolean probing;
-    private long sentAt = LocalServer.millis() - HEARTBEAT_MILLIS;
-    private long urgentIndex;
-    private long toldCommitted;
+    /** Whoever sets this may send, and owns the fields that are not volatile until the round trip has ended. */
+    private final AtomicBoolean busy = new AtomicBoolean(true);
 
+    private boolean probing;
     private long goal;
     private long goalSetAt = LocalServer.millis();
+    private volatile boolean running;
+    private volatile long sentAt = LocalServer.millis();
+    private volatile long toldCommitted;
     private volatile long keptUpAt = LocalServer.millis() - KEPT_UP_MILLIS;
     private volatile long keptUpSince;
     private volatile boolean sendingSnapshot;
@@ -67,7 +71,6 @@ final class Appender extends LogAppenderBase {
             HostedMachine machine) {
         super(division, state, info);
         this.local = local;
-        this.messenger = local.messenger();
         this.group = group;
         this.follower = RatisNames.server(info.getId());
         this.machine = machine;
@@ -82,130 +85,189 @@ final class Appender extends LogAppenderBase {
     /** The oldest entry that the follower still needs, unless it has gone silent. */
     long oldestNeeded() {
         boolean alive =
-                sendingSnapshot || getFollower().getLastRpcResponseTime().elapsedTimeMs() < GONE_MILLIS;
+                sendingSnapshot || getFollower().getLastRpcResponseTime().elapsedTimeMs() < KEPT_UP_MILLIS;
         return alive && isRunning() ? getFollower().getNextIndex() - 1 : Long.MAX_VALUE;
     }
 
     @Override
-    public void run() throws InterruptedException {
-        thread = Thread.currentThread();
+    public void start() {
         if (getLeaderState().isFollowerBootstrapping(getFollower())) {
             getFollower().setAttemptedToInstallSnapshot();
             getFollower().setNextIndex(getRaftLog().getNextIndex());
         }
-        while (isRunning()) {
-            long untilHeartbeat = sentAt + HEARTBEAT_MILLIS - LocalServer.millis();
-            if (untilHeartbeat > 0 && !hasAppendEntries() && !owesCommit()) {
-                park(untilHeartbeat);
-                continue;
-            }
-            try {
-                if (!append()) {
-                    probing = true;
-                    Thread.sleep(HEARTBEAT_MILLIS);
-                }
-            } catch (IOException unreadable) {
-                if (Thread.interrupted() || !isRunning()) {
-                    return;
-                }
-                machine.fail(unreadable);
-                return;
-            }
+        running = true;
+        sendAfter(0);
+    }
+
+    @Override
+    public boolean isRunning() {
+        return running && getServer().getInfo().isLeader() && getRaftLog().isOpened();
+    }
+
+    @Override
+    public CompletableFuture<LifeCycle.State> stopAsync() {
+        running = false;
+        return CompletableFuture.completedFuture(LifeCycle.State.CLOSED);
+    }
+
+    /** Only the control group's followers have readers waiting, so others hear of a commit with the next append. */
+    @Override
+    public void notifyLogAppender() {
+        if (busy.get() || !isRunning()) {
+            return;
+        }
+        boolean owesCommit =
+                group == Groups.CONTROL && toldCommitted < getRaftLog().getLastCommittedIndex();
+        if ((owesCommit || hasAppendEntries()) && busy.compareAndSet(false, true)) {
+            sendSoon();
         }
     }
 
-    private boolean owesCommit() {
-        return toldCommitted < urgentIndex && toldCommitted < getRaftLog().getLastCommittedIndex();
+    /** Called a few times a second. Heartbeats go on beside a batch, so that a slow disk is not taken for a dead server. */
+    void keepAlive() {
+        if (!isRunning() || LocalServer.millis() - sentAt < HEARTBEAT_MILLIS) {
+            return;
+        }
+        if (busy.compareAndSet(false, true)) {
+            sendSoon();
+        } else if (local.liveness().isUp(follower)) {
+            var _ = append(List.of(), null).thenAccept(bytes -> {
+                if (bytes.length > Long.BYTES) {
+                    heard(AppendReply.decode(bytes).proto());
+                }
+            });
+        }
     }
 
-    /** One round trip. False if it brought no progress and the next should wait. */
-    private boolean append() throws IOException, InterruptedException {
+    private void sendSoon() {
+        if (getRaftLog().getNextIndex() - getFollower().getNextIndex() <= NEAR_ENTRIES) {
+            send();
+        } else {
+            sendAfter(0);
+        }
+    }
+
+    private void sendAfter(long millis) {
+        CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS, Thread::startVirtualThread)
+                .execute(this::send);
+    }
+
+    private void send() {
+        if (isRunning()) {
+            var _ = CompletableFuture.completedFuture(0)
+                    .thenCompose(_ -> roundTrip())
+                    .whenComplete((pause, failure) -> {
+                        if (failure != null) {
+                            LOG.debug("Cannot feed server {}", follower, failure);
+                        }
+                        probing |= failure != null;
+                        if (failure != null || pause > 0) {
+                            sendAfter(failure != null ? RETRY_MILLIS : pause);
+                        } else {
+                            busy.set(false);
+                            notifyLogAppender();
+                        }
+                    });
+        }
+    }
+
+    /** Gives the milliseconds to wait before the next. */
+    private CompletableFuture<Integer> roundTrip() {
         long next = getFollower().getNextIndex();
         TermIndex previous = getPrevious(next);
         if (previous == null) {
-            return snapshot();
+            // A snapshot is large, so it goes only to a server that answers.
+            return append(List.of(), null).thenCompose(bytes -> bytes.length > 0 ? sendSnapshot() : retry());
         }
         List<LogEntryProto> batch = probing ? List.of() : batch(next);
-        // Ratis would cap the commit index at the batch's end, which hides from a follower that it is behind.
-        var request =
-                getLeaderState().newAppendEntriesRequestProto(getFollower(), batch, previous, getCallId()).toBuilder()
-                        .setLeaderCommit(getRaftLog().getLastCommittedIndex())
-                        .build();
-        long startedAt = LocalServer.millis();
-        byte[] bytes = await(messenger.send(follower, Messenger.Kind.APPEND, group, request));
-        if (bytes.length == 0) {
-            return false;
-        }
-        if (Arrays.equals(bytes, AppendReply.NEEDS_SNAPSHOT)) {
-            // The snapshot destroys what files the follower has, so the group must first have shown that it works
-            // without.
-            return getServer().getInfo().isLeaderReady() && snapshot();
-        }
-        AppendReply reply = AppendReply.decode(bytes);
-        if (!heard(reply.proto())) {
-            return false;
-        }
-        if (reply.proto().getResult() == AppendResult.SUCCESS) {
-            toldCommitted = Math.min(request.getLeaderCommit(), previous.getIndex() + batch.size());
+        long committed = getRaftLog().getLastCommittedIndex();
+        return append(batch, previous).thenCompose(bytes -> {
+            if (Arrays.equals(bytes, AppendReply.NEEDS_SNAPSHOT)
+                    && getServer().getInfo().isLeaderReady()) {
+                // It destroys what files the follower has, so the group must first have shown that it works without.
+                return sendSnapshot();
+            }
+            AppendReply reply = bytes.length > Long.BYTES ? AppendReply.decode(bytes) : null;
+            if (reply == null || !heard(reply.proto())) {
+                return retry();
+            }
+            if (reply.proto().getResult() != AppendResult.SUCCESS) {
+                long wanted =
+                        Math.max(reply.proto().getNextIndex(), reply.proto().getFollowerCommit() + 1);
+                resumeAt(Math.min(wanted, getRaftLog().getNextIndex()));
+                return wanted == next ? retry() : CompletableFuture.completedFuture(0);
+            }
+            toldCommitted = Math.min(committed, previous.getIndex() + batch.size());
             matched(previous.getIndex() + batch.size());
             noteProgress(reply.usable());
-            if (getLeaderState().isFollowerBootstrapping(getFollower())) {
-                long busyUntil = startedAt + request.getSerializedSize() / MOVE_BYTES_PER_MILLI;
-                Thread.sleep(Math.max(0, busyUntil - LocalServer.millis()));
-            }
-        } else {
-            long wanted = Math.max(reply.proto().getNextIndex(), reply.proto().getFollowerCommit() + 1);
-            resumeAt(Math.min(wanted, getRaftLog().getNextIndex()));
-            return wanted != next;
-        }
-        return true;
+            boolean moving = getLeaderState().isFollowerBootstrapping(getFollower());
+            int sent = batch.stream().mapToInt(LogEntryProto::getSerializedSize).sum();
+            return CompletableFuture.completedFuture(moving ? sent / MOVE_BYTES_PER_MILLI : 0);
+        });
     }
 
-    private List<LogEntryProto> batch(long from) throws IOException {
+    private CompletableFuture<Integer> retry() {
+        probing = true;
+        return CompletableFuture.completedFuture(RETRY_MILLIS);
+    }
+
+    private List<LogEntryProto> batch(long from) {
         List<LogEntryProto> batch = new ArrayList<>();
         long end = getRaftLog().getNextIndex();
-        for (long index = from, bytes = 0; index < end && bytes < BATCH_BYTES; index++) {
-            LogEntryProto entry = getRaftLog().get(index);
-            if (entry == null) {
-                break;
+        try {
+            for (long index = from, bytes = 0; index < end && bytes < BATCH_BYTES; index++) {
+                LogEntryProto entry = getRaftLog().get(index);
+                if (entry == null) {
+                    break;
+                }
+                batch.add(entry);
+                bytes += entry.getSerializedSize();
             }
-            batch.add(entry);
-            bytes += entry.getSerializedSize();
-            if (group == Groups.CONTROL || entry.getSerializedSize() < URGENT_ENTRY_BYTES) {
-                urgentIndex = index;
+        } catch (IOException unreadable) {
+            if (isRunning()) {
+                machine.fail(unreadable);
+                running = false;
             }
         }
         return batch;
     }
 
-    private boolean snapshot() throws InterruptedException {
-        if (probing && await(sendHeartbeat()).length == 0) {
-            return false;
-        }
+    private CompletableFuture<byte[]> append(List<LogEntryProto> batch, @Nullable TermIndex previous) {
+        sentAt = LocalServer.millis();
+        // Ratis would cap the commit index at the batch's end, which hides from a follower that it is behind.
+        long committed = getRaftLog().getLastCommittedIndex();
+        AppendEntriesRequestProto request =
+                getLeaderState().newAppendEntriesRequestProto(getFollower(), batch, previous, 0).toBuilder()
+                        .setLeaderCommit(committed)
+                        .clearCommitInfos()
+                        .build();
+        return local.messenger()
+                .send(follower, Messenger.Kind.APPEND, group, request)
+                .exceptionally(_ -> Messenger.REFUSED);
+    }
+
+    private CompletableFuture<Integer> sendSnapshot() {
         Snapshot snapshot = machine.snapshot();
         // Set first, so that what follows the snapshot is not purged while the follower replaces its files.
         resumeAt(snapshot.at().getIndex() + 1);
         sendingSnapshot = true;
-        boolean installed = await(messenger.send(
-                                follower,
-                                Messenger.Kind.GIVE_SNAPSHOT,
-                                group,
-                                snapshot.encodeAfter(local.diskRecord().restarts(group))))
-                        .length
-                > 0;
-        if (installed) {
-            getFollower().updateLastRpcResponseTime();
-        }
-        sendingSnapshot = false;
-        if (!installed) {
-            Thread.sleep(SNAPSHOT_RETRY_MILLIS);
-        }
-        return installed;
+        return CompletableFuture.supplyAsync(
+                        () -> snapshot.encodeAfter(local.diskRecord().restarts(group)), Thread::startVirtualThread)
+                .thenCompose(bytes -> local.messenger().send(follower, Messenger.Kind.GIVE_SNAPSHOT, group, bytes))
+                .handle((reply, failure) -> {
+                    boolean installed = failure == null && reply.length > 0;
+                    if (installed) {
+                        getFollower().updateLastRpcResponseTime();
+                    }
+                    sendingSnapshot = false;
+                    probing = !installed;
+                    return installed ? 1 : 10 * RETRY_MILLIS;
+                });
     }
 
     private void matched(long index) {
         probing = false;
-        getFollower().setNextIndex(index + 1);
+        getFollower().increaseNextIndex(index + 1);
         if (getFollower().updateMatchIndex(index)) {
             getLeaderState().onFollowerSuccessAppendEntries(getFollower());
         }
@@ -235,55 +297,16 @@ final class Appender extends LogAppenderBase {
     /** False if the follower knows of a later leader. */
     private boolean heard(AppendEntriesReplyProto reply) {
         if (reply.getResult() == AppendResult.NOT_LEADER) {
-            onFollowerTerm(reply.getTerm());
+            getLeaderState().onFollowerTerm(getFollower(), reply.getTerm());
             return false;
         }
         getFollower().updateLastRpcResponseTime();
         return true;
     }
 
-    private byte[] await(CompletableFuture<byte[]> call) throws InterruptedException {
-        sentAt = LocalServer.millis();
-        while (true) {
-            try {
-                return call.get(HEARTBEAT_MILLIS, TimeUnit.MILLISECONDS);
-            } catch (ExecutionException unreachable) {
-                return Messenger.REFUSED;
-            } catch (TimeoutException slow) {
-                if (heartbeat.isDone() && isRunning()) {
-                    heartbeat = sendHeartbeat().thenAccept(this::onHeartbeatReply);
-                }
-            }
-        }
-    }
-
-    private CompletableFuture<byte[]> sendHeartbeat() {
-        var request = getLeaderState().newAppendEntriesRequestProto(getFollower(), List.of(), null, getCallId());
-        return messenger.send(follower, Messenger.Kind.APPEND, group, request);
-    }
-
-    /** Runs on a network thread, so a later term is left for the batch's own reply to report. */
-    private void onHeartbeatReply(byte[] bytes) {
-        try {
-            if (bytes.length > Long.BYTES && AppendReply.decode(bytes).proto().getResult() == AppendResult.SUCCESS) {
-                getFollower().updateLastRpcResponseTime();
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private void park(long millis) throws InterruptedException {
-        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
-        if (Thread.interrupted()) {
-            throw new InterruptedException();
-        }
-    }
-
-    /** Unlike Ratis's own signal, a permit is not lost when it comes just before the wait. */
     @Override
-    public void notifyLogAppender() {
-        LockSupport.unpark(thread);
+    public void run() {
+        throw new UnsupportedOperationException("start() makes no thread");
     }
 
     @Override

@@ -99,7 +99,7 @@ final class DiskCheck {
     }
 
     /** Raises this disk's counter, and saves it with the others' and with the replicas' progress. */
-    void advance() throws IOException {
+    synchronized void advance() throws IOException {
         listen();
         diskRecord.saveAt(diskRecord.counter() + 1);
         announce();

@@ -65,7 +65,7 @@ final class DiskRecord {
     private volatile long counter;
     private final Map<Integer, List<Integer>> indispensable = new ConcurrentHashMap<>();
     private final Map<Integer, List<UnprovenRestart>> restarts = new ConcurrentHashMap<>();
-    private volatile boolean urgent;
+    private volatile Runnable onUrgent = () -> {};
 
     DiskRecord(Path folder, String cluster, int server) throws IOException {
         this.file = folder.resolve("ledger");
@@ -144,7 +144,7 @@ final class DiskRecord {
     void setIndispensable(int group, List<Integer> voters) {
         if (!voters.equals(indispensable(group))) {
             indispensable.put(group, voters);
-            urgent = true;
+            onUrgent.run();
         }
     }
 
@@ -157,12 +157,12 @@ final class DiskRecord {
                 .distinct()
                 .toList();
         restarts.put(group, all.subList(Math.max(0, all.size() - RESTARTS_KEPT), all.size()));
-        urgent = true;
+        onUrgent.run();
     }
 
-    /** Whether something has changed that should not wait for the next turn to be saved. */
-    boolean isUrgent() {
-        return urgent;
+    /** Is told of changes that should not wait for the next turn to be saved. */
+    void onUrgent(Runnable saveSoon) {
+        onUrgent = saveSoon;
     }
 
     void doubt(int group, Doubt doubt) {
@@ -179,7 +179,7 @@ final class DiskRecord {
 
     /** Saves with a new counter, which {@link #counter()} shows only once it is on disk. */
     synchronized void saveAt(long newCounter) throws IOException {
-        urgent = false;
+
         Path draft = DurableFiles.draft(file);
         Files.deleteIfExists(draft);
         Files.createFile(draft);

@@ -21,18 +21,20 @@ final class FenceFinder {
     private static final Logger LOG = LoggerFactory.getLogger(FenceFinder.class);
     private static final int LEADERLESS_MILLIS = 2_000;
     private static final int DROPPED_MILLIS = 300;
-    private static final int RETRY_MILLIS = 50;
+
     private static final int RECHECK_MILLIS = 1_000;
+    private static final int STRANGER_MILLIS = 15_000;
 
     private final LocalServer local;
     private final int group;
     private final ReplicaKeeper keeper;
     private final LeaderDirectory directory;
+    private final TargetPlacement placement;
     private final Executor thread;
     private final Path acceptLoss;
 
     private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
-    private long askedAt = LocalServer.millis() - RECHECK_MILLIS;
+    private long askAllAt;
     private long contentAt = LocalServer.millis();
     private volatile @Nullable String problem;
 
@@ -41,14 +43,17 @@ final class FenceFinder {
             int group,
             ReplicaKeeper keeper,
             LeaderDirectory directory,
+            TargetPlacement placement,
             Executor thread,
             Path acceptLoss) {
         this.local = local;
         this.group = group;
         this.keeper = keeper;
         this.directory = directory;
+        this.placement = placement;
         this.thread = thread;
         this.acceptLoss = acceptLoss;
+        restartWait();
     }
 
     Optional<String> problem() {
@@ -63,26 +68,36 @@ final class FenceFinder {
         boolean content = replica != null
                 ? !unfenced && (replica.info().isLeader() || keeper.gate().silentMillis() < patience)
                 : keeper.isEmpty() && directory.leader(group).isPresent();
+        // Or every server of a large cluster would ask every other about every group, as they all start.
+        boolean stranger =
+                keeper.isEmpty() && !placement.of(group).contains(local.self()) && now - contentAt < STRANGER_MILLIS;
         if (content) {
             restartWait();
-        } else if (asking.isDone() && now - askedAt >= (unfenced && problem == null ? RETRY_MILLIS : RECHECK_MILLIS)) {
-            askedAt = now;
+        } else if (asking.isDone() && !stranger && (unfenced || now >= askAllAt)) {
             Set<Integer> servers = new HashSet<>(replica == null ? List.of() : replica.voters());
-            local.members().stream().filter(local.liveness()::isUp).forEach(servers::add);
+            Fence.Leeway leeway = now >= askAllAt ? widen(servers, now) : Fence.Leeway.NONE;
             asking = local.messenger()
                     .survey(servers, Messenger.Kind.STATUS, group, ReplicaStatus.class)
-                    .thenComposeAsync(answers -> weigh(replica, answers), thread);
+                    .thenComposeAsync(answers -> weigh(replica, answers, leeway), thread);
         }
+    }
+
+    /** The voters may have changed, so only when every server has been asked may anything stand in for proof. */
+    private Fence.Leeway widen(Set<Integer> servers, long now) {
+        local.members().stream().filter(local.liveness()::isUp).forEach(servers::add);
+        askAllAt = now + RECHECK_MILLIS;
+        return Files.exists(acceptLoss) ? Fence.Leeway.ACCEPT_LOSS : Fence.Leeway.OWN_WORD;
     }
 
     /** The wait for proof starts anew, as when the replica has just been opened. */
     void restartWait() {
         contentAt = LocalServer.millis();
-        askedAt = contentAt - RECHECK_MILLIS;
+        askAllAt = contentAt + local.tuning().vouchWait().toMillis();
         problem = null;
     }
 
-    private CompletableFuture<?> weigh(@Nullable Replica asked, Map<Integer, ReplicaStatus> statuses) {
+    private CompletableFuture<?> weigh(
+            @Nullable Replica asked, Map<Integer, ReplicaStatus> statuses, Fence.Leeway leeway) {
         Optional<ReplicaStatus> own = keeper.status();
         try {
             if (asked == keeper.replica()
@@ -106,7 +121,7 @@ final class FenceFinder {
         statuses.put(local.self(), own.get());
         List<Integer> voters = Fence.newest(statuses.values()).voters();
         long waited = LocalServer.millis() - contentAt;
-        Optional<Fence> fence = Fence.from(local.self(), statuses, leeway(waited));
+        Optional<Fence> fence = Fence.from(local.self(), statuses, leeway);
         if (asked != null && fence.isPresent() && !keeper.gate().caughtUp(asked)) {
             adopt(asked, fence.get(), statuses);
         }
@@ -155,13 +170,6 @@ final class FenceFinder {
                 && !other.voters().contains(local.self())
                 && !directory.isJoining(group, local.self())
                 && other.votersIndex() >= keeper.votersIndex();
-    }
-
-    private Fence.Leeway leeway(long waited) {
-        if (waited < local.tuning().vouchWait().toMillis()) {
-            return Fence.Leeway.NONE;
-        }
-        return Files.exists(acceptLoss) ? Fence.Leeway.ACCEPT_LOSS : Fence.Leeway.OWN_WORD;
     }
 
     /** With no leader to send one, as when the election needs this server's vote. */

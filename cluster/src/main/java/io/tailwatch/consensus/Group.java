@@ -9,10 +9,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,9 +24,17 @@ import org.slf4j.LoggerFactory;
 final class Group {
     private static final Logger LOG = LoggerFactory.getLogger(Group.class);
     private static final int MAX_WAITING_REQUESTS = 64;
-    /** How often a group with nothing amiss is tended. */
-    private static final int CALM_MILLIS = 250;
+    /** A replica that has just lost its leader is tended this often, for a while. */
+    private static final int HURRY_MILLIS = 25;
 
+    private static final int HURRY_FOR_MILLIS = 3_000;
+
+    private final LocalServer local;
+    private final ScheduledExecutorService timer;
+    /** Held for each task, so that a network thread can do a quick one itself. */
+    private final ReentrantLock turn = new ReentrantLock();
+
+    private Future<?> hurry = CompletableFuture.completedFuture(null);
     private final int number;
     private final ThreadPoolExecutor thread;
     private final ReplicaKeeper keeper;
@@ -32,7 +43,6 @@ final class Group {
     private final Succession succession;
     private final ReplicaMover mover;
     private final AtomicBoolean tending = new AtomicBoolean();
-    private volatile long tendedAt = LocalServer.millis() - CALM_MILLIS;
     private volatile boolean elsewhere;
     private volatile boolean closed;
     private @Nullable Replica tended;
@@ -44,7 +54,10 @@ final class Group {
             LeaderDirectory directory,
             TargetPlacement layout,
             AtomicBoolean feeding,
-            Path acceptLoss) {
+            Path acceptLoss,
+            ScheduledExecutorService timer) {
+        this.local = local;
+        this.timer = timer;
         this.number = number;
         this.keeper = keeper;
         this.directory = directory;
@@ -55,18 +68,13 @@ final class Group {
                 TimeUnit.SECONDS,
                 new ArrayBlockingQueue<>(MAX_WAITING_REQUESTS),
                 Thread.ofPlatform().daemon().name("group-" + number).factory());
-        fenceFinder = new FenceFinder(local, number, keeper, directory, thread, acceptLoss);
-        succession = new Succession(local, number, keeper, thread, () -> layout.of(number));
+        fenceFinder = new FenceFinder(local, number, keeper, directory, layout, this::submit, acceptLoss);
+        succession = new Succession(local, number, keeper, this::submit, () -> layout.of(number));
         mover = new ReplicaMover(local, number, layout, directory, feeding);
     }
 
     ReplicaKeeper keeper() {
         return keeper;
-    }
-
-    boolean leads() {
-        Replica replica = keeper.replica();
-        return replica != null && replica.leads();
     }
 
     Optional<LeaderDirectory.Claim> claim() {
@@ -78,6 +86,18 @@ final class Group {
     }
 
     CompletableFuture<byte[]> handle(byte[] request) {
+        if (thread.getQueue().isEmpty() && turn.tryLock()) {
+            try {
+                Replica replica = keeper.replica();
+                if (replica != null
+                        && Messenger.kind(request) == Messenger.Kind.APPEND
+                        && replica.isContinuedBy(request)) {
+                    return answer(request);
+                }
+            } finally {
+                turn.unlock();
+            }
+        }
         CompletableFuture<CompletableFuture<byte[]>> reply = new CompletableFuture<>();
         if (!submit(() -> reply.complete(answer(request)))) {
             return CompletableFuture.completedFuture(Messenger.REFUSED);
@@ -87,16 +107,12 @@ final class Group {
 
     /** Called often, and cheap when there is nothing to do. */
     void poke() {
-        Replica replica = keeper.replica();
-        boolean calm = replica == null
-                || replica.info().isLeader()
-                || keeper.gate().silentMillis() <= 2 * Appender.HEARTBEAT_MILLIS;
         // Most groups of a large cluster are elsewhere, and then need no thread here.
         if (keeper.isEmpty()
                 && directory.leader(number).isPresent()
                 && fenceFinder.problem().isEmpty()) {
             elsewhere = true;
-        } else if ((!calm || LocalServer.millis() - tendedAt >= CALM_MILLIS) && tending.compareAndSet(false, true)) {
+        } else if (tending.compareAndSet(false, true)) {
             if (!submit(this::tend)) {
                 tending.set(false);
             }
@@ -111,6 +127,7 @@ final class Group {
                 () -> {
                     try {
                         thread.close();
+                        turn.lock();
                         keeper.noteProgress();
                         keeper.close();
                     } catch (IOException e) {
@@ -133,14 +150,20 @@ final class Group {
                 fenceFinder.restartWait();
             }
             fenceFinder.tend();
-            succession.tend();
             if (replica != null) {
+                replica.keepAlive();
+                succession.tend(replica);
                 mover.tend(replica);
+                boolean led = replica.leader().stream().anyMatch(local.liveness()::isUp);
+                if (!led && keeper.gate().silentMillis() < HURRY_FOR_MILLIS) {
+                    hurry.cancel(false);
+                    hurry = timer.schedule(this::poke, HURRY_MILLIS, TimeUnit.MILLISECONDS);
+                }
             }
         } catch (IOException | RuntimeException e) {
             LOG.warn("Cannot tend {}: {}", LocalServer.name(number), e.toString());
         } finally {
-            tendedAt = LocalServer.millis();
+
             tending.set(false);
         }
     }
@@ -179,7 +202,14 @@ final class Group {
 
     private boolean submit(Runnable task) {
         try {
-            thread.execute(task);
+            thread.execute(() -> {
+                turn.lock();
+                try {
+                    task.run();
+                } finally {
+                    turn.unlock();
+                }
+            });
             return true;
         } catch (RejectedExecutionException fullOrClosed) {
             return false;

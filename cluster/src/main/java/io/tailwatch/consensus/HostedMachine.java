@@ -12,6 +12,8 @@ import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.FileInfo;
@@ -63,13 +65,20 @@ final class HostedMachine extends BaseStateMachine {
 
     private final ReplicaFolder folder;
     private final Consumer<UnprovenRestart> onRestart;
+    private final Runnable onLeadChange;
     private final Object machineLock = new Object();
     private final NavigableMap<Long, LogEntryProto> voterChanges = new ConcurrentSkipListMap<>();
     private @Nullable Machine machine;
     private volatile Snapshot snapshot;
     private volatile @Nullable Throwable failure;
 
-    HostedMachine(ReplicaFolder folder, Snapshot snapshot, Machine machine, Consumer<UnprovenRestart> onRestart) {
+    HostedMachine(
+            ReplicaFolder folder,
+            Snapshot snapshot,
+            Machine machine,
+            Consumer<UnprovenRestart> onRestart,
+            Runnable onLeadChange) {
+        this.onLeadChange = onLeadChange;
         this.folder = folder;
         this.onRestart = onRestart;
         this.snapshot = snapshot;
@@ -174,6 +183,16 @@ final class HostedMachine extends BaseStateMachine {
     public CompletableFuture<Void> truncate(long index) {
         folder.forgetSegment();
         return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public void notifyLeaderReady() {
+        onLeadChange.run();
+    }
+
+    @Override
+    public void notifyLeaderChanged(RaftGroupMemberId member, RaftPeerId leader) {
+        onLeadChange.run();
     }
 
     @Override

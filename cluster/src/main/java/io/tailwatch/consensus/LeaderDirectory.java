@@ -31,7 +31,7 @@ final class LeaderDirectory {
     private record Heard(Claim claim, boolean current) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(LeaderDirectory.class);
-    private static final String SUBJECT = "groups";
+    static final String SUBJECT = "groups";
 
     private final Liveness liveness;
     private final Map<Integer, Heard> groups = new ConcurrentHashMap<>();

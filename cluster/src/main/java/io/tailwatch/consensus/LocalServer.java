@@ -7,7 +7,13 @@ import java.util.List;
 
 /** What every part of this server's consensus shares. */
 record LocalServer(
-        ClusterConfig config, int self, Liveness liveness, Messenger messenger, DiskRecord diskRecord, Tuning tuning) {
+        ClusterConfig config,
+        int self,
+        Liveness liveness,
+        Messenger messenger,
+        DiskRecord diskRecord,
+        Tuning tuning,
+        Runnable onLeadChange) {
     static String name(int group) {
         return group == Groups.CONTROL ? "the control group" : "shard " + (group - 1);
     }

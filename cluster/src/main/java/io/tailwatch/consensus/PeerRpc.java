@@ -55,6 +55,10 @@ final class PeerRpc implements ServerFactory, RaftServerRpc {
         return appender == null ? -1 : appender.keptUpMillis();
     }
 
+    void keepAlive() {
+        appenders.values().forEach(Appender::keepAlive);
+    }
+
     /** The oldest entry that a live follower of this leader still needs. */
     long oldestNeeded() {
         return appenders.values().stream()

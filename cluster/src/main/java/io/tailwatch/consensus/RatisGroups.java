@@ -16,8 +16,10 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
@@ -33,8 +35,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(RatisGroups.class);
-    private static final int POKE_MILLIS = 20;
-    private static final int POKES_PER_REVIEW = 5;
+    private static final int POKE_MILLIS = 200;
     private static final int RECORD_MILLIS = 500;
     private static final int DISK_CHECK_MILLIS = 50;
     private static final int COMPLAIN_MILLIS = 10_000;
@@ -48,20 +49,16 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     private final LeaderDirectory directory;
     private final TargetPlacement layout;
     /** A thread for each chore that waits for the disk. */
-    private final ScheduledExecutorService chores = Executors.newScheduledThreadPool(
-            2, Thread.ofPlatform().daemon().name("groups-", 0).factory());
+    private final ScheduledExecutorService chores = threads(2, "groups-disk-");
 
-    /** Must never wait. In a pool, each of its frequent turns would wake several threads. */
-    private final ScheduledExecutorService poker = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().daemon().name("groups-poke").factory());
+    /** Must never wait. */
+    private final ScheduledExecutorService poker = threads(1, "groups-poke-");
 
     private final Map<String, String> failingChores = new ConcurrentHashMap<>();
     private volatile List<Group> groups = List.of();
-    private List<Group> led = List.of();
-    private List<LeaderDirectory.Claim> claims = List.of();
+    private final AtomicBoolean pokeDue = new AtomicBoolean();
+    private final AtomicBoolean recordDue = new AtomicBoolean();
     private volatile List<Path> lost;
-    private long recordedAt = LocalServer.millis();
-    private long pokes;
     private long complainAt = LocalServer.millis() + COMPLAIN_MILLIS;
 
     /**
@@ -78,7 +75,8 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         folder = dataDir.resolve("raft");
         try {
             DiskRecord diskRecord = new DiskRecord(folder, config.clusterId(), self.id());
-            local = new LocalServer(config, self.id(), liveness, new Messenger(peers, liveness), diskRecord, tuning);
+            local = new LocalServer(
+                    config, self.id(), liveness, new Messenger(peers, liveness), diskRecord, tuning, this::pokeSoon);
             lost = ReplicaFolder.setAsideIn(folder);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot use " + folder + ": " + e, e);
@@ -98,12 +96,14 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         groups = IntStream.range(0, local.groups())
                 .mapToObj(number -> {
                     ReplicaKeeper keeper = new ReplicaKeeper(local, number, folders.get(number), newMachine);
-                    return new Group(local, number, keeper, directory, layout, feeding, acceptLoss);
+                    return new Group(local, number, keeper, directory, layout, feeding, acceptLoss, poker);
                 })
                 .toList();
         peers.serve(Topic.REPLICAS, this::handle);
         peers.serve(Topic.REPLICA_SEEDS, this::handle);
         repeat(poker, "tend the groups", POKE_MILLIS, this::poke);
+        local.liveness().onVerdict(this::pokeSoon);
+        local.liveness().onAnnouncement(LeaderDirectory.SUBJECT, this::pokeSoon);
         chores.execute(this::enter);
         repeat(chores, "save checkpoints", local.tuning().checkpointEvery().toMillis(), this::checkpoint);
     }
@@ -212,26 +212,24 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     }
 
     private void poke() {
-        // Only a change of leader cannot wait.
-        boolean thorough = pokes++ % POKES_PER_REVIEW == 0;
-        List<Group> leading = groups.stream().filter(Group::leads).toList();
-        if (thorough || !leading.equals(led)) {
-            led = leading;
-            claims = leading.stream().flatMap(group -> group.claim().stream()).toList();
-        }
-        directory.refresh(claims);
+        directory.refresh(
+                groups.stream().flatMap(group -> group.claim().stream()).toList());
         if (diskCheck.admitted()) {
-            if (thorough) {
-                layout.refresh();
-            }
+            layout.refresh();
             groups.forEach(Group::poke);
         }
+    }
+
+    private void pokeSoon() {
+        soon(poker, pokeDue, "tend the groups", this::poke);
     }
 
     private void enter() {
         attempt("write to " + folder, diskCheck::tryToEnter);
         if (diskCheck.admitted()) {
-            repeat(chores, "write to " + folder, POKE_MILLIS * POKES_PER_REVIEW, this::record);
+            repeat(chores, "write to " + folder, RECORD_MILLIS, this::record);
+            local.diskRecord().onUrgent(() -> soon(chores, recordDue, "write to " + folder, this::record));
+            pokeSoon();
             return;
         }
         if (LocalServer.millis() >= complainAt) {
@@ -242,11 +240,8 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     }
 
     private void record() throws IOException {
-        if (local.diskRecord().isUrgent() || LocalServer.millis() - recordedAt >= RECORD_MILLIS) {
-            recordedAt = LocalServer.millis();
-            diskCheck.advance();
-            lost = ReplicaFolder.setAsideIn(folder);
-        }
+        diskCheck.advance();
+        lost = ReplicaFolder.setAsideIn(folder);
     }
 
     private void checkpoint() {
@@ -260,6 +255,22 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
 
     private void repeat(ScheduledExecutorService on, String what, long everyMillis, Chore chore) {
         var _ = on.scheduleWithFixedDelay(() -> attempt(what, chore), 0, everyMillis, TimeUnit.MILLISECONDS);
+    }
+
+    private void soon(Executor on, AtomicBoolean due, String what, Chore chore) {
+        if (due.compareAndSet(false, true)) {
+            on.execute(() -> {
+                due.set(false);
+                attempt(what, chore);
+            });
+        }
+    }
+
+    private static ScheduledExecutorService threads(int count, String name) {
+        var threads = new ScheduledThreadPoolExecutor(
+                count, Thread.ofPlatform().daemon().name(name, 0).factory(), new ThreadPoolExecutor.DiscardPolicy());
+        threads.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+        return threads;
     }
 
     private void attempt(String what, Chore chore) {

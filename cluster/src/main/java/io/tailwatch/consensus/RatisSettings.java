@@ -20,8 +20,8 @@ final class RatisSettings {
         RaftServerConfigKeys.setStorageDir(properties, List.of(storage.toFile()));
         Map.ofEntries(
                         // Only a backstop: Succession starts most elections, and sooner.
-                        Map.entry("rpc.timeout.min", "700ms"),
-                        Map.entry("rpc.timeout.max", "1200ms"),
+                        Map.entry("rpc.timeout.min", "1000ms"),
+                        Map.entry("rpc.timeout.max", "1500ms"),
                         Map.entry("leaderelection.leader.step-down.wait-time", "1s"),
                         // By default a pause of 60 s closes the server.
                         Map.entry("close.threshold", "3650d"),

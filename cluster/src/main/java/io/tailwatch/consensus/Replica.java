@@ -40,6 +40,7 @@ final class Replica implements AutoCloseable {
     private static final int CLOSE_MILLIS = 5_000;
     private static final int MAX_PURGE_DELAY_MILLIS = 120_000;
     private static final int SPARE_CHECKPOINTS = 2;
+    private static final int MAX_UNNEEDED_ENTRIES = 128;
 
     private final int group;
     private final RaftGroupId groupId;
@@ -65,7 +66,11 @@ final class Replica implements AutoCloseable {
         this.group = group;
         groupId = RatisNames.groupId(local.config().clusterId(), group);
         machine = new HostedMachine(
-                folder, snapshot, state, restart -> local.diskRecord().noteRestart(group, restart));
+                folder,
+                snapshot,
+                state,
+                restart -> local.diskRecord().noteRestart(group, restart),
+                local.onLeadChange());
         rpc = new PeerRpc(local, group, folder, machine, mayAskForVote);
         Parameters parameters = new Parameters();
         parameters.put(PeerRpcType.KEY, rpc, PeerRpc.class);
@@ -114,6 +119,20 @@ final class Replica implements AutoCloseable {
         return last == null || last.getIndex() < checkpoint.getIndex() ? checkpoint : last;
     }
 
+    /** Whether the append just follows on from this log in this term, so that taking it cannot wait for the disk. */
+    boolean isContinuedBy(byte[] append) {
+        try {
+            var request = Messenger.parse(AppendEntriesRequestProto.parser(), append, Messenger.HEADER);
+            return failure().isEmpty()
+                    && info().isFollower()
+                    && leader().isPresent()
+                    && request.getLeaderTerm() == info().getCurrentTerm()
+                    && TermIndex.valueOf(request.getPreviousLog()).equals(last());
+        } catch (IOException | RuntimeException malformedOrClosing) {
+            return false;
+        }
+    }
+
     boolean isFlushed() {
         return log().getFlushIndex() >= last().getIndex();
     }
@@ -146,6 +165,10 @@ final class Replica implements AutoCloseable {
 
     boolean leads() {
         return info().isLeader() && info().isLeaderReady() && failure().isEmpty();
+    }
+
+    void keepAlive() {
+        rpc.keepAlive();
     }
 
     long keptUpMillis(int follower) {
@@ -256,13 +279,18 @@ final class Replica implements AutoCloseable {
     }
 
     /** Waits for a follower that is catching up, or it might be sent snapshots for ever; but not so long that the disk fills. */
-    private void purge(long through) {
+    private void purge(long through) throws IOException {
         long unneeded = rpc.oldestNeeded() - 1;
         if (through <= unneeded) {
             purgedFreelyAt = LocalServer.millis();
         }
         boolean patient = LocalServer.millis() - purgedFreelyAt < MAX_PURGE_DELAY_MILLIS;
-        var _ = log().purge(patient ? Math.min(through, unneeded) : through);
+        long limit = patient ? Math.min(through, unneeded) : through;
+        var _ = log().purge(limit);
+        long first = log().getStartIndex();
+        if (first >= 0 && first + MAX_UNNEEDED_ENTRIES < limit) {
+            OpenSegment.close(log());
+        }
     }
 
     @Override

@@ -121,7 +121,10 @@ final class ReplicaGate {
         if (current) {
             noteHeard();
             if (request.hasPreviousLog()
-                    && (!writing.isDone() || !replica.isFlushed() || undone.test(termsIn(request)))) {
+                    && (!writing.isDone()
+                            || !replica.isFlushed()
+                            || (!TermIndex.valueOf(request.getPreviousLog()).equals(replica.last())
+                                    && undone.test(termsIn(request))))) {
                 return REFUSED;
             }
         }

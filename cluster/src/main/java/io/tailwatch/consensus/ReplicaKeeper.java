@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.IntFunction;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,9 @@ import org.slf4j.LoggerFactory;
 final class ReplicaKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaKeeper.class);
     private static final int FAILURES_BEFORE_REBUILD = 3;
+    /** Time for an election that is under way to finish. */
+    private static final int ELECTION_MILLIS = 350;
+
     private static final int MAX_BACKOFF_MILLIS = 60_000;
     private static final long MIN_FREE_BYTES = 16 << 20;
 
@@ -90,10 +94,20 @@ final class ReplicaKeeper {
                 open.voters(),
                 open.votersIndex(),
                 open.leads() && open.votersSettled(),
-                gate.caughtUp(open) && local.liveness().hasMajority(),
-                open.info().isLeader() ? 0 : gate.silentMillis(),
+                wouldSucceed(open),
                 noteIndispensable(open),
                 local.diskRecord().restarts(group)));
+    }
+
+    /** A leader whose server is up is left to Ratis's slower timer: it is most likely just short of CPU. */
+    boolean wouldSucceed(Replica open) {
+        OptionalInt leader = open.leader();
+        return open.info().isFollower()
+                && (leader.isPresent()
+                        ? !local.liveness().isUp(leader.getAsInt())
+                        : gate.silentMillis() >= ELECTION_MILLIS)
+                && local.liveness().hasMajority()
+                && gate.caughtUp(open);
     }
 
     /** Opens the replica if it is due, closes it if it has failed, and notes its progress in the disk record. */
@@ -113,6 +127,9 @@ final class ReplicaKeeper {
         } else {
             noteProgress();
             noteIndispensable(open);
+            if (open.info().isLeader()) {
+                gate.noteHeard();
+            }
         }
     }
 

@@ -8,8 +8,7 @@ import org.apache.ratis.server.protocol.TermIndex;
  *
  * @param voters empty if it has no replica
  * @param settledLeader it leads the group, and its voters are committed
- * @param mayStand it could stand for election now
- * @param silentMillis since it last heard from a leader or gave its vote
+ * @param wouldSucceed it misses its leader, and could stand for election now
  * @param indispensable see {@link IndispensableVoters}
  */
 record ReplicaStatus(
@@ -20,12 +19,11 @@ record ReplicaStatus(
         List<Integer> voters,
         long votersIndex,
         boolean settledLeader,
-        boolean mayStand,
-        long silentMillis,
+        boolean wouldSucceed,
         List<Integer> indispensable,
         List<UnprovenRestart> restarts) {
     static final ReplicaStatus ABSENT =
-            new ReplicaStatus(Doubt.LOST, 0, 0, 0, List.of(), 0, false, false, 0, List.of(), List.of());
+            new ReplicaStatus(Doubt.LOST, 0, 0, 0, List.of(), 0, false, false, List.of(), List.of());
 
     TermIndex last() {
         return TermIndex.valueOf(lastTerm, lastIndex);

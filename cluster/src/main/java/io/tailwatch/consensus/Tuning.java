@@ -13,5 +13,5 @@ import java.time.Duration;
 record Tuning(
         int segmentBytes, Duration checkpointEvery, Duration replaceAfter, Duration vouchWait, Duration steadyAfter) {
     static final Tuning DEFAULT = new Tuning(
-            4 << 20, Duration.ofSeconds(10), Duration.ofSeconds(25), Duration.ofSeconds(1), Duration.ofSeconds(5));
+            2 << 20, Duration.ofSeconds(10), Duration.ofSeconds(25), Duration.ofSeconds(1), Duration.ofSeconds(5));
 }

@@ -3,6 +3,7 @@ package io.tailwatch.net;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
@@ -24,12 +25,20 @@ final class Announcements {
     private final Map<Integer, Long> runs = new ConcurrentHashMap<>();
     private final Map<Key, Value> values = new ConcurrentHashMap<>();
     private final SequencedSet<Key> byCount = new LinkedHashSet<>();
+    private final Map<String, Runnable> listeners = new HashMap<>();
     private long count;
     private volatile long urgent;
 
     Announcements(int self, long run) {
         this.self = self;
         runs.put(self, run);
+    }
+
+    synchronized void listen(String subject, Runnable listener) {
+        listeners.merge(subject, listener, (first, next) -> () -> {
+            first.run();
+            next.run();
+        });
     }
 
     synchronized long count() {
@@ -92,5 +101,6 @@ final class Announcements {
     private void put(Key key, long version, byte[] bytes) {
         values.put(key, new Value(version, ++count, bytes));
         byCount.addLast(key);
+        listeners.getOrDefault(key.subject(), () -> {}).run();
     }
 }

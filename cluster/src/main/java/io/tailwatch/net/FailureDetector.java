@@ -150,6 +150,11 @@ public final class FailureDetector implements Liveness {
     }
 
     @Override
+    public void onAnnouncement(String subject, Runnable listener) {
+        announcements.listen(subject, listener);
+    }
+
+    @Override
     public Optional<byte[]> announced(int server, String subject) {
         return announcements.announced(server, subject);
     }

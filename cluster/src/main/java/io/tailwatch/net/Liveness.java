@@ -49,6 +49,9 @@ public interface Liveness {
         announce(subject, value);
     }
 
+    /** The listener is run when a value on the subject has changed. It must only hand work to a loop. */
+    default void onAnnouncement(String subject, Runnable listener) {}
+
     /** The latest that a server, or this one, announced on the subject. */
     Optional<byte[]> announced(int server, String subject);
 }

@@ -46,7 +46,8 @@ class AcknowledgementTest {
         var config = new ClusterConfig(ClusterConfig.FORMAT, cluster, List.of(), 1, 60, Schedule.WALL, "cost");
         var tuning = TestCluster.tuning(Duration.ofHours(1), Duration.ofHours(1));
         var record = new DiskRecord(disk, cluster, SELF);
-        var local = new LocalServer(config, SELF, allUp, new Messenger(new NoPeers(SELF), allUp), record, tuning);
+        var local =
+                new LocalServer(config, SELF, allUp, new Messenger(new NoPeers(SELF), allUp), record, tuning, () -> {});
         folder = new ReplicaFolder(disk, cluster, 1);
         folder.install(Snapshot.founding(List.of(1, 2, SELF)), false);
         keeper = new ReplicaKeeper(local, 1, folder, _ -> new Tally());

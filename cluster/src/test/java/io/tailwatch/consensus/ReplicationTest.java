@@ -14,9 +14,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -69,6 +71,54 @@ class ReplicationTest {
             cluster.commit(SHARD, 1, 8);
             cluster.awaitWhole(SHARD, 0);
             assertThat(cluster.tally(0, SHARD).restored()).isTrue();
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void anIdleGroupLetsGoOfItsTinyEntries() {
+        var tuning = new Tuning(2 << 20, Duration.ofMillis(150), Duration.ofHours(1), Duration.ZERO, Duration.ZERO);
+        try (var cluster = new TestCluster(folder, 3, 1, tuning)) {
+            cluster.startAll();
+            for (int round = 1; round <= 2; round++) {
+                long first = firstIndex(cluster, 0);
+                await("a purge", () -> {
+                    cluster.commit(SHARD, 1, 8);
+                    assertThat(cluster.acknowledged(SHARD))
+                            .as("far less than a segment")
+                            .isLessThan(20_000);
+                    return IntStream.range(0, 3).allMatch(server -> firstIndex(cluster, server) > first + 100);
+                });
+            }
+            cluster.commit(SHARD, 1, 8);
+            cluster.stop(0, 1, 2);
+            cluster.startAll();
+            cluster.commit(SHARD, 1, 8);
+            cluster.awaitWhole(SHARD, 0, 1, 2);
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aFollowerIsToldHowFarBehindItIs() {
+        try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
+            cluster.startAll();
+            cluster.commit(SHARD, 1, 8);
+            cluster.stop(2);
+            cluster.commit(SHARD, 4, 600_000);
+            var behind = new AtomicBoolean();
+            cluster.lose((server, request) -> {
+                append(request)
+                        .filter(append -> server == 2
+                                && append.getEntriesCount() > 0
+                                && append.getLeaderCommit()
+                                        > append.getEntriesList().getLast().getIndex())
+                        .ifPresent(_ -> behind.set(true));
+                return false;
+            });
+            cluster.start(2);
+            cluster.awaitWhole(SHARD, 2);
+            assertThat(behind).isTrue();
         }
     }
 
@@ -219,7 +269,10 @@ class ReplicationTest {
         try (var cluster = new TestCluster(folder, 3, 4, TestCluster.WHOLE_LOG)) {
             cluster.startAll();
             awaitLayout(cluster, List.of(0, 1, 2), List.of());
-            cluster.lose((server, request) -> server == 3 && isAppendToVoter(request));
+            cluster.lose((server, request) -> server == 3
+                    && append(request)
+                            .filter(append -> !append.getInitializing())
+                            .isPresent());
             cluster.add();
             AtomicInteger grown = new AtomicInteger();
             await("server 3 is made a voter", () -> {
@@ -269,11 +322,11 @@ class ReplicationTest {
         }
     }
 
-    private static boolean isAppendToVoter(byte[] request) {
+    private static Optional<AppendEntriesRequestProto> append(byte[] request) {
         try {
             return Messenger.kind(request) == Messenger.Kind.APPEND
-                    && !Messenger.parse(AppendEntriesRequestProto.parser(), request, Messenger.HEADER)
-                            .getInitializing();
+                    ? Optional.of(Messenger.parse(AppendEntriesRequestProto.parser(), request, Messenger.HEADER))
+                    : Optional.empty();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

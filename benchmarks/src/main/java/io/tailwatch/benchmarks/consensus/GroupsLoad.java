@@ -24,13 +24,14 @@ import java.util.stream.Stream;
  * One of five servers that write 14 MB/s to 12 shards. Once a second it prints its CPU, its commit latencies, and the
  * longest that one of its replicas went without an entry, which is how long a failover took.
  *
- * <p>Arguments: server id, data folder, first of five ports. {@code -Dentries} sets the entries a second and shard.
+ * <p>Arguments: server id, data folder, first port. {@code -Dservers}, {@code -Dshards}, {@code -Dbytes} (a second)
+ * and {@code -Dentries} (a second and shard) change the load.
  */
 public final class GroupsLoad {
-    private static final int SERVERS = 5;
-    private static final int SHARDS = 12;
-    private static final int ENTRIES_A_SECOND = Integer.getInteger("entries", 33);
-    private static final int ENTRY_BYTES = 14_000_000 / SHARDS / ENTRIES_A_SECOND;
+    private static final int SERVERS = Integer.getInteger("servers", 5);
+    private static final int SHARDS = Integer.getInteger("shards", 12);
+    private static final int ENTRIES_A_SECOND = Integer.getInteger("entries", 11);
+    private static final int ENTRY_BYTES = Integer.getInteger("bytes", 14_000_000) / SHARDS / ENTRIES_A_SECOND;
     private static final int STEPS_A_SECOND = SHARDS * ENTRIES_A_SECOND;
     private static final int KEPT_ENTRIES = 200 * ENTRIES_A_SECOND;
 

@@ -1,0 +1,42 @@
+package io.tailwatch.consensus;
+
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
+
+/**
+ * Closes the segment that a log is writing. Ratis keeps that one on the heap, cannot purge it, and closes it only when it
+ * is full, which takes an idle group half a day. It has no public call for this; these are the steps that it takes itself
+ * after installing a snapshot.
+ */
+final class OpenSegment {
+    private OpenSegment() {}
+
+    static void close(RaftLog log) throws IOException {
+        try (var _ = ((SegmentedRaftLog) log).writeLock()) {
+            Object cache = field(log, "cache");
+            Object writer = field(log, "fileLogWorker");
+            if (method(cache, "getOpenSegment").invoke(cache) instanceof LogSegment open) {
+                method(writer, "closeLogSegment", LogSegment.class).invoke(writer, open);
+                method(cache, "rollOpenSegment", boolean.class).invoke(cache, false);
+            }
+        } catch (ReflectiveOperationException e) {
+            throw new IOException("cannot close a segment of " + log, e);
+        }
+    }
+
+    private static Object field(Object owner, String name) throws ReflectiveOperationException {
+        Field field = owner.getClass().getDeclaredField(name);
+        field.setAccessible(true);
+        return field.get(owner);
+    }
+
+    private static Method method(Object owner, String name, Class<?>... parameters) throws NoSuchMethodException {
+        Method method = owner.getClass().getDeclaredMethod(name, parameters);
+        method.setAccessible(true);
+        return method;
+    }
+}
