@@ -23,6 +23,11 @@ interface Course {
         return NEVER;
     }
 
+    /** When to begin no more queries, and only finish those that have been begun. */
+    default long lastSliceMillis(Task task) {
+        return NEVER;
+    }
+
     /** When the tick after the task's must have the region. */
     default long yieldMillis(Task task) {
         return NEVER;

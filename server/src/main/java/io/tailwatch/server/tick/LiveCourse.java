@@ -32,7 +32,10 @@ final class LiveCourse implements Course {
     private long loadedMs;
     private boolean hasPositions;
     private boolean overloaded;
-    private boolean keepsUp;
+
+    /** An empty tick does not show that a region keeps up. */
+    private boolean hadPositions;
+
     private int punctualRehearsals;
     private long rehearsedMap;
 
@@ -109,8 +112,13 @@ final class LiveCourse implements Course {
         if (close == NEVER) {
             return NEVER;
         }
-        long start = keepsUp ? Math.max(close, sealedMillis) : close;
+        long start = hadPositions && !overloaded ? Math.max(close, sealedMillis) : close;
         return Math.min(start + parts.timing().searchMillis(), source.closeMillis(task.tick() + MOST_TICKS_LATE));
+    }
+
+    @Override
+    public long lastSliceMillis(Task task) {
+        return overloaded ? source.closeMillis(task.tick()) + parts.timing().lastSliceMillis() : NEVER;
     }
 
     @Override
@@ -142,7 +150,7 @@ final class LiveCourse implements Course {
 
     @Override
     public void searched(Task task, boolean overloaded) {
-        keepsUp = hasPositions && !overloaded;
+        hadPositions = hasPositions;
         this.overloaded = overloaded;
     }
 

@@ -203,6 +203,9 @@ final class Run {
             parts.results().inProgress(now.tick(), own::results);
         }
         boolean outOfTime = hasCome(stopMillis(now));
+        if (outOfTime || hasCome(course.lastSliceMillis(now))) {
+            own.beginNoMore();
+        }
         if (!certain) {
             return outOfTime ? abandon() : phase;
         }
@@ -217,9 +220,8 @@ final class Run {
 
     /** What is given up for lack of time is stored as incomplete. What a fault has left stays open, to be done again. */
     private Phase finish(Task now, Search own) {
-        boolean givesUp = !own.ended();
-        boolean overloaded = givesUp && (own.nextCost() != Search.NO_WORK || !jobs.idle());
-        course.searched(now, overloaded);
+        boolean givesUp = own.hasUnsearched() || !own.ended();
+        course.searched(now, own.hasUnsearched() || (givesUp && !jobs.idle()));
         own.close();
         jobs.start(
                 _ -> {
@@ -292,7 +294,7 @@ final class Run {
 
     /** Gives free threads the cheapest work there is. Probes win a tie, as their queries are half paid for. */
     private void dispatch() {
-        Search own = task != null && isFixed(task) && !hasCome(stopMillis(task)) ? search : null;
+        Search own = task != null && isFixed(task) ? search : null;
         while (jobs.hasRoom()) {
             int theirs = answers.nextCost();
             if (own != null && own.nextCost() < theirs) {

@@ -34,6 +34,7 @@ final class Search {
     private volatile @Nullable TickSearch search;
     private Loop.@Nullable Timer overdue;
     private boolean busy;
+    private boolean finishing;
     private boolean closed;
 
     /** The first job calls {@code begin}. */
@@ -74,6 +75,16 @@ final class Search {
         return !busy && nextCost() == NO_WORK && awaited.isEmpty();
     }
 
+    /** Whether it has queries that it has not begun. Not while it is busy. */
+    boolean hasUnsearched() {
+        TickSearch begun = search;
+        return begun == null || begun.hasUnsearched();
+    }
+
+    void beginNoMore() {
+        finishing = true;
+    }
+
     int nextCost() {
         TickSearch begun = search;
         if (busy || closed) {
@@ -82,7 +93,10 @@ final class Search {
         if (!replies.isEmpty()) {
             return MERGING;
         }
-        return begun == null ? 0 : begun.hasUnsearched() ? begun.nextCost() : NO_WORK;
+        if (finishing || !hasUnsearched()) {
+            return NO_WORK;
+        }
+        return begun == null ? 0 : begun.nextCost();
     }
 
     void work() {

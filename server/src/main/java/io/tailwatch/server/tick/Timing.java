@@ -25,4 +25,9 @@ record Timing(long tickMillis) {
     long searchMillis() {
         return tickMillis * 3 / 4;
     }
+
+    /** With too much to search, no query is begun after this. Delivering is slower then, and planning needs its turn. */
+    long lastSliceMillis() {
+        return tickMillis * 3 / 5;
+    }
 }
