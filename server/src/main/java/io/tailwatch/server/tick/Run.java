@@ -298,7 +298,7 @@ final class Run {
         while (jobs.hasRoom()) {
             int theirs = answers.nextCost();
             if (own != null && own.nextCost() < theirs) {
-                own.work();
+                own.work(theirs);
             } else if (theirs != Search.NO_WORK) {
                 answers.answerNext();
             } else {

@@ -86,30 +86,33 @@ final class Search {
     }
 
     int nextCost() {
+        return busy || closed ? NO_WORK : replies.isEmpty() ? sliceCost() : MERGING;
+    }
+
+    private int sliceCost() {
         TickSearch begun = search;
-        if (busy || closed) {
-            return NO_WORK;
-        }
-        if (!replies.isEmpty()) {
-            return MERGING;
-        }
         if (finishing || !hasUnsearched()) {
             return NO_WORK;
         }
         return begun == null ? 0 : begun.nextCost();
     }
 
-    void work() {
+    /** Merges the replies that have come, and in the same job searches the next slice if it costs less than this. */
+    void work(int rivalCost) {
         List<Reply> merged = List.copyOf(replies);
         replies.clear();
+        boolean slices = sliceCost() < rivalCost;
         busy = true;
         Jobs jobs = means.jobs;
         jobs.start(
-                stop -> merged.isEmpty()
-                        ? get().advance(jobs.workers(), jobs.orAfter(stop, means.slice))
-                        : merged.stream()
-                                .flatMap(reply -> get().accept(reply.batch, reply.matches, jobs.workers()).stream())
-                                .toList(),
+                stop -> {
+                    List<ProbeBatch> batches = new ArrayList<>();
+                    merged.forEach(reply -> batches.addAll(get().accept(reply.batch, reply.matches, jobs.workers())));
+                    if (slices) {
+                        batches.addAll(get().advance(jobs.workers(), jobs.orAfter(stop, means.slice)));
+                    }
+                    return batches;
+                },
                 batches -> {
                     busy = false;
                     awaited.addAll(batches);
