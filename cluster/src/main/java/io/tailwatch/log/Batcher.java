@@ -51,6 +51,7 @@ final class Batcher<T, R> {
 
     private int inFlight;
     private long sentAt;
+    private long latency;
     private long usualGap;
     private int aloneInARow;
 
@@ -90,6 +91,11 @@ final class Batcher<T, R> {
         return Duration.ofNanos(nanos.getAsLong() - sentAt);
     }
 
+    /** How long the latest answer took. */
+    Duration latency() {
+        return Duration.ofNanos(latency);
+    }
+
     /** Sends whatever waits. */
     void flush() {
         if (items.isEmpty()) {
@@ -102,11 +108,13 @@ final class Batcher<T, R> {
         alarm.cancel();
         alarmAt = Long.MAX_VALUE;
         learnGap(batch.size());
-        sentAt = nanos.getAsLong();
+        long now = nanos.getAsLong();
+        sentAt = now;
         inFlight++;
         var _ = CompletableFuture.completedFuture(batch).thenCompose(send).whenComplete((all, failure) -> {
             inFlight--;
             watchFrom(nanos.getAsLong());
+            latency = watchedFrom - now;
             if (failure == null) {
                 ofBatch.complete(all);
             } else {

@@ -9,6 +9,7 @@ import io.tailwatch.net.Topic;
 import io.tailwatch.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,7 @@ final class Forwarder {
     private final LongSupplier nanos;
     private final Rounds rounds;
     private final Relays relays;
+    private final SenderLag lag;
     private final SaveCalls calls;
     private final Splitter splitter;
     private final Batcher<Save, Verdict> toRelay;
@@ -55,6 +57,7 @@ final class Forwarder {
         self = peers.self();
         rounds = new Rounds(closings);
         relays = new Relays(shards, rounds, self);
+        lag = new SenderLag(closings.schedule());
         calls = new SaveCalls(peers, liveness, loop);
         splitter = new Splitter(shards);
         toRelay = new Batcher<>(loop, nanos, this::sendToRelay);
@@ -91,6 +94,7 @@ final class Forwarder {
     private CompletableFuture<Verdict> route(Save save) {
         relays.count(save.count());
         long now = liveness.nowMillis();
+        lag.observe(save.tick(), now);
         Duration wait = Duration.ofMillis(rounds.sendByMillis(save.tick(), now) - now);
         if (relays.at(now) == self) {
             return hold(save, wait);
@@ -117,6 +121,7 @@ final class Forwarder {
             return CompletableFuture.completedFuture(Verdict.NOT_PROPOSED);
         }
         long now = liveness.nowMillis();
+        lag.observe(batch.tick(), now);
         long sendBy = sendByMillis >= now ? sendByMillis : rounds.sendByMillis(batch.tick(), now);
         CompletableFuture<Verdict> verdict = hold(Save.unpack(batch), Duration.ofMillis(sendBy - now));
         positionsRelayed += count;
@@ -125,7 +130,14 @@ final class Forwarder {
 
     private CompletableFuture<Verdict> hold(Save save, Duration wait) {
         positionsHeld += save.count();
-        return toLeaders.add(save, positionsHeld < MOST_HELD ? wait : Duration.ZERO);
+        if (positionsHeld >= MOST_HELD) {
+            return toLeaders.add(save, Duration.ZERO);
+        }
+        // Two batches in flight hide most of the wait, and slow leaders are sent fewer.
+        Duration spacing =
+                Collections.max(List.of(Rounds.SHORTEST, toLeaders.latency().dividedBy(2)));
+        Duration hurried = spacing.minus(toLeaders.sinceLastBatch());
+        return toLeaders.add(save, lag.isLikely() && hurried.compareTo(wait) < 0 ? hurried : wait);
     }
 
     private CompletableFuture<List<Verdict>> sendToLeaders(List<Save> saves) {

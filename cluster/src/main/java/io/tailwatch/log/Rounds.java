@@ -10,6 +10,9 @@ record Rounds(Closings closings) {
     /** Messages, entries and syncs are paid by the round, and an acknowledgement waits for one. */
     static final Duration LONGEST = Duration.ofMillis(100);
 
+    /** The least time between batches while senders lag. It is about what a commit takes. */
+    static final Duration SHORTEST = Duration.ofMillis(10);
+
     /** A gateway writes to its relay at most this often, which matters only if requests are tiny and many. */
     static final Duration RELAY_SPACING = Duration.ofMillis(5);
 

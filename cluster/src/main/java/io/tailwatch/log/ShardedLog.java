@@ -102,7 +102,15 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
 
     @Override
     public CompletableFuture<byte[]> save(long tick, long[] vehicles, long[] points) {
-        return Save.outcomes(tick, vehicles, points, forwarder::save);
+        return Save.outcomes(
+                tick, vehicles, points, save -> forwarder.save(save).thenCompose(this::offTheLoop));
+    }
+
+    /** The caller lists each position that is not accepted, and a flood of such lists must not hold up saving. */
+    private CompletableFuture<Verdict> offTheLoop(Verdict verdict) {
+        return verdict.isAllAccepted()
+                ? CompletableFuture.completedFuture(verdict)
+                : CompletableFuture.supplyAsync(() -> verdict, platform.workers(Priority.SAVING));
     }
 
     @Override

@@ -84,6 +84,10 @@ record Verdict(byte[] codes) {
         }
     }
 
+    boolean isAllAccepted() {
+        return !any(code -> code != Outcome.ACCEPTED.code());
+    }
+
     boolean isBusy() {
         return any(code -> code == Refusal.BUSY.code());
     }

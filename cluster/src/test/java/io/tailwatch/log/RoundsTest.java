@@ -24,7 +24,7 @@ class RoundsTest {
         var sender = new Sender(cluster, UNLIMITED);
         sender.size = 20_000 / requests;
         // Until every server has been the relay once.
-        int warmUp = 2 + shards * 2 / 5;
+        int warmUp = 5 + shards * 2 / 5;
         sender.plan(0, requests, warmUp + TICKS, () -> 0);
         cluster.advance(1000 + warmUp * 1000L);
         cluster.entries = 0;
@@ -42,7 +42,7 @@ class RoundsTest {
     @ValueSource(ints = {5, 40})
     void positionsThatComeRightUpToTheCloseCostFewMoreEntries(int servers) {
         var cluster = new SimulatedLog(8, servers, servers, Schedule.WALL);
-        int warmUp = 2 + servers * 2 / 5;
+        int warmUp = 5 + servers * 2 / 5;
         new Sender(cluster, UNLIMITED).plan(0, 1000, warmUp + TICKS, () ->
                 (int) (200 * Math.exp(0.69 * cluster.random.nextGaussian())));
         cluster.advance(1000 + warmUp * 1000L);
@@ -63,6 +63,18 @@ class RoundsTest {
 
         assertThat(sender.sent.size()).isEqualTo(1000 * TICKS);
         cluster.advance(1000);
+        assertThat(sender.outcomes()).containsExactly(ACCEPTED);
+    }
+
+    /** The second sender is so slow that it seems never to wait for a reply. */
+    @ParameterizedTest
+    @CsvSource({"5, 28, 100", "40, 28, 100", "5, 64, 700", "40, 64, 700"})
+    void aPoolThatRoundsHoldBackIsHurriedBeforeItIsLate(int servers, int connections, int microsARequest) {
+        var cluster = new SimulatedLog(9, servers, servers, Schedule.WALL);
+        var sender = new Sender(cluster, connections);
+        sender.turnaround = Duration.ofNanos(1000L * microsARequest);
+        sender.plan(0, 1000, 2 * TICKS, () -> 0);
+        cluster.advance(3000 + 2 * TICKS * 1000);
         assertThat(sender.outcomes()).containsExactly(ACCEPTED);
     }
 
