@@ -29,7 +29,7 @@ final class Forwarder {
     /** Splitting this many keeps the loop for about 10 ms, so they go without waiting for more. */
     private static final int MOST_HELD = 500_000;
 
-    /** Bounds, to about 60 MB, what others can make a relay keep. Its own clients are bounded by their HTTP budget. */
+    /** Bounds, to about 60 MB, what others can make a relay keep in a lane. Its own clients are bounded by their HTTP budget. */
     private static final int MOST_RELAYED = 2_000_000;
 
     private final Shards shards;
@@ -40,13 +40,10 @@ final class Forwarder {
     private final LongSupplier nanos;
     private final Rounds rounds;
     private final Relays relays;
-    private final SenderLag lag;
     private final SaveCalls calls;
     private final Splitter splitter;
-    private final Batcher<Save, Verdict> toRelay;
-    private final Batcher<Save, Verdict> toLeaders;
-    private int positionsHeld;
-    private int positionsRelayed;
+    private final Lane current;
+    private final Lane old;
 
     Forwarder(Shards shards, Closings closings, Peers peers, Loop loop, LongSupplier nanos) {
         this.shards = shards;
@@ -57,11 +54,10 @@ final class Forwarder {
         self = peers.self();
         rounds = new Rounds(closings);
         relays = new Relays(shards, rounds, self);
-        lag = new SenderLag(closings.schedule());
         calls = new SaveCalls(peers, liveness, loop);
         splitter = new Splitter(shards);
-        toRelay = new Batcher<>(loop, nanos, this::sendToRelay);
-        toLeaders = new Batcher<>(loop, nanos, this::sendToLeaders);
+        current = new Lane();
+        old = new Lane();
     }
 
     /** From any thread. */
@@ -70,10 +66,10 @@ final class Forwarder {
             return CompletableFuture.completedFuture(Verdict.all(Outcome.EARLY.code()));
         }
         long giveUpAt = giveUpAt();
-        return Futures.on(loop, () -> route(save))
+        return Futures.on(loop, () -> laneOf(save.tick()).route(save))
                 .exceptionally(_ -> Verdict.HIDDEN)
                 .thenCompose(first -> first.isWorthRetrying() && nanos.getAsLong() < giveUpAt
-                        ? Futures.on(loop, () -> hold(save, Rounds.RELAY_SPACING))
+                        ? Futures.on(loop, () -> laneOf(save.tick()).hold(save, Rounds.RELAY_SPACING))
                                 .exceptionally(_ -> Verdict.HIDDEN)
                                 .thenApply(first::then)
                         : CompletableFuture.completedFuture(first));
@@ -86,64 +82,14 @@ final class Forwarder {
         return Futures.on(
                         loop,
                         () -> Futures.all(request.items().stream()
-                                .map(item -> relay(item.batch(), request.sendByMillis()))
+                                .map(item -> laneOf(item.batch().tick()).relay(item.batch(), request.sendByMillis()))
                                 .toList()))
                 .thenApply(Verdict::writeAll);
     }
 
-    private CompletableFuture<Verdict> route(Save save) {
-        relays.count(save.count());
-        long now = liveness.nowMillis();
-        lag.observe(save.tick(), now);
-        Duration wait = Duration.ofMillis(rounds.sendByMillis(save.tick(), now) - now);
-        if (relays.at(now) == self) {
-            return hold(save, wait);
-        }
-        Duration spacing = Rounds.RELAY_SPACING.minus(toRelay.sinceLastBatch());
-        return toRelay.add(save, wait.compareTo(Rounds.RELAY_SPACING) <= 0 ? Duration.ZERO : spacing);
-    }
-
-    private CompletableFuture<List<Verdict>> sendToRelay(List<Save> saves) {
-        long now = liveness.nowMillis();
-        long sendBy = Long.MAX_VALUE;
-        var items = new ArrayList<SaveRequest.Item>();
-        for (Save save : saves) {
-            sendBy = Math.min(sendBy, rounds.sendByMillis(save.tick(), now));
-            items.add(new SaveRequest.Item(SaveRequest.ANY_SHARD, save.pack()));
-        }
-        return calls.call(relays.at(now), Topic.RELAY_POSITIONS, new SaveRequest(closings.toldClosed(), sendBy, items));
-    }
-
-    /** What has missed its round waits for the next, since going alone would cost an entry in every shard. */
-    private CompletableFuture<Verdict> relay(PackedPositions batch, long sendByMillis) {
-        int count = batch.count();
-        if (positionsRelayed > MOST_RELAYED) {
-            return CompletableFuture.completedFuture(Verdict.NOT_PROPOSED);
-        }
-        long now = liveness.nowMillis();
-        lag.observe(batch.tick(), now);
-        long sendBy = sendByMillis >= now ? sendByMillis : rounds.sendByMillis(batch.tick(), now);
-        CompletableFuture<Verdict> verdict = hold(Save.unpack(batch), Duration.ofMillis(sendBy - now));
-        positionsRelayed += count;
-        return verdict.whenComplete((_, _) -> positionsRelayed -= count);
-    }
-
-    private CompletableFuture<Verdict> hold(Save save, Duration wait) {
-        positionsHeld += save.count();
-        if (positionsHeld >= MOST_HELD) {
-            return toLeaders.add(save, Duration.ZERO);
-        }
-        // Two batches in flight hide most of the wait, and slow leaders are sent fewer.
-        Duration spacing =
-                Collections.max(List.of(Rounds.SHORTEST, toLeaders.latency().dividedBy(2)));
-        Duration hurried = spacing.minus(toLeaders.sinceLastBatch());
-        return toLeaders.add(save, lag.isLikely() && hurried.compareTo(wait) < 0 ? hurried : wait);
-    }
-
-    private CompletableFuture<List<Verdict>> sendToLeaders(List<Save> saves) {
-        positionsHeld = 0;
-        Split split = splitter.split(saves);
-        return deliver(split.parts, giveUpAt()).thenApply(_ -> split.verdicts());
+    /** Requests share their messages' fate, so those for long-closed ticks travel apart. A mobile network's do not. */
+    private Lane laneOf(long tick) {
+        return tick < closings.closed() ? old : current;
     }
 
     private CompletableFuture<?> deliver(List<Part> parts, long giveUpAt) {
@@ -179,5 +125,69 @@ final class Forwarder {
 
     private long giveUpAt() {
         return nanos.getAsLong() + Rounds.PATIENCE.toNanos();
+    }
+
+    private final class Lane {
+        private final SenderLag lag = new SenderLag(closings.schedule());
+        private final Batcher<Save, Verdict> toRelay = new Batcher<>(loop, nanos, this::sendToRelay);
+        private final Batcher<Save, Verdict> toLeaders = new Batcher<>(loop, nanos, this::sendToLeaders);
+        private int positionsHeld;
+        private int positionsRelayed;
+
+        CompletableFuture<Verdict> route(Save save) {
+            relays.count(save.count());
+            long now = liveness.nowMillis();
+            lag.observe(save.tick(), now);
+            Duration wait = Duration.ofMillis(rounds.sendByMillis(save.tick(), now) - now);
+            if (relays.at(now) == self) {
+                return hold(save, wait);
+            }
+            Duration spacing = Rounds.RELAY_SPACING.minus(toRelay.sinceLastBatch());
+            return toRelay.add(save, wait.compareTo(Rounds.RELAY_SPACING) <= 0 ? Duration.ZERO : spacing);
+        }
+
+        private CompletableFuture<List<Verdict>> sendToRelay(List<Save> saves) {
+            long now = liveness.nowMillis();
+            long sendBy = Long.MAX_VALUE;
+            var items = new ArrayList<SaveRequest.Item>();
+            for (Save save : saves) {
+                sendBy = Math.min(sendBy, rounds.sendByMillis(save.tick(), now));
+                items.add(new SaveRequest.Item(SaveRequest.ANY_SHARD, save.pack()));
+            }
+            return calls.call(
+                    relays.at(now), Topic.RELAY_POSITIONS, new SaveRequest(closings.toldClosed(), sendBy, items));
+        }
+
+        /** What has missed its round waits for the next, since going alone would cost an entry in every shard. */
+        CompletableFuture<Verdict> relay(PackedPositions batch, long sendByMillis) {
+            int count = batch.count();
+            if (positionsRelayed > MOST_RELAYED) {
+                return CompletableFuture.completedFuture(Verdict.NOT_PROPOSED);
+            }
+            long now = liveness.nowMillis();
+            lag.observe(batch.tick(), now);
+            long sendBy = sendByMillis >= now ? sendByMillis : rounds.sendByMillis(batch.tick(), now);
+            CompletableFuture<Verdict> verdict = hold(Save.unpack(batch), Duration.ofMillis(sendBy - now));
+            positionsRelayed += count;
+            return verdict.whenComplete((_, _) -> positionsRelayed -= count);
+        }
+
+        CompletableFuture<Verdict> hold(Save save, Duration wait) {
+            positionsHeld += save.count();
+            if (positionsHeld >= MOST_HELD) {
+                return toLeaders.add(save, Duration.ZERO);
+            }
+            // Two batches in flight hide most of the wait, and slow leaders are sent fewer.
+            Duration spacing =
+                    Collections.max(List.of(Rounds.SHORTEST, toLeaders.latency().dividedBy(2)));
+            Duration hurried = spacing.minus(toLeaders.sinceLastBatch());
+            return toLeaders.add(save, lag.isLikely() && hurried.compareTo(wait) < 0 ? hurried : wait);
+        }
+
+        private CompletableFuture<List<Verdict>> sendToLeaders(List<Save> saves) {
+            positionsHeld = 0;
+            Split split = splitter.split(saves);
+            return deliver(split.parts, giveUpAt()).thenApply(_ -> split.verdicts());
+        }
     }
 }

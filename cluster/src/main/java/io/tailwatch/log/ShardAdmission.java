@@ -36,15 +36,27 @@ final class ShardAdmission {
         this.nanos = nanos;
     }
 
-    /** Has {@code save} decide what is admitted of the batch. Its future must complete on the loop. */
+    /** Has {@code save} decide what is admitted of a batch for an open tick. Its future must complete on the loop. */
     CompletableFuture<Verdict> admit(
             PackedPositions batch, PositionTable table, Function<PackedPositions, CompletableFuture<Verdict>> save) {
+        return admit(batch, false, table, save);
+    }
+
+    /** The same for a closed tick. Such positions bring no vehicle, and all count as repeats. */
+    CompletableFuture<Verdict> admitClosed(
+            PackedPositions batch, PositionTable table, Function<PackedPositions, CompletableFuture<Verdict>> save) {
+        return admit(batch, true, table, save);
+    }
+
+    private CompletableFuture<Verdict> admit(
+            PackedPositions batch,
+            boolean sealed,
+            PositionTable table,
+            Function<PackedPositions, CompletableFuture<Verdict>> save) {
         long vehicles = table.vehicleCount();
         long ration = LEAST_REPEATS + 2 * vehicles;
         long room = mostVehicles.getAsLong() - vehicles;
         int count = batch.count();
-        // Positions for a sealed tick are only looked up, so they bring no vehicle and count as repeats.
-        boolean sealed = batch.tick() <= table.sealed();
         renewRation();
         // Half of the room stays for what has been examined, so that a guess never keeps a vehicle out.
         if (unexamined < ration && (sealed || 2 * (maybeNew + count) <= room)) {

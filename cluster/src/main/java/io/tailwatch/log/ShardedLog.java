@@ -46,6 +46,10 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
     private final Peers peers;
     private final Storage storage;
     private final Loop loop;
+
+    /** Finds and lists the outcomes of positions that are not simply saved. With one thread, it takes a core at most. */
+    private final Loop refusals;
+
     private final LocalReplicas replicas = new LocalReplicas();
     private final Shards shards;
     private final Closings closings;
@@ -72,12 +76,17 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
         this.peers = peers;
         this.storage = storage;
         loop = platform.newLoop("log");
+        refusals = platform.newLoop("log-refusals");
         plane = roads.plane();
         shards = new Shards(config.shards(), groups, liveness);
         closings = Closings.of(config.schedule(), liveness, manual);
         disks = new DiskWatch(shards, replicas, storage.disk(), platform::nanos);
         forwarder = new Forwarder(shards, closings, peers, loop, platform::nanos);
-        proposer = new Proposer(shards, closings, replicas, disks, shardVehicles, platform, loop);
+        var parts = new ShardLeader.Parts(shards, closings, replicas, disks, loop, refusals);
+        List<ShardLeader> leaders = IntStream.range(0, config.shards())
+                .mapToObj(shard -> new ShardLeader(shard, parts, new ShardAdmission(shardVehicles, platform::nanos)))
+                .toList();
+        proposer = new Proposer(leaders, liveness, closings, loop, platform::nanos);
         reads = new LogReads(shards, closings, replicas, proposer::barrier, peers, platform, loop, config.window());
     }
 
@@ -110,7 +119,7 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
     private CompletableFuture<Verdict> offTheLoop(Verdict verdict) {
         return verdict.isAllAccepted()
                 ? CompletableFuture.completedFuture(verdict)
-                : CompletableFuture.supplyAsync(() -> verdict, platform.workers(Priority.SAVING));
+                : CompletableFuture.supplyAsync(() -> verdict, refusals);
     }
 
     @Override

@@ -90,6 +90,19 @@ class SavingFaultsTest {
         assertThat(sender.outcomes()).containsExactly(ACCEPTED);
     }
 
+    /** The seals of these ticks are still on their way, and an entry for each resend would delay them further. */
+    @Test
+    void positionsForClosedTicksNeverBecomeEntries() {
+        var cluster = new SimulatedLog(6, 3, 3, Schedule.WALL);
+        cluster.commitTime = Duration.ofMillis(900);
+        var late = new Sender(cluster, UNLIMITED);
+        late.size = 1000;
+        late.plan(0, 100, 4, () -> 1500);
+        cluster.advance(9000);
+        assertThat(late.outcomes()).containsExactly(LATE);
+        assertThat(cluster.entryBytes).isLessThan(20L * cluster.entries);
+    }
+
     @Test
     void aShardThatCannotCommitEndsInDoubtAndThenInRefusals() {
         var cluster = new SimulatedLog(4, 1, 1, Schedule.MANUAL);
