@@ -16,6 +16,7 @@ final class LogReads {
     private static final Duration TEND = Duration.ofMillis(20);
 
     private final Peers peers;
+    private final Platform platform;
     private final Loop loop;
     private final PathReader reader;
     private final PathService service;
@@ -32,6 +33,7 @@ final class LogReads {
             Loop loop,
             int window) {
         this.peers = peers;
+        this.platform = platform;
         this.loop = loop;
         reader = new PathReader(shards, peers, loop);
         service = new PathService(replicas, closings, platform, loop);
@@ -59,7 +61,7 @@ final class LogReads {
     /** The same with the answer decoded. Cancelling it ends the read. */
     <T> CompletableFuture<T> ask(PathQuestion question, Function<byte[], T> decode) {
         CompletableFuture<byte[]> read = reader.read(question);
-        CompletableFuture<T> decoded = read.thenApply(decode);
+        CompletableFuture<T> decoded = read.thenApplyAsync(decode, platform.workers(question.priority()));
         var _ = decoded.whenComplete((_, _) -> read.cancel(false));
         return decoded;
     }

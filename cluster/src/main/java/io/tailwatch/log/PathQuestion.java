@@ -4,6 +4,7 @@ import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.PositionTable;
 import io.tailwatch.runtime.Priority;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.charset.StandardCharsets;
 
 /** Something that any replica of the shard can answer once it has sealed the tick, at the priority of whoever asks. */
@@ -15,7 +16,8 @@ record PathQuestion(int shard, long tick, Kind kind, Priority priority, byte[] r
     enum Kind {
         PATHS,
         PATHS_OR_DRAFT,
-        FIRST_NOT_SILENT
+        FIRST_NOT_SILENT,
+        POSITIONS
     }
 
     static PathQuestion firstNotSilent(int shard, long from, long closed) {
@@ -26,6 +28,22 @@ record PathQuestion(int shard, long tick, Kind kind, Priority priority, byte[] r
     /** The answer to {@link #firstNotSilent}. */
     static long tickIn(byte[] body) {
         return new ByteReader(body, 1).unsigned();
+    }
+
+    static PathQuestion positions(int shard, long tick) {
+        return new PathQuestion(shard, tick, Kind.POSITIONS, Priority.CATCHING_UP, new byte[0]);
+    }
+
+    /** The answer to {@link #positions}. */
+    static PositionLog.TickPositions positionsIn(byte[] body) {
+        var vehicles = new LongArrayList();
+        var points = new LongArrayList();
+        for (var in = new ByteReader(body, 1); in.hasMore(); ) {
+            Save batch = Save.unpack(PackedPositions.read(in));
+            vehicles.addElements(vehicles.size(), batch.vehicles());
+            points.addElements(points.size(), batch.points());
+        }
+        return new PositionLog.TickPositions(vehicles.toLongArray(), points.toLongArray());
     }
 
     static PathQuestion read(byte[] bytes) {
@@ -66,6 +84,16 @@ record PathQuestion(int shard, long tick, Kind kind, Priority priority, byte[] r
                         .unsigned(1)
                         .unsigned(machine.table().firstNotSilent(new ByteReader(request).unsigned()))
                         .toArray();
+            case POSITIONS -> {
+                var out = new ByteWriter(13 * machine.table().positionCount(tick)).unsigned(1);
+                machine.table()
+                        .export(
+                                tick,
+                                PackedPositions.MAX_COUNT,
+                                (vehicles, points) -> PackedPositions.pack(tick, vehicles, points, points.length)
+                                        .write(out));
+                yield out.toArray();
+            }
         };
     }
 }

@@ -176,7 +176,7 @@ final class PathService {
     }
 
     /** Goes by the tick before. While a fleet is arriving, that says nothing of how much is still to come. */
-    static boolean seemsWhole(int positions, int before) {
+    private static boolean seemsWhole(int positions, int before) {
         return positions >= before - before / MOST_MISSING_ONE_IN && positions <= 2L * before;
     }
 

@@ -9,6 +9,9 @@ public interface PositionLog {
     /** A saved position. */
     record Saved(long tick, long point) {}
 
+    /** Positions of one tick, in no particular order. */
+    record TickPositions(long[] vehicles, long[] points) {}
+
     /** Too much is waiting to be saved, or the disk is full. Nothing of the request was saved. */
     final class OverloadedException extends RuntimeException {
         public OverloadedException(String message) {
@@ -53,6 +56,12 @@ public interface PositionLog {
      * waits for a replica that has sealed the closed tick.
      */
     CompletableFuture<Long> firstNotSilent(int shard, long from, long closed);
+
+    /**
+     * Exactly the saved positions that a shard has for a tick. It waits and fails like {@link #readPaths}, but needs only
+     * that tick to be in the log, and yields to live work.
+     */
+    CompletableFuture<TickPositions> readTick(int shard, long tick);
 
     /** CPU nanoseconds that this server has spent answering {@link #readPaths}. */
     long readCpuNanos();

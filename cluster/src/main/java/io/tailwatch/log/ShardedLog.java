@@ -148,6 +148,11 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<TickPositions> readTick(int shard, long tick) {
+        return reads.ask(PathQuestion.positions(shard, tick), PathQuestion::positionsIn);
+    }
+
+    @Override
     public long readCpuNanos() {
         return reads.cpuNanos();
     }

@@ -30,6 +30,11 @@ public final class PositionTable {
         void accept(long tick, long point);
     }
 
+    /** Receives some of one tick's positions. */
+    public interface BatchConsumer {
+        void accept(long[] vehicles, long[] points);
+    }
+
     /** How a position relates to those that are stored. */
     public enum Novelty {
         NEW_VEHICLE,
@@ -273,14 +278,31 @@ public final class PositionTable {
         });
     }
 
+    /** Gives all of a sealed tick's positions, in batches of at most that many, in an order of this replica's own. */
+    public void export(long tick, int batchSize, BatchConsumer consumer) {
+        try (SealedTicks ticks = pin(tick, tick)) {
+            int[] reporting = SealedTicks.toArray(ticks.reporting(tick, tick));
+            Column column = ticks.column(tick);
+            for (int from = 0; from < reporting.length; from += batchSize) {
+                int[] batch = Arrays.copyOfRange(reporting, from, Math.min(reporting.length, from + batchSize));
+                consumer.accept(
+                        ticks.vehicles(batch),
+                        Arrays.stream(batch).mapToLong(column::point).toArray());
+            }
+        }
+    }
+
     /** Opens everything that the paths of ticks {@code first..last} are made from. */
-    synchronized SealedTicks read(long first, long last) {
+    SealedTicks read(long first, long last) {
+        return pin(first - 2L * window.size() + 2, last);
+    }
+
+    private synchronized SealedTicks pin(long from, long last) {
         if (last > sealed) {
             throw new IllegalStateException("tick " + last + " is not sealed; the last sealed tick is " + sealed);
         }
-        long from = first - 2L * window.size() + 2;
         if (Math.max(from, 0) < retainedFrom) {
-            throw new ExpiredException("the paths of tick " + first + " need positions from tick " + Math.max(from, 0)
+            throw new ExpiredException("reading tick " + last + " needs positions from tick " + Math.max(from, 0)
                     + ", but ticks before " + retainedFrom + " have expired");
         }
         if (from != lastReadFrom || lastRead.length != last - from + 1) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.roads.Point;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -113,6 +114,21 @@ class PositionTableTest {
         assertThat(table.vehicleCount()).isEqualTo(3000);
         table.dropBefore(2);
         assertThat(table.vehicleCount()).isZero();
+    }
+
+    @Test
+    void aVehicleThatOnlyAnExpiredTickNumberedKeepsItsSlot() {
+        PositionTable leader = new PositionTable(WINDOW);
+        PositionTable restored = new PositionTable(WINDOW);
+        for (long tick : new long[] {4, 6}) {
+            restored.dropBefore(Math.max(5, tick));
+            // As the first of these ticks expires, unused slots are freed, and the second takes them.
+            fill(restored, Math.max(5, tick), 100 * tick, (int) tick);
+            var vehicles = Objects.requireNonNull(leader.number(tick, new long[] {7}, 1, new long[1]));
+            leader.store(tick, vehicles, new long[] {pointOf(7)}, new byte[1]);
+            restored.store(tick, vehicles, new long[] {pointOf(7)}, new byte[1]);
+        }
+        assertThat(saved(restored, 7)).isEqualTo(Map.of(6L, pointOf(7)));
     }
 
     @Test

@@ -195,6 +195,11 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
     }
 
     @Override
+    public CompletableFuture<TickPositions> readTick(int shard, long tick) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public long readCpuNanos() {
         return 0;
     }
