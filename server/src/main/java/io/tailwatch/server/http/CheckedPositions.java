@@ -16,13 +16,13 @@ final class CheckedPositions {
     private final Map<Integer, String> details = new HashMap<>();
 
     CheckedPositions(EdgeEnds ends, int expected) {
-        this(ends, new long[expected], new long[expected]);
+        this(ends, new long[expected], new long[expected], 0);
     }
 
-    private CheckedPositions(EdgeEnds ends, long[] roomForVehicles, long[] roomForPoints) {
+    private CheckedPositions(EdgeEnds ends, long[] roomForVehicles, long[] roomForPoints, int size) {
         this.ends = ends;
-        vehicles = LongArrayList.wrap(roomForVehicles, 0);
-        points = LongArrayList.wrap(roomForPoints, 0);
+        vehicles = LongArrayList.wrap(roomForVehicles, size);
+        points = LongArrayList.wrap(roomForPoints, size);
     }
 
     /** Takes over the batch's array of vehicles. */
@@ -33,17 +33,16 @@ final class CheckedPositions {
             edgeEnds[i] = ends.of(Integer.toUnsignedLong(batch.edgeIds()[i]));
         }
         // Each result is written over the place that it was read from.
-        CheckedPositions checked = new CheckedPositions(ends, batch.vehicles(), edgeEnds);
-        for (int i = 0; i < batch.size(); i++) {
+        CheckedPositions checked = new CheckedPositions(ends, batch.vehicles(), edgeEnds, edgeEnds.length);
+        for (int i = 0; i < edgeEnds.length; i++) {
             long vehicle = batch.vehicles()[i];
+            long offsetDm = Integer.toUnsignedLong(batch.offsetsDm()[i]);
             if (vehicle < 0) {
-                checked.addInvalid("vehicle " + Long.toUnsignedString(vehicle) + " is above 2^63-1");
+                checked.invalidate(i, "vehicle " + Long.toUnsignedString(vehicle) + " is above 2^63-1");
+            } else if (isOn(edgeEnds[i], offsetDm)) {
+                edgeEnds[i] = Point.of(Point.edge(edgeEnds[i]), (int) offsetDm);
             } else {
-                checked.addBefore(
-                        edgeEnds[i],
-                        vehicle,
-                        Integer.toUnsignedLong(batch.edgeIds()[i]),
-                        Integer.toUnsignedLong(batch.offsetsDm()[i]));
+                checked.invalidate(i, whyOff(edgeEnds[i], Integer.toUnsignedLong(batch.edgeIds()[i]), offsetDm));
             }
         }
         return checked;
@@ -61,14 +60,21 @@ final class CheckedPositions {
     }
 
     private void addBefore(long end, long vehicle, long edgeId, long offsetDm) {
-        if (end == Point.NONE) {
-            addInvalid("unknown edge " + edgeId);
-        } else if (offsetDm < 0 || offsetDm > Point.offset(end)) {
-            addInvalid("offset " + Metres.format(offsetDm) + " m is off edge " + edgeId + ", which is "
-                    + Metres.format(Point.offset(end)) + " m long");
-        } else {
+        if (isOn(end, offsetDm)) {
             add(vehicle, Point.of(Point.edge(end), (int) offsetDm));
+        } else {
+            addInvalid(whyOff(end, edgeId, offsetDm));
         }
+    }
+
+    private static boolean isOn(long end, long offsetDm) {
+        return end != Point.NONE && offsetDm >= 0 && offsetDm <= Point.offset(end);
+    }
+
+    private static String whyOff(long end, long edgeId, long offsetDm) {
+        return end == Point.NONE
+                ? "unknown edge " + edgeId
+                : "offset " + Metres.format(offsetDm) + " m is off edge " + edgeId + ", which is " + Metres.format(Point.offset(end)) + " m long";
     }
 
     void addInvalid(String detail) {

@@ -47,6 +47,7 @@ final class Delivery {
 
     private final List<Subscriber> stuck = new ArrayList<>();
     private final Set<Long> toRecompute = new TreeSet<>();
+    private Loop.@Nullable Timer sweeps;
     private Loop.@Nullable Timer wakeUp;
     private long wakeUpNanos;
     private int liveRounds;
@@ -60,7 +61,6 @@ final class Delivery {
         timetable = parts.timetable();
         outbox = new Outbox(this, parts);
         historyNotBeforeNanos = parts.platform().nanos();
-        loop.every(Durations.SWEEP, this::sweep);
     }
 
     Parts parts() {
@@ -73,6 +73,9 @@ final class Delivery {
 
     void add(Subscriber stream) {
         all.add(stream);
+if (sweeps == null) {
+sweeps = loop.every(Durations.SWEEP, this::sweep);
+}
         enqueue(stream);
     }
 
@@ -254,7 +257,10 @@ final class Delivery {
             }
         }
         all.removeIf(stream -> stream.is(State.ENDED));
-        if (!waiting.isEmpty()) {
+        if (all.isEmpty() && sweeps != null) {
+sweeps.cancel();
+sweeps = null;
+} else if (!waiting.isEmpty()) {
             dispatch();
         }
     }
