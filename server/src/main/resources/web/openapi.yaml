@@ -3,7 +3,7 @@ info:
   title: Tailwatch
   version: '1'
   description: >
-    The k vehicle paths most like a rider's, for every tick. Any server takes any request. After a 400, 408, 413, 429
+    The k vehicle paths most like a rider's, for every tick. Any server takes any request. After a 400, 413, 429
     or 503 the request saved nothing. A 504 hides the outcome, so repeat the request. If the cluster has tokens, each
     operation needs one with the right that it names.
 security: [{}, token: []]
