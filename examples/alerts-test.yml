@@ -170,3 +170,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: 'Only 10% of the room for vehicles or queries is left: add servers'}
+  - name: positions arrive near their close
+    interval: 1m
+    input_series:
+      - {series: 'tailwatch_position_delay_seconds_count{instance="a"}', values: 0+600x40}
+      - {series: 'tailwatch_position_delay_seconds_bucket{instance="a", le="0.4"}', values: 0+600x10 6480+480x29}
+    alert_rule_test:
+      - {alertname: TailwatchCloseDelayShort, eval_time: 10m}
+      - alertname: TailwatchCloseDelayShort
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: 20% of positions arrive too late to be sure of their tick}

@@ -25,6 +25,14 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: '{{ $value | humanizePercentage }} of positions are {{ $labels.outcome }}'}
+      - alert: TailwatchCloseDelayShort
+        # Set le to the largest bucket that is 0.1 s or more under the cluster's close delay.
+        expr: >
+          1 - sum(rate(tailwatch_position_delay_seconds_bucket{le="0.4"}[5m]))
+          / sum(rate(tailwatch_position_delay_seconds_count[5m])) > 0.01
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: '{{ $value | humanizePercentage }} of positions arrive too late to be sure of their tick'}
       - alert: TailwatchRequestsRefused
         expr: rate(tailwatch_refused_requests_total{status=~"429|5.."}[5m]) > 0.1
         for: 2m

@@ -17,29 +17,32 @@ from collections.abc import Iterator
 from typing import Any
 
 
-def call(url: str, method: str = "GET", body: object = None) -> Any:
+def call(url: str, method: str = "GET", body: object = None, last: int | None = None) -> Any:
     token = os.environ.get("TAILWATCH_TOKEN")
     headers = {"Authorization": f"Bearer {token}"} if token else {}
+    if last is not None:
+        headers["Last-Event-ID"] = str(last)
     data = None if body is None else json.dumps(body).encode()
     return urllib.request.urlopen(urllib.request.Request(url, data, headers, method=method), timeout=5)
 
 
 def results(servers: list[str], query: str, rider: str) -> Iterator[tuple[str, dict[str, Any]]]:
     """Yields each tick's result with the server that sent it, none skipped or repeated."""
-    next_tick = None
+    first_tick: int | None = None
+    last_tick: int | None = None
     for server in itertools.cycle(servers):
         url = f"{server}/v1/queries/{query}"
         try:
-            if next_tick is None:
+            if first_tick is None:
                 with call(url, "PUT", {"rider": rider}) as reply:
-                    next_tick = json.load(reply)["first_tick"]
-            with call(f"{url}/results?from={next_tick}&keepalive_ms=1000") as stream:
+                    first_tick = json.load(reply)["first_tick"]
+            with call(f"{url}/results?from={first_tick}&keepalive_ms=1000", last=last_tick) as stream:
                 if stream.status == 204:
                     return
                 for line in stream:
                     if line.startswith(b"data: ") and line.endswith(b"\n"):
                         result = json.loads(line.removeprefix(b"data: "))
-                        next_tick = result["tick"] + 1
+                        last_tick = result["tick"]
                         yield server, result
         except urllib.error.HTTPError as refusal:
             if refusal.code < 429:

@@ -27,7 +27,7 @@ const parse = (json) => JSON.parse(json.replace(/"(query|rider|vehicle)":(\d+)/g
 
 async function send(path, options = {}) {
   const token = sessionStorage.getItem(TOKEN);
-  const headers = token ? { Authorization: `Bearer ${token}` } : {};
+  const headers = { ...options.headers, ...(token && { Authorization: `Bearer ${token}` }) };
   // A browser's cache makes a request wait for another tab's of the same address, and a stream never ends.
   const response = await fetch(path, { cache: path.startsWith('v1/map/') ? 'default' : 'no-store', ...options, headers });
   if (!response.ok) {
@@ -51,12 +51,14 @@ export async function call(path, options) {
  * any other sign of life. EventSource would do this, but it cannot send a token.
  */
 export async function* results(query, fromTick, signal) {
-  let from = fromTick;
+  const start = fromTick === undefined ? '' : `&from=${fromTick}`;
+  // Unlike the next tick, the last one cannot belong to a later query with this id.
+  const headers = {};
   while (!signal.aborted) {
     const connection = (streaming = new AbortController());
     try {
-      const start = from === undefined ? '' : `&from=${from}`;
       const response = await send(`v1/queries/${query}/results?keepalive_ms=${KEEP_ALIVE_MS}${start}`, {
+        headers,
         signal: AbortSignal.any([signal, connection.signal]),
         // Otherwise it would go ahead of a new tab's scripts every time.
         priority: 'low',
@@ -66,7 +68,7 @@ export async function* results(query, fromTick, signal) {
       for await (const line of lines(response)) {
         if (line.startsWith('data: ')) {
           const result = parse(line.slice('data: '.length));
-          from = result.tick + 1;
+          headers['Last-Event-ID'] = result.tick;
           busyAt = Date.now();
           yield result;
         } else {

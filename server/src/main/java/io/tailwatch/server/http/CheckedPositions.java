@@ -74,7 +74,8 @@ final class CheckedPositions {
     private static String whyOff(long end, long edgeId, long offsetDm) {
         return end == Point.NONE
                 ? "unknown edge " + edgeId
-                : "offset " + Metres.format(offsetDm) + " m is off edge " + edgeId + ", which is " + Metres.format(Point.offset(end)) + " m long";
+                : "offset " + Metres.format(offsetDm) + " m is off edge " + edgeId + ", which is "
+                        + Metres.format(Point.offset(end)) + " m long";
     }
 
     void addInvalid(String detail) {

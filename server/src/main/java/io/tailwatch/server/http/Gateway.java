@@ -116,7 +116,9 @@ public final class Gateway implements AutoCloseable {
     private static io.vertx.core.Future<?> listen(
             Context eventLoop, Parts parts, Routes routes, ConnectionLimit connections) {
         HttpServerOptions options = new HttpServerOptions()
-                .setHttp2ClearTextEnabled(false).setPerFrameWebSocketCompressionSupported(false).setPerMessageWebSocketCompressionSupported(false)
+                .setHttp2ClearTextEnabled(false)
+                .setPerFrameWebSocketCompressionSupported(false)
+                .setPerMessageWebSocketCompressionSupported(false)
                 .setHandle100ContinueAutomatically(true)
                 .setMaxChunkSize(CHUNK_BYTES)
                 .setAcceptBacklog(ACCEPT_BACKLOG)

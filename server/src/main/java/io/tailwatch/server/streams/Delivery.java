@@ -73,9 +73,9 @@ final class Delivery {
 
     void add(Subscriber stream) {
         all.add(stream);
-if (sweeps == null) {
-sweeps = loop.every(Durations.SWEEP, this::sweep);
-}
+        if (sweeps == null) {
+            sweeps = loop.every(Durations.SWEEP, this::sweep);
+        }
         enqueue(stream);
     }
 
@@ -258,9 +258,9 @@ sweeps = loop.every(Durations.SWEEP, this::sweep);
         }
         all.removeIf(stream -> stream.is(State.ENDED));
         if (all.isEmpty() && sweeps != null) {
-sweeps.cancel();
-sweeps = null;
-} else if (!waiting.isEmpty()) {
+            sweeps.cancel();
+            sweeps = null;
+        } else if (!waiting.isEmpty()) {
             dispatch();
         }
     }
