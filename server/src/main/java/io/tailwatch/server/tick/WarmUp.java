@@ -72,10 +72,10 @@ public final class WarmUp {
         if (vehicles < VEHICLES_PER_QUERY) {
             return CompletableFuture.completedFuture(0L);
         }
-        Workers workers = (count, task) -> platform.forEach(Priority.CATCHING_UP, count, task);
+        Workers workers = (count, task) -> platform.forEach(Priority.PLANNING, count, task);
         return CompletableFuture.supplyAsync(
                 () -> new WarmUp(roads, window, vehicles, workers).play(platform, realWork),
-                platform.workers(Priority.CATCHING_UP));
+                platform.workers(Priority.PLANNING));
     }
 
     private long play(Platform platform, CompletableFuture<?> realWork) {
