@@ -28,6 +28,11 @@ interface Course {
         return NEVER;
     }
 
+    /** When paths may start to change owner, if the task has just been finished. */
+    default long handoverMillis(Task task) {
+        return 0;
+    }
+
     /** When the tick after the task's must have the region. */
     default long yieldMillis(Task task) {
         return NEVER;

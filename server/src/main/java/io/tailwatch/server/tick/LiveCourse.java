@@ -122,6 +122,14 @@ final class LiveCourse implements Course {
     }
 
     @Override
+    public long handoverMillis(Task task) {
+        boolean hurried = overloaded || source.closeMillis(task.tick()) == NEVER;
+        return hurried
+                ? 0
+                : Math.min(parts.liveness().nowMillis() + parts.timing().deliveryMillis(), yieldMillis(task));
+    }
+
+    @Override
     public long yieldMillis(Task task) {
         return source.closeMillis(task.tick() + 1);
     }

@@ -17,6 +17,8 @@ public enum Phase {
     FINISHED,
     /** Searches a region that this server does not have yet, only to be ready for it. */
     REHEARSING,
+    /** Lets the results go out before a handover, whose reads would share their threads. */
+    DELIVERING,
     /** Waits for the paths that change owner for the next tick. */
     HANDING_OVER,
     /** Makes the next tick cheaper, until that tick is waiting. */
@@ -30,7 +32,8 @@ public enum Phase {
             case LOADING -> Set.of(SEARCHING, REHEARSING);
             case SEARCHING -> Set.of(AMENDING, FINISHED);
             case AMENDING -> Set.of(SEARCHING);
-            case FINISHED, REHEARSING -> Set.of(HANDING_OVER, PLANNING);
+            case FINISHED, REHEARSING -> Set.of(DELIVERING, PLANNING);
+            case DELIVERING -> Set.of(HANDING_OVER);
             case HANDING_OVER -> Set.of(PLANNING);
             case PLANNING -> Set.of();
         };

@@ -44,6 +44,7 @@ final class Run {
     /** When the task's tick was in hand and known to be sealed. */
     private long sealedMillis = Course.NEVER;
 
+    private long handoverMillis;
     private long alarmMillis = Course.NEVER;
     private boolean resting;
     private boolean closed;
@@ -115,8 +116,9 @@ final class Run {
             case LOADING -> now.rehearsal() ? rehearse(now) : beginSearch(now);
             case SEARCHING -> search(now);
             case AMENDING -> search == null ? Phase.IDLE : beginSearch(now);
-            case FINISHED -> released.isDone() || mustLeave(now) ? handOver(now) : phase;
-            case REHEARSING -> awaitJob(now) ? handOver(now) : phase;
+            case FINISHED -> released.isDone() || mustLeave(now) ? leaveTick(now) : phase;
+            case REHEARSING -> awaitJob(now) ? leaveTick(now) : phase;
+            case DELIVERING -> hasCome(handoverMillis) ? handOver(now) : phase;
             case HANDING_OVER -> awaitPaths(now);
             case PLANNING -> awaitJob(now) ? Phase.IDLE : phase;
         };
@@ -249,8 +251,7 @@ final class Run {
         return Phase.REHEARSING;
     }
 
-    /** Asks for the paths that change owner for the next tick, so that they move before it closes. */
-    private Phase handOver(Task now) {
+    private Phase leaveTick(Task now) {
         answers.close();
         jobs.cancel();
         // The results must be in the store before it is told that the tick has passed.
@@ -258,12 +259,18 @@ final class Run {
             return phase;
         }
         course.finished(now);
-        Holding next = new Holding(now.tick(), parts.window().epochOf(now.tick() + 1), course.nextMap(now));
-        if (held().holds(next)) {
-            return plan(now, null);
-        }
-        held().read(next, false);
+        handoverMillis = course.handoverMillis(now);
+        return held().holds(nextHolding(now)) ? plan(now, null) : Phase.DELIVERING;
+    }
+
+    /** Asks for the paths that change owner for the next tick, so that they move before it closes. */
+    private Phase handOver(Task now) {
+        held().read(nextHolding(now), false);
         return Phase.HANDING_OVER;
+    }
+
+    private Holding nextHolding(Task now) {
+        return new Holding(now.tick(), parts.window().epochOf(now.tick() + 1), course.nextMap(now));
     }
 
     private Phase awaitPaths(Task now) {

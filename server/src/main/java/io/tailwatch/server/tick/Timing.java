@@ -21,6 +21,11 @@ record Timing(long tickMillis) {
         return Duration.ofMillis(tickMillis).dividedBy(32);
     }
 
+    /** A healthy tick's results have reached their subscribers this long after the last region finished. */
+    long deliveryMillis() {
+        return tickMillis / 16;
+    }
+
     /** What a tick's search may take. The rest of the time to the deadline is for delivering the results. */
     long searchMillis() {
         return tickMillis * 3 / 4;
