@@ -4,6 +4,7 @@ import io.tailwatch.benchmarks.baselines.CachedRoutes;
 import io.tailwatch.benchmarks.baselines.FilteringEngine;
 import io.tailwatch.benchmarks.baselines.HopperRoutes;
 import io.tailwatch.benchmarks.baselines.SpeedLimitEngine;
+import io.tailwatch.benchmarks.rig.Demand;
 import io.tailwatch.benchmarks.rig.ShardSet;
 import io.tailwatch.matching.Engine;
 import io.tailwatch.matching.PredictingEngine;
@@ -96,8 +97,9 @@ public final class BaselineBenchmark implements Callable<Integer> {
         ShardSet shards = new ShardSet(roads, WINDOW, TimedLoad.SHARDS);
         List<Engine> engines = List.of(new PredictingEngine(roads, WINDOW), rival);
         List<Contestant> both = IntStream.range(0, 2)
-                .mapToObj(id -> new Contestant(id, engines.get(id), WINDOW, traffic.riders(), Query.DEFAULT_K, threads))
+                .mapToObj(id -> new Contestant(id, engines.get(id), roads.plane(), WINDOW, threads))
                 .toList();
+        Demand demand = Demand.of(traffic, FIRST_TICK + ticks + 1, Query.DEFAULT_K);
         Totals ours = Totals.of(both.getFirst(), null);
         Totals theirs = Totals.of(both.getLast(), cache);
         long differences = 0;
@@ -110,7 +112,7 @@ public final class BaselineBenchmark implements Callable<Integer> {
             }
             // Each goes first in half of the ticks, and in half of those that end an epoch.
             for (Contestant contestant : (tick + tick / WINDOW.period()) % 2 == 0 ? both : both.reversed()) {
-                contestant.step(shards, tick);
+                contestant.step(shards, tick, demand.at(tick), 0);
             }
             differences += both.getLast().differences(both.getFirst());
             firstsMissed += both.getLast().firstsMissed(both.getFirst());
@@ -151,8 +153,8 @@ public final class BaselineBenchmark implements Callable<Integer> {
     private record Totals(double loadMs, double queryMs, double lookups, double routed, double routingMs) {
         static Totals of(Contestant contestant, @Nullable CachedRoutes cache) {
             return new Totals(
-                    contestant.loadNanos() / 1e6,
-                    contestant.queryNanos() / 1e6,
+                    contestant.loadNanos / 1e6,
+                    (contestant.searchNanos + contestant.planNanos) / 1e6,
                     (double) contestant.engine.lookups(),
                     cache == null ? 0 : (double) cache.routed(),
                     cache == null ? 0 : cache.routingNanos() / 1e6);

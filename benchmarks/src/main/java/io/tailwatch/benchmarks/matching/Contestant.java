@@ -1,91 +1,161 @@
 package io.tailwatch.benchmarks.matching;
 
+import io.tailwatch.benchmarks.matching.RiderCosts.Kind;
 import io.tailwatch.benchmarks.rig.Cpu;
 import io.tailwatch.benchmarks.rig.ShardSet;
 import io.tailwatch.matching.Engine;
 import io.tailwatch.matching.Matches;
 import io.tailwatch.matching.Watch;
+import io.tailwatch.model.Query;
 import io.tailwatch.paths.Holding;
 import io.tailwatch.paths.PathRoster;
 import io.tailwatch.paths.RegionMap;
 import io.tailwatch.paths.Window;
+import io.tailwatch.roads.distance.Plane;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
-/** An engine with one query for each rider, stepped as a region steps it. */
+/** An engine and its queries, stepped as a region steps it, and the CPU time that has taken so far. */
 final class Contestant {
     private static final int QUERIES_PER_TASK = 64;
 
-    final Engine engine;
+    private final class Asked {
+        final Query query;
+        final Watch watch;
+        Matches result = Matches.NONE;
+        Kind kind = Kind.ORDINARY;
+        int slot;
+        long place;
+        long tick;
 
+        Asked(Query query) {
+            this.query = query;
+            watch = engine.watch(query.k(), new long[] {query.rider()});
+        }
+    }
+
+    final Engine engine;
+    final RiderCosts riderCosts = new RiderCosts();
+    long loadNanos;
+    long searchNanos;
+    long planNanos;
+    long slowestSearchNanos;
+
+    // If positions straggle: the amending load, the searches after it, and the answers that it left standing.
+    long amendNanos;
+    long repeatNanos;
+    long stood;
+
+    private final Plane plane;
     private final Window window;
     private final PathRoster roster;
     private final Cpu meter;
-    private final long[] riders;
-    private final Watch[] watches;
-    private final Matches[] results;
-    private long loadNanos;
-    private long queryNanos;
+    private final Map<Long, Asked> byId = new LinkedHashMap<>();
 
     /** Contestants that read the same shards need different ids. */
-    Contestant(int id, Engine engine, Window window, long[] riders, int k, int threads) {
+    Contestant(int id, Engine engine, Plane plane, Window window, int threads) {
         this.engine = engine;
+        this.plane = plane;
         this.window = window;
-        this.riders = riders;
         roster = new PathRoster(window, TimedLoad.SHARDS, 0, id);
         meter = new Cpu(threads);
-        results = new Matches[riders.length];
-        watches = new Watch[riders.length];
-        Arrays.setAll(watches, query -> engine.watch(k, new long[] {riders[query]}));
     }
 
-    void step(ShardSet shards, long tick) {
+    /** A share of the positions misses the tick's draft, and amends it after a first search. */
+    void step(ShardSet shards, long tick, List<Query> queries, double stragglers) {
         Holding want = new Holding(tick, window.epochOf(tick), RegionMap.even(1, new int[] {0}));
-        loadNanos += TimedLoad.run(engine, roster, want, shards, meter, new Stragglers(0));
-        int[] slots = Arrays.stream(riders).mapToInt(engine::slotOf).toArray();
-        long[] order = new long[riders.length];
-        Arrays.setAll(order, query -> (slots[query] < 0 ? 0 : engine.placeOf(slots[query])) << 31 | query);
-        Arrays.sort(order);
-        queryNanos += meter.total(() -> meter.run(Math.ceilDiv(order.length, QUERIES_PER_TASK), task -> {
-            int end = Math.min(order.length, (task + 1) * QUERIES_PER_TASK);
-            engine.expect(Arrays.stream(order, task * QUERIES_PER_TASK, end)
-                    .mapToObj(place -> watches[(int) place & Integer.MAX_VALUE])
-                    .toList());
-            for (int i = task * QUERIES_PER_TASK; i < end; i++) {
-                int query = (int) order[i] & Integer.MAX_VALUE;
-                results[query] = slots[query] < 0 ? Matches.NONE : watches[query].search(slots[query], Watch.NO_LIMIT);
+        Stragglers late = new Stragglers(stragglers);
+        loadNanos += TimedLoad.run(engine, roster, want, shards, meter, late);
+        List<Asked> live = enlist(queries, tick);
+        long nanos = search(live);
+        searchNanos += nanos;
+        slowestSearchNanos = Math.max(slowestSearchNanos, nanos);
+        if (stragglers > 0) {
+            amendNanos += meter.total(() -> {
+                engine.beginLoad(tick);
+                late.deliver(engine);
+                engine.endLoad(meter);
+            });
+            List<Asked> fallen = live.stream().filter(each -> !each.watch.stands()).toList();
+            fallen.forEach(each -> each.kind = Kind.ORDINARY);
+            stood += live.size() - fallen.size();
+            repeatNanos += search(fallen);
+        }
+        planNanos += meter.total(() -> engine.plan(meter, () -> false));
+    }
+
+    /** Opens and closes watches, and returns those with a live rider in order of place. */
+    private List<Asked> enlist(List<Query> queries, long tick) {
+        queries.forEach(query -> byId.computeIfAbsent(query.id(), _ -> new Asked(query)).tick = tick);
+        byId.values().stream().filter(each -> each.tick != tick).forEach(each -> each.watch.close());
+        byId.values().removeIf(each -> each.tick != tick);
+        for (Asked each : byId.values()) {
+            each.slot = engine.slotOf(each.query.rider());
+            if (each.slot != Engine.ABSENT) {
+                each.place = engine.placeOf(each.slot);
+                each.kind = RiderCosts.kindOf(plane, engine.path(each.slot).points(), each.result);
+            }
+            each.result = Matches.NONE;
+        }
+        return byId.values().stream()
+                .filter(each -> each.slot != Engine.ABSENT)
+                .sorted(Comparator.<Asked, Boolean>comparing(each -> each.watch.extraNanos() > 0)
+                        .thenComparingLong(each -> each.place))
+                .toList();
+    }
+
+    private long search(List<Asked> all) {
+        return meter.total(() -> meter.run(Math.ceilDiv(all.size(), QUERIES_PER_TASK), task -> {
+            List<Asked> run = all.subList(task * QUERIES_PER_TASK, Math.min(all.size(), (task + 1) * QUERIES_PER_TASK));
+            engine.expect(run.stream().map(each -> each.watch).toList());
+            for (Asked each : run) {
+                if (each.kind == Kind.ORDINARY) {
+                    each.result = each.watch.search(each.slot, Watch.NO_LIMIT);
+                } else {
+                    long nanos = Cpu.nanos(() -> each.result = each.watch.search(each.slot, Watch.NO_LIMIT));
+                    riderCosts.add(each.kind, nanos, each.watch.extraNanos());
+                }
             }
         }));
-        queryNanos += meter.total(() -> engine.plan(meter, () -> false));
     }
 
-    boolean answered(int query, long[] vehicles, long[] scoresDm) {
-        return Arrays.equals(results[query].vehicles(), vehicles) && Arrays.equals(results[query].scoresDm(), scoresDm);
+    Matches result(Query query) {
+        return Objects.requireNonNull(byId.get(query.id())).result;
+    }
+
+    /** Up to this many of the latest tick's queries of each kind, spread evenly. */
+    List<Query> samples(int eachKind) {
+        return Arrays.stream(Kind.values())
+                .flatMap(kind -> {
+                    List<Asked> all = byId.values().stream().filter(each -> each.kind == kind).toList();
+                    int count = Math.min(eachKind, all.size());
+                    return IntStream.range(0, count).mapToObj(i -> all.get(i * all.size() / count).query);
+                })
+                .toList();
+    }
+
+    boolean answered(Query query, long[] vehicles, long[] scoresDm) {
+        return Arrays.equals(result(query).vehicles(), vehicles) && Arrays.equals(result(query).scoresDm(), scoresDm);
     }
 
     /** How many of the latest results differ from the other's. */
     long differences(Contestant other) {
-        return IntStream.range(0, results.length)
-                .filter(query -> !answered(query, other.results[query].vehicles(), other.results[query].scoresDm()))
+        return other.byId.values().stream()
+                .filter(theirs -> !answered(theirs.query, theirs.result.vehicles(), theirs.result.scoresDm()))
                 .count();
     }
 
     /** How many of the latest results lack the other's first match, which is where a follower would be. */
     long firstsMissed(Contestant other) {
-        return IntStream.range(0, results.length)
-                .filter(query -> other.results[query].size() > 0)
-                .filter(query -> Arrays.stream(results[query].vehicles())
-                        .noneMatch(vehicle -> vehicle == other.results[query].vehicles()[0]))
+        return other.byId.values().stream()
+                .filter(theirs -> theirs.result.size() > 0)
+                .filter(theirs -> Arrays.stream(result(theirs.query).vehicles())
+                        .noneMatch(vehicle -> vehicle == theirs.result.vehicles()[0]))
                 .count();
-    }
-
-    /** CPU time so far on appending positions and indexing them. */
-    long loadNanos() {
-        return loadNanos;
-    }
-
-    /** CPU time so far on searching and planning. */
-    long queryNanos() {
-        return queryNanos;
     }
 }

@@ -6,7 +6,6 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** The CPU time of single searches, by the kind of rider. */
 final class RiderCosts {
@@ -25,8 +24,9 @@ final class RiderCosts {
     }
 
     private final Map<Kind, LongSummaryStatistics> nanos = new EnumMap<>(Kind.class);
+    private final Map<Kind, Long> predicted = new EnumMap<>(Kind.class);
 
-    static Kind kindOf(Plane plane, long[] points, @Nullable Matches last) {
+    static Kind kindOf(Plane plane, long[] points, Matches last) {
         int leaps = 0;
         long before = plane.locate(points[0]);
         for (long point : points) {
@@ -37,25 +37,28 @@ final class RiderCosts {
         if (leaps > 0) {
             return leaps == 1 ? Kind.SPLIT : Kind.WILD;
         }
-        if (last == null || last.size() == 0) {
+        if (last.size() == 0) {
             return Kind.COLD;
         }
         return last.scoresDm()[last.size() - 1] > (long) LEAP_DM * points.length ? Kind.LONELY : Kind.ORDINARY;
     }
 
-    synchronized void add(Kind kind, long searchNanos) {
+    synchronized void add(Kind kind, long searchNanos, int predictedNanos) {
+        predicted.merge(kind, (long) predictedNanos, Long::sum);
         nanos.computeIfAbsent(kind, _ -> new LongSummaryStatistics()).accept(searchNanos);
     }
 
     /** Prints what was added over this many ticks, and starts again. */
     synchronized void report(int ticks) {
         nanos.forEach((kind, all) -> System.out.printf(
-                "  %-6s %6.0f riders a tick, %6.1f ms in all; each %.3f ms on average and %.1f at worst%n",
+                "  %-6s %6.0f riders a tick, %6.1f ms in all; each %.3f ms on average and %.1f at worst; the forest counted %.3f%n",
                 kind.name().toLowerCase(Locale.ROOT),
                 (double) all.getCount() / ticks,
                 all.getSum() * 1e-6 / ticks,
                 all.getAverage() * 1e-6,
-                all.getMax() * 1e-6));
+                all.getMax() * 1e-6,
+                predicted.getOrDefault(kind, 0L) * 1e-6 / all.getCount()));
+        predicted.clear();
         nanos.clear();
     }
 }

@@ -149,8 +149,7 @@ final class ByPlace implements Design {
     }
 
     private QuerySet setOf(List<Query> queries) {
-        // Queries only ever start, so the count tells whether they have changed.
-        if (queries.size() != listed.size()) {
+        if (!queries.equals(listed)) {
             listed = queries;
             querySet = new QuerySet(queries);
         }

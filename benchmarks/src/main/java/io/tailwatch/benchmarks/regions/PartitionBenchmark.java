@@ -2,6 +2,7 @@ package io.tailwatch.benchmarks.regions;
 
 import io.tailwatch.benchmarks.regions.Design.Tally;
 import io.tailwatch.benchmarks.regions.ScatterPlot.Dot;
+import io.tailwatch.benchmarks.rig.Demand;
 import io.tailwatch.benchmarks.rig.ShardSet;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Query;
@@ -18,7 +19,6 @@ import java.util.Arrays;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -86,15 +86,11 @@ public final class PartitionBenchmark {
     }
 
     private void run(Design design, ShardSet shards, Traffic traffic, int ticks) {
-        long[] riders = traffic.riders();
-        IntFunction<List<Query>> queriesAt = tick -> IntStream.range(0, riders.length)
-                .filter(i -> traffic.queryStart(i) <= tick)
-                .mapToObj(i -> Query.of(i, riders[i], Query.DEFAULT_K))
-                .toList();
+        Demand demand = Demand.of(traffic, ticks + 1, Query.DEFAULT_K);
         for (int tick = 0; tick < ticks; tick++) {
             shards.close(traffic.next(tick));
             Tally tally = new Tally(servers);
-            design.step(tick, queriesAt.apply(tick), queriesAt.apply(tick + 1), tally);
+            design.step(tick, demand.at(tick), demand.at(tick + 1), tally);
             tally.pathBytes = shards.bytes.sumThenReset();
             tally.serveNanos = shards.serveNanos.sumThenReset();
             tallies.add(tally);

@@ -29,6 +29,7 @@ import java.util.Comparator;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -119,15 +120,16 @@ class BaselinesTest {
             Engine engine, RoadIndex roads, Window window, long[] riders, LongFunction<PositionBatch> positions) {
         ShardSet shards = new ShardSet(roads, window, TimedLoad.SHARDS);
         Oracle oracle = new Oracle(roads.graph(), window.size());
-        Contestant contestant = new Contestant(0, engine, window, riders, Query.DEFAULT_K, 1);
+        Contestant contestant = new Contestant(0, engine, roads.plane(), window, 1);
+        List<Query> queries = IntStream.range(0, riders.length).mapToObj(id -> Query.of(id, riders[id], Query.DEFAULT_K)).toList();
         int wrong = 0;
         for (int tick = 0; tick < 70; tick++) {
             PositionBatch batch = positions.apply(tick);
             shards.close(batch);
             oracle.add(batch);
-            contestant.step(shards, tick);
-            for (int query = 0; query < riders.length; query++) {
-                Result truth = oracle.answer(Query.of(query, riders[query], Query.DEFAULT_K), tick);
+            contestant.step(shards, tick, queries, 0);
+            for (Query query : queries) {
+                Result truth = oracle.answer(query, tick);
                 wrong += contestant.answered(query, truth.vehicles(), truth.scoresDm()) ? 0 : 1;
             }
         }
