@@ -6,6 +6,7 @@ import io.tailwatch.paths.Workers;
 import io.tailwatch.roads.distance.RoadIndex;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The best engine we could make that searches afresh in every tick. It has all of {@link PredictingEngine}'s storage,
@@ -40,8 +41,7 @@ public final class SearchingEngine implements Engine {
     public Watch watch(int k, long[] leftOut) {
         return new Watch() {
             private long expected = Forecast.UNKNOWN;
-            private int forestNanos;
-            private int[] lastBest = {};
+            private @Nullable Trail trail;
 
             @Override
             public Matches search(int riderSlot, long limitDm) {
@@ -56,18 +56,15 @@ public final class SearchingEngine implements Engine {
             private Matches search(int riderSlot, long[] riderPoints, long limitDm) {
                 Search search = scratches.get().search;
                 Forecast forecast = scratches.get().forecast;
+                forecast.trail = trail;
                 forecast.forget();
                 forecast.k = k;
-                forecast.forestNanos = forestNanos;
-                forecast.lastBest = lastBest;
-                forecast.retryGeneration = 0;
                 forecast.expected = expected;
                 forecast.leftOut = leftOut;
                 forecast.rider.become(riderSlot, riderPoints);
                 Matches matches = search.run(forecast, limitDm);
                 expected = forecast.expected;
-                forestNanos = forecast.forestNanos;
-                lastBest = forecast.lastBest;
+                trail = forecast.trail;
                 lookups.add(search.takeLookups());
                 return matches;
             }

@@ -93,6 +93,8 @@ final class Convoy {
                 tracker.leaveEpoch();
                 if (!forecast.rider.gone() && forecast.ordinary()) {
                     forecasts[size++] = forecast;
+                } else if (!forecast.rider.gone() && forecast.expected != Forecast.UNKNOWN && !hurry.getAsBoolean()) {
+                    search.planAlone(forecast);
                 }
             }
             search.planTogether(forecasts, size);

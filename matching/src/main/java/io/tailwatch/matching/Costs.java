@@ -11,11 +11,12 @@ final class Costs {
     /** Reading a probe and its rider's window, and writing the reply. */
     private static final float PROBE = 2500;
 
-    // In the forest: a search, a box or a sketch compared, a window read, and a label.
-    private static final int FOREST_SEARCH = 4000;
-    private static final int SKETCH = 40;
-    private static final int WINDOW = 1000;
-    private static final int LABEL = 700;
+    // In the forest: a search, a box or a sketch compared, one tick of a path bounded, or measured, and a label read.
+    static final int FOREST_SEARCH = 5000;
+    static final int BOX = 30;
+    static final int TRACED_TICK = 15;
+    static final int NEAR_TERM = 30;
+    static final int LABEL = 500;
 
     /** Besides its points and its sketch: its id twice, its newest point, its silence, and its entries. */
     private static final int SLOT_BYTES = 64;
@@ -23,10 +24,6 @@ final class Costs {
     private static final int WATCH_BYTES = 900;
 
     private Costs() {}
-
-    static int ofForestSearch(long sketches, long windows, long labels) {
-        return (int) Math.min(Integer.MAX_VALUE, FOREST_SEARCH + SKETCH * sketches + WINDOW * windows + LABEL * labels);
-    }
 
     static float[] predict(PathStore paths, Horizon horizon, Tracker[] trackers) {
         float[] costs = new float[paths.slotCount()];
@@ -45,9 +42,11 @@ final class Costs {
 
     /** A rider in another region leaves its upkeep to the paths that it came here for. Returns it if there are none. */
     private static float charge(Forecast forecast, Horizon horizon, float[] costs) {
-        boolean inForest = forecast.forestNanos > 0;
-        int count = inForest ? forecast.lastBest.length : forecast.pairs.size();
-        float upkeep = WATCH + (inForest ? forecast.forestNanos : EXAMINED * forecast.examined / horizon.period());
+        Trail trail = forecast.trail;
+        int count = trail == null ? forecast.pairs.size() : trail.best.length;
+        float upkeep = trail == null
+                ? WATCH + EXAMINED * forecast.examined / horizon.period()
+                : trail.nanos + (float) trail.planNanos / horizon.period();
         float each = PAIR;
         if (forecast.rider.slot() != Engine.ABSENT) {
             costs[forecast.rider.slot()] += upkeep;
@@ -57,7 +56,7 @@ final class Costs {
             each += (upkeep + PROBE) / count;
         }
         for (int i = 0; i < count; i++) {
-            costs[inForest ? forecast.lastBest[i] : forecast.pairs.slot(i)] += each;
+            costs[trail == null ? forecast.pairs.slot(i) : trail.best[i]] += each;
         }
         return 0;
     }
@@ -69,6 +68,7 @@ final class Costs {
         for (Tracker tracker : trackers) {
             Forecast forecast = tracker.forecast();
             bytes += WATCH_BYTES + forecast.pairs.bytes() + forecast.sleepers.bytes();
+            bytes += forecast.trail == null ? 0 : forecast.trail.leads.bytes();
             bytes += (long) forecast.rider.remotePoints().length * Long.BYTES;
         }
         return bytes;

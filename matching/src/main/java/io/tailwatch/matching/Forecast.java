@@ -1,6 +1,7 @@
 package io.tailwatch.matching;
 
 import io.tailwatch.matching.Sketches.Sketch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a watch knows for one epoch. Every path in the grids it has seen is a pair, or a sleeper, or sure to score
@@ -13,8 +14,6 @@ final class Forecast {
 
     /** Margins stop growing with the score at this distance a tick: a far score moves no faster than a near one. */
     private static final long MARGIN_BASE_DM = 5000;
-
-    private static final int[] NO_SLOTS = {};
 
     private final long marginBase;
     int k;
@@ -37,14 +36,9 @@ final class Forecast {
     /** How many sketches the last collection compared. */
     int examined;
 
-    /** What the last search cost if the forest made it, and otherwise 0. */
-    int forestNanos;
-
-    /** The slots that the forest last found, in rising order. They may have other paths by now, or none. */
-    int[] lastBest = NO_SLOTS;
-
-    /** The first generation in which prediction is worth another try. */
-    long retryGeneration;
+    /** Only if the last search was made in the forest. */
+    @Nullable
+    Trail trail;
 
     Forecast(PathStore paths, Horizon horizon, int k, long[] leftOut) {
         rider = new Rider(paths);
@@ -59,6 +53,9 @@ final class Forecast {
     void forget() {
         generation = UNKNOWN;
         expected = UNKNOWN;
+        if (trail != null) {
+            trail.generation = UNKNOWN;
+        }
     }
 
     /** A score raised by a share of itself. */
@@ -68,7 +65,7 @@ final class Forecast {
 
     /** Whether it has predictions that are worth going on with. Riders with neighbours have about four pairs a match. */
     boolean ordinary() {
-        return expected != UNKNOWN && forestNanos == 0 && !overgrown();
+        return expected != UNKNOWN && trail == null && !overgrown();
     }
 
     boolean overgrown() {

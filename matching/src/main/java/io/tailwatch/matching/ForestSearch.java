@@ -1,216 +1,272 @@
 package io.tailwatch.matching;
 
-import io.tailwatch.roads.distance.Field;
-import io.tailwatch.roads.distance.Landmarks;
+import io.tailwatch.roads.distance.Distances;
 import io.tailwatch.roads.distance.RoadIndex;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.util.Arrays;
 
 /**
  * One thread's means of searching the {@link Forest}, lowest floor first, until every floor left is above the k-th
- * score. It assumes nothing about the rider. The last answer only gives it a k-th score to start from.
+ * score. It assumes nothing about the rider. A floor is the key's, which a {@link Trail} keeps for the epoch, plus the
+ * ends', which is taken afresh.
  */
 final class ForestSearch {
-    // What the queue holds: a floor, then one of these, then a node or a slot.
-    private static final int SETTLED_NODE = 0;
-    private static final int FRESH_NODE = 1;
-    private static final int PATH = 2;
-    private static final int KIND_BITS = 2;
+    /** As many leads are followed at once, so that their cache misses overlap. */
+    private static final int BATCH = 12;
 
-    /** As many are taken from the queue at once, so that their cache misses overlap. */
-    private static final int BATCH = 8;
+    /** Leads are kept up to this share above the k-th score. */
+    private static final double GUARD = 0.25;
 
-    /** A path's exact terms replace their floors in this many steps, and it may be out after any. */
-    private static final int STEPS = 3;
+    private static final int NO_LEAD = -1;
 
     private final PathStore paths;
+    private final PathIndex index;
     private final Sketches sketches;
     private final Forest forest;
-    private final Landmarks landmarks;
     private final Outline rider;
-    private final Field field;
+    private final Tracer keys;
+    private final Tracer ends;
     private final Ranking ranking;
     private final Prefetch prefetch = new Prefetch();
+    private final Leads leads = new Leads();
     private final LongHeapPriorityQueue queue = new LongHeapPriorityQueue();
-    private final long[] taken = new long[BATCH];
+    private final Int2LongOpenHashMap rankedKeys = new Int2LongOpenHashMap();
+    private final int[] taken = new int[BATCH];
+    private long guard;
+    private int compared;
+
+    // The paths about to be scored: each one's slot, lead, and what is known of its key and its ends.
     private final int[] slots = new int[BATCH];
-    private final long[][] windows;
-    private final int[] floors;
-    private boolean centred;
+    private final int[] pathLeads = new int[BATCH];
+    private final long[] keyFloors = new long[BATCH];
+    private final int[] kinds = new int[BATCH];
+    private final long[] endFloors = new long[BATCH];
+    private int pathCount;
 
-    // Counts of one search's work.
-    private int sketchesRead;
-    private int windowsRead;
-    private long lookups;
+    // Those of them whose keys are traced.
+    private final int[] traced = new int[BATCH];
+    private final int[] tracedSlots = new int[BATCH];
+    private final long[] tracedFloors = new long[BATCH];
 
-    ForestSearch(RoadIndex roads, PathStore paths, PathIndex index, Forest forest, Outline rider) {
+    ForestSearch(RoadIndex roads, PathStore paths, PathIndex index, Forest forest, Distances distances, Outline rider) {
         this.paths = paths;
+        this.index = index;
         this.forest = forest;
         this.rider = rider;
         sketches = index.sketches();
-        landmarks = roads.landmarks();
         ranking = new Ranking(paths);
-        int window = rider.points.length;
-        field = roads.newField(window);
-        windows = new long[BATCH][window];
-        floors = new int[window];
+        keys = new Tracer(roads, paths, distances, rider.key, BATCH);
+        ends = new Tracer(roads, paths, distances, rider.ends, BATCH);
     }
 
     /** For the rider that the outline has taken. */
-    Matches run(Forecast forecast, long limit) {
+    Matches run(Forecast forecast, Trail trail, long limit) {
         forest.wake();
         rider.draw();
         ranking.reset(forecast.k, limit);
-        centred = false;
-        sketchesRead = 0;
-        windowsRead = 0;
         queue.clear();
-        int[] seeds = forecast.lastBest;
-        for (int from = 0; from < seeds.length; from += BATCH) {
-            int count = Math.min(BATCH, seeds.length - from);
-            System.arraycopy(seeds, from, slots, 0, count);
-            score(count, forecast);
+        rankedKeys.clear();
+        compared = 0;
+        boolean resumed = trail.generation == index.generation();
+        for (int i = 0; i < trail.best.length; i++) {
+            enlist(trail.best[i], NO_LEAD, resumed ? trail.bestKeys[i] : 0, resumed ? Leads.EXACT : Leads.BOUNDED);
+            if (pathCount == BATCH || i == trail.best.length - 1) {
+                score(forecast);
+            }
         }
-        enqueue(SETTLED_NODE, 0, 1);
-        enqueue(FRESH_NODE, 0, 1);
+        if (resumed && ranking.bar() <= trail.guard) {
+            guard = trail.guard;
+            resume(trail.leads);
+        } else {
+            guard = Forecast.HIGHEST;
+            leads.clear();
+            addNodes(false, 0, 1);
+        }
+        addNodes(true, 0, 1);
         for (int count = take(); count > 0; count = take()) {
-            open(count, forecast);
+            follow(count, trail);
+            score(forecast);
         }
-        forecast.lastBest = ranking.slots();
-        Arrays.sort(forecast.lastBest);
-        forecast.forestNanos = Costs.ofForestSearch(sketchesRead, windowsRead, centred ? field.labelsRead() : 0);
+        leave(trail);
         return ranking.matches();
     }
 
+    private void leave(Trail trail) {
+        trail.generation = index.generation();
+        trail.guard = guard;
+        trail.leads.keep(leads, guard);
+        trail.best = ranking.slots();
+        Arrays.sort(trail.best);
+        trail.bestKeys = new long[trail.best.length];
+        Arrays.setAll(trail.bestKeys, i -> rankedKeys.get(trail.best[i]));
+        long nanos = Costs.FOREST_SEARCH + (long) compared * Costs.BOX + keys.finish() + ends.finish();
+        trail.nanos = (int) Math.min(Integer.MAX_VALUE, nanos);
+    }
+
+    private void resume(Leads kept) {
+        leads.copy(kept);
+        Boxes boxes = forest.tree(false).ends;
+        long bar = ranking.bar();
+        long words = 0;
+        for (int lead = 0; lead < leads.size(); lead++) {
+            words += leads.floor(lead) <= bar ? boxes.touch(leads.node(lead), 1) : 0;
+        }
+        prefetch.keep(words);
+        long endsFloor = 0;
+        for (int lead = 0, node = -1; lead < leads.size(); lead++) {
+            if (leads.floor(lead) <= bar) {
+                if (leads.node(lead) != node) {
+                    node = leads.node(lead);
+                    endsFloor = boxes.floor(node, rider.ends, bar);
+                    compared++;
+                }
+                enqueue(lead, leads.floor(lead) + endsFloor);
+            }
+        }
+    }
+
+    private void enqueue(int lead, long floor) {
+        if (floor <= ranking.bar()) {
+            queue.enqueue(Math.min(floor, Integer.MAX_VALUE) << Integer.SIZE | lead);
+        }
+    }
+
     private int take() {
+        guard = Math.min(guard, ranking.bar() + (long) (ranking.bar() * GUARD));
         int count = 0;
-        while (count < BATCH && !queue.isEmpty() && Sleepers.floorOf(queue.firstLong()) >> KIND_BITS <= ranking.bar()) {
-            taken[count++] = queue.dequeueLong();
+        while (count < BATCH && !queue.isEmpty() && queue.firstLong() >> Integer.SIZE <= ranking.bar()) {
+            taken[count++] = (int) queue.dequeueLong();
         }
         return count;
     }
 
-    private void offer(long floor, int kind, int item) {
-        if (floor <= ranking.bar()) {
-            queue.enqueue(Sleepers.key(Math.min(floor, Sleepers.MAX_FLOOR >> KIND_BITS) << KIND_BITS | kind, item));
-        }
-    }
-
-    private static int kind(long entry) {
-        return (int) Sleepers.floorOf(entry) & ((1 << KIND_BITS) - 1);
-    }
-
-    private void open(int count, Forecast forecast) {
-        fetchNodes(count);
-        int pathCount = 0;
+    private void follow(int count, Trail trail) {
+        fetch(count);
         for (int i = 0; i < count; i++) {
-            int kind = kind(taken[i]);
-            int item = Sleepers.slotOf(taken[i]);
-            Tree tree = forest.tree(kind == FRESH_NODE);
-            if (kind == PATH) {
-                slots[pathCount] = item;
-                pathCount += Arrays.binarySearch(forecast.lastBest, item) < 0 ? 1 : 0;
-            } else if (tree.isLeaf(item)) {
-                openLeaf(tree, item);
+            int lead = taken[i];
+            boolean fresh = leads.node(lead) < 0;
+            int node = fresh ? ~leads.node(lead) : leads.node(lead);
+            Tree tree = forest.tree(fresh);
+            if (leads.kind(lead) != Leads.NODE) {
+                int slot = tree.members[tree.first(node) + leads.seat(lead)];
+                if (slot != Tree.GONE && Arrays.binarySearch(trail.best, slot) < 0) {
+                    enlist(slot, lead, leads.floor(lead), leads.kind(lead));
+                }
+                continue;
+            }
+            leads.set(lead, 0, Leads.CLOSED);
+            if (tree.isLeaf(node)) {
+                addMembers(fresh, node);
             } else {
-                enqueue(kind, tree.first(item), tree.end(item));
+                addNodes(fresh, tree.first(node), tree.end(node));
             }
         }
-        score(pathCount, forecast);
     }
 
-    private void fetchNodes(int count) {
+    private void fetch(int count) {
         long words = 0;
         for (int i = 0; i < count; i++) {
-            Tree tree = forest.tree(kind(taken[i]) == FRESH_NODE);
-            int node = Sleepers.slotOf(taken[i]);
-            if (kind(taken[i]) != PATH && tree.isLeaf(node)) {
+            int node = leads.node(taken[i]);
+            Tree tree = forest.tree(node < 0);
+            node = node < 0 ? ~node : node;
+            int size = tree.end(node) - tree.first(node);
+            words += !tree.isLeaf(node)
+                    ? tree.keys.touch(tree.first(node), size) + tree.ends.touch(tree.first(node), size)
+                    : size > 0 ? tree.members[tree.first(node)] + tree.members[tree.end(node) - 1] : 0;
+        }
+        for (int i = 0; i < count; i++) {
+            int node = leads.node(taken[i]);
+            Tree tree = forest.tree(node < 0);
+            node = node < 0 ? ~node : node;
+            if (leads.kind(taken[i]) == Leads.NODE && tree.isLeaf(node)) {
                 for (int place = tree.first(node), end = tree.end(node); place < end; place++) {
                     words += sketches.touch(Math.max(0, tree.members[place]));
                 }
-            } else if (kind(taken[i]) != PATH) {
-                int children = tree.end(node) - tree.first(node);
-                words += tree.keys.touch(tree.first(node), children) + tree.ends.touch(tree.first(node), children);
             }
         }
         prefetch.keep(words);
     }
 
-    private void enqueue(int kind, int from, int to) {
-        Tree tree = forest.tree(kind == FRESH_NODE);
+    private void addNodes(boolean fresh, int from, int to) {
+        Tree tree = forest.tree(fresh);
         long bar = ranking.bar();
+        long kept = fresh ? bar : guard;
         for (int node = from; node < to; node++) {
-            long floor = tree.keys.floor(node, rider.key, bar);
-            offer(floor > bar ? floor : floor + tree.ends.floor(node, rider.ends, bar - floor), kind, node);
+            long key = tree.keys.floor(node, rider.key, kept);
+            if (key <= kept) {
+                int lead = leads.add(key, Leads.NODE, fresh ? ~node : node, 0);
+                enqueue(lead, key > bar ? key : key + tree.ends.floor(node, rider.ends, bar - key));
+            }
         }
-        sketchesRead += to - from;
+        compared += 2 * (to - from);
     }
 
-    private void openLeaf(Tree tree, int leaf) {
-        long ends = tree.ends.floor(leaf, rider.ends, Forecast.HIGHEST);
-        long bar = ranking.bar() - ends;
-        for (int place = tree.first(leaf), end = tree.end(leaf); place < end; place++) {
+    private void addMembers(boolean fresh, int leaf) {
+        Tree tree = forest.tree(fresh);
+        long endsFloor = tree.ends.floor(leaf, rider.ends, Forecast.HIGHEST);
+        long kept = fresh ? ranking.bar() - endsFloor : guard;
+        for (int first = tree.first(leaf), end = tree.end(leaf), place = first; place < end; place++) {
             int slot = tree.members[place];
             if (slot != Tree.GONE) {
-                int at = sketches.start(slot);
-                offer(ends + rider.key.floor(sketches.chunk(slot), at, at, bar), PATH, slot);
+                long key = rider.key.floor(sketches.chunk(slot), sketches.start(slot), sketches.start(slot), kept);
+                if (key <= kept) {
+                    enqueue(leads.add(key, Leads.BOUNDED, fresh ? ~leaf : leaf, place - first), key + endsFloor);
+                }
             }
         }
-        sketchesRead += tree.end(leaf) - tree.first(leaf);
+        compared += 2 * (tree.end(leaf) - tree.first(leaf));
     }
 
-    /** Ranks the first few {@link #slots}. */
-    private void score(int count, Forecast forecast) {
-        int window = floors.length;
-        for (int at = 0; at < window; at += 2 * Prefetch.LONGS_PER_LINE) {
-            prefetch.keep(paths.touch(slots, count, at, Math.min(at + Prefetch.LONGS_PER_LINE, window - 1)));
+    private void enlist(int slot, int lead, long keyFloor, int kind) {
+        if (paths.holds(slot)) {
+            slots[pathCount] = slot;
+            pathLeads[pathCount] = lead;
+            keyFloors[pathCount] = keyFloor;
+            kinds[pathCount++] = kind;
         }
-        long words = 0;
-        for (int i = 0; i < count; i++) {
-            paths.copy(slots[i], 0, window, windows[i], 0);
-            for (int at = 0; at < window; at += 4) {
-                words += landmarks.touch(windows[i][at]);
-            }
-            words += paths.vehicle(slots[i]);
-        }
-        prefetch.keep(words);
-        for (int i = 0; i < count; i++) {
-            if (paths.holds(slots[i]) && !forecast.leavesOut(paths.vehicle(slots[i]))) {
-                ranking.offer(paths.vehicle(slots[i]), slots[i], scoreOrFloor(windows[i]));
-            }
-        }
-        windowsRead += count;
     }
 
-    /** The path's score, or a floor for it that is above the bar. */
-    private long scoreOrFloor(long[] path) {
-        rider.floors(path, floors);
-        long total = sumOfFloors(0, path.length);
-        for (int step = 0; step < STEPS && total <= ranking.bar(); step++) {
-            if (!centred) {
-                field.centreOn(rider.points);
-                centred = true;
+    /** Ranks the enlisted paths. Each step is dearer than the one before, and is taken only for those still in. */
+    private void score(Forecast forecast) {
+        ends.trace(slots, pathCount, endFloors);
+        int count = 0;
+        for (int i = 0; i < pathCount; i++) {
+            if (kinds[i] == Leads.EXACT) {
+                rank(i, forecast);
+            } else if (keyFloors[i] + endFloors[i] <= ranking.bar()) {
+                traced[count] = i;
+                tracedSlots[count++] = slots[i];
             }
-            int from = step * path.length / STEPS;
-            int to = (step + 1) * path.length / STEPS;
-            total += field.sum(path, from, to) - sumOfFloors(from, to);
-            lookups += to - from;
         }
-        return total;
+        keys.trace(tracedSlots, count, tracedFloors);
+        for (int n = 0; n < count; n++) {
+            int i = traced[n];
+            boolean in = tracedFloors[n] + endFloors[i] <= ranking.bar();
+            keyFloors[i] = in ? keys.measure(n) : tracedFloors[n];
+            if (pathLeads[i] != NO_LEAD) {
+                leads.set(pathLeads[i], keyFloors[i], in ? Leads.EXACT : Leads.BOUNDED);
+            }
+            if (in) {
+                rank(i, forecast);
+            }
+        }
+        pathCount = 0;
     }
 
-    private long sumOfFloors(int from, int to) {
-        long sum = 0;
-        for (int i = from; i < to; i++) {
-            sum += floors[i];
+    private void rank(int i, Forecast forecast) {
+        if (keyFloors[i] + endFloors[i] <= ranking.bar()) {
+            long vehicle = paths.vehicle(slots[i]);
+            long score = forecast.leavesOut(vehicle) ? Pairs.NEVER : keyFloors[i] + ends.measure(i);
+            if (score <= ranking.bar()) {
+                ranking.offer(vehicle, slots[i], score);
+                rankedKeys.put(slots[i], keyFloors[i]);
+            }
         }
-        return sum;
     }
 
     /** The distances read since the last call. */
     long takeLookups() {
-        long read = lookups;
-        lookups = 0;
-        return read;
+        return keys.takeLookups() + ends.takeLookups();
     }
 }

@@ -16,18 +16,16 @@ import java.util.Arrays;
 final class Outline {
     private static final int MOST_PIECES = 3;
 
-    final long[] points;
     final Part key;
-    final Part ends = new Part(2);
+
+    /** The head, and then the tail. */
+    final Part ends;
 
     private final Landmarks landmarks;
     private final PathIndex index;
     private final Horizon horizon;
     private final Scale scale;
     private final double unitDm;
-
-    /** A summary for each tick. */
-    private final int[] lanes;
 
     private final int[] sums = new int[(1 + MOST_PIECES) * LANES];
     private final int[] firstTicks = new int[1 + MOST_PIECES];
@@ -39,47 +37,51 @@ final class Outline {
         scale = index.sketches().scale();
         // Rounded down, so that a product with it is at most the true one rounded up, which no score is below.
         unitDm = Math.nextDown((double) (1L << scale.laneShift()) / scale.period());
-        points = new long[horizon.window()];
-        lanes = new int[horizon.window() * SUMMARY];
-        key = new Part(horizon.blocks());
+        key = new Part(horizon.blocks(), horizon.keyTicks());
+        ends = new Part(2, horizon.endTicks());
     }
 
     /** Starts on a rider, and says whether it leaps from any tick to the next. */
     boolean take(Rider rider) {
-        rider.copy(0, points.length, points, 0);
-        landmarks.summarise(points, 0, points.length, 1, scale.cap(), lanes);
-        for (int tick = 1; tick < points.length; tick++) {
-            if (leaps(tick - 1, tick)) {
+        key.take(rider, index.tail());
+        ends.take(rider, (horizon.window() - index.head()) % horizon.window());
+        for (int tick = 1; tick < horizon.window(); tick++) {
+            Part before = partOf(tick - 1);
+            Part part = partOf(tick);
+            if (leaps(before.lanes, before.place(tick - 1), part.lanes, part.place(tick))) {
                 return true;
             }
         }
         return false;
     }
 
+    private Part partOf(int tick) {
+        return tick >= index.tail() && tick < index.tail() + horizon.keyTicks() ? key : ends;
+    }
+
     void draw() {
         for (int block = 0; block < horizon.blocks(); block++) {
-            int from = index.tail() + block * horizon.period();
-            key.draw(horizon.ringPlace(index.epoch(), block), from, horizon.period());
+            key.draw(horizon.ringPlace(index.epoch(), block), block * horizon.period(), horizon.period());
         }
-        ends.draw(Forest.TAIL, 0, index.tail());
-        ends.draw(Forest.HEAD, points.length - index.head(), index.head());
+        ends.draw(Forest.HEAD, 0, index.head());
+        ends.draw(Forest.TAIL, index.head(), index.tail());
     }
 
-    /** Sets a floor for each of a path's terms. */
-    void floors(long[] path, int[] floors) {
-        landmarks.gaps(path, points.length, scale.cap(), lanes, floors);
-    }
-
-    private boolean leaps(int tick, int other) {
+    private boolean leaps(int[] lanes, int at, int[] others, int otherAt) {
         int widest = 0;
         for (int lane = 0; lane < LANES; lane++) {
-            widest = Math.max(widest, Math.abs(lanes[tick * SUMMARY + lane] - lanes[other * SUMMARY + lane]));
+            widest = Math.max(widest, Math.abs(lanes[at * SUMMARY + lane] - others[otherAt * SUMMARY + lane]));
         }
         return widest > scale.leapDm();
     }
 
     /** The key or the ends. Layer 0 has whole blocks, and each later layer one piece of every block that is split. */
     final class Part {
+        final long[] points;
+
+        /** A summary for each point. */
+        private final int[] lanes;
+
         private final int blocks;
         private final int size;
         private final short[] layers;
@@ -88,8 +90,11 @@ final class Outline {
         private final short[] gaps;
         private final long[] gains;
         private int mostPieces;
+        private int first;
 
-        private Part(int blocks) {
+        private Part(int blocks, int length) {
+            points = new long[length];
+            lanes = new int[length * SUMMARY];
             this.blocks = blocks;
             size = Sketches.size(blocks);
             layers = new short[(1 + MOST_PIECES) * size + LaneGaps.PADDING];
@@ -97,6 +102,26 @@ final class Outline {
             pieces = new int[blocks];
             gaps = new short[blocks + LaneGaps.PADDING];
             gains = new long[blocks];
+        }
+
+        private void take(Rider rider, int from) {
+            first = from;
+            rider.copy(from, points.length, points, 0);
+            landmarks.summarise(points, 0, points.length, 1, scale.cap(), lanes);
+        }
+
+        /** Where one of its points is in the window. */
+        int index(int place) {
+            return first + place - (first + place < horizon.window() ? 0 : horizon.window());
+        }
+
+        private int place(int index) {
+            return index - first + (index < first ? horizon.window() : 0);
+        }
+
+        /** Sets a floor for each of a path's terms. */
+        void floors(long[] path, int[] floors) {
+            landmarks.gaps(path, points.length, scale.cap(), lanes, floors);
         }
 
         private void draw(int block, int from, int count) {
@@ -107,7 +132,7 @@ final class Outline {
             int found = 0;
             for (int tick = from; tick < from + count; tick++) {
                 int piece = 1;
-                while (piece <= found && piece < MOST_PIECES && leaps(firstTicks[piece], tick)) {
+                while (piece <= found && piece < MOST_PIECES && leaps(lanes, firstTicks[piece], lanes, tick)) {
                     piece++;
                 }
                 if (piece > found) {

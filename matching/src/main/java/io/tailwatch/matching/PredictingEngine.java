@@ -223,7 +223,8 @@ public final class PredictingEngine implements Engine {
 
         @Override
         public int extraNanos() {
-            return tracker.forecast().forestNanos;
+            Trail trail = tracker.forecast().trail;
+            return trail == null ? 0 : trail.nanos;
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.tailwatch.matching;
 
+import io.tailwatch.roads.distance.Distances;
 import io.tailwatch.roads.distance.RoadIndex;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -56,11 +57,12 @@ final class Search {
         stepDm = STEP_DM * horizon.window();
         farthest = farthestDm * horizon.window();
         ranking = new Ranking(paths);
-        reader = new TermReader(paths, index, horizon, roads.newDistances());
+        Distances distances = roads.newDistances();
+        reader = new TermReader(paths, index, horizon, distances);
         forecaster = new Forecaster(roads, paths, index, horizon, reader, guardMargin);
         reviser = new Reviser(paths, index, reader, forecaster);
         outline = new Outline(roads.landmarks(), index, horizon);
-        forestSearch = new ForestSearch(roads, paths, index, forest, outline);
+        forestSearch = new ForestSearch(roads, paths, index, forest, distances, outline);
     }
 
     /** Does the part of the next search that needs no new point, for {@link Forecast#ordinary} forecasts at the end of their epoch. */
@@ -122,18 +124,35 @@ final class Search {
 
     Matches run(Forecast forecast, long limitDm) {
         long limit = Math.min(limitDm, Forecast.HIGHEST);
-        if (forecast.forestNanos == 0 || forecast.retryGeneration <= index.generation()) {
+        Trail trail = forecast.trail;
+        // A rider that prediction gave up stays in the forest to the end of the epoch.
+        if (trail == null || trail.generation != index.generation()) {
             Matches predicted = predict(forecast, limit);
             if (predicted != null) {
                 return predicted;
             }
-            forecast.retryGeneration = forecast.overgrown() ? index.generation() + 1 : 0;
+        }
+        if (trail == null) {
+            trail = new Trail();
+            forecast.trail = trail;
         }
         outline.take(forecast.rider);
-        Matches found = forestSearch.run(forecast, limit);
-        forecast.forget();
+        Matches found = forestSearch.run(forecast, trail, limit);
+        forecast.generation = Forecast.UNKNOWN;
         forecast.expected = found.bar(forecast.k, limit);
         return found;
+    }
+
+    /** Does the same as {@link #planTogether} for a forecast with a trail, which may then have none. */
+    void planAlone(Forecast forecast) {
+        Trail before = forecast.trail;
+        int nanos = before == null ? 0 : before.nanos;
+        run(forecast, forecast.above(forecast.expected, RISE));
+        Trail trail = forecast.trail;
+        if (trail != null) {
+            trail.planNanos = trail.nanos;
+            trail.nanos = Math.max(1, nanos);
+        }
     }
 
     /** Null if prediction does not suit the rider. A steady one is never inspected for leaps. */
@@ -167,7 +186,7 @@ final class Search {
 
     private Matches conclude(Forecast forecast) {
         forecast.expected = ranking.bar();
-        forecast.forestNanos = 0;
+        forecast.trail = null;
         neighbourScore = ranking.bar();
         return ranking.matches();
     }

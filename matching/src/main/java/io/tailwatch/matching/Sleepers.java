@@ -5,7 +5,7 @@ import java.util.Arrays;
 
 /** The paths under a watch's guard for which no distance has been read, lowest floor first. */
 final class Sleepers {
-    static final long MAX_FLOOR = Long.MAX_VALUE >>> PathStore.SLOT_BITS;
+    private static final long MAX_FLOOR = Long.MAX_VALUE >>> PathStore.SLOT_BITS;
 
     private long[] keys = {};
     private int first;

@@ -100,7 +100,7 @@ final class Tracker {
     private Matches answer(Search search, long limitDm) {
         enterTick();
         Matches matches = search.run(forecast, limitDm);
-        fragile |= forecast.forestNanos > 0;
+        fragile |= forecast.trail != null;
         return matches;
     }
 

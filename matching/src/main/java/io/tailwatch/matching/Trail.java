@@ -1,0 +1,22 @@
+package io.tailwatch.matching;
+
+/** What a watch's searches of the forest leave for the next. */
+final class Trail {
+    /** The index's generation that the leads and keys belong to. */
+    long generation = Forecast.UNKNOWN;
+
+    /** Every path of the settled tree that is under no lead has a key above this. */
+    long guard;
+
+    final Leads leads = new Leads();
+
+    /** The slots of the last answer, in rising order, and their keys. In another generation they may hold anything. */
+    int[] best = {};
+
+    long[] bestKeys = {};
+
+    /** About how much CPU time the last search took, and the last plan. */
+    int nanos;
+
+    int planNanos;
+}
