@@ -43,14 +43,14 @@ final class Boxes {
         }
     }
 
-    /** How many units those points stick out of one block. */
+    /** How many units those points stick out of one block, beyond its span. */
     int excess(int node, int block, Sketcher sketcher) {
         int excess = 0;
         for (int lane = 0, at = lows(node) + block; lane < LANES; lane++, at += blocks) {
             excess = Math.max(excess, Scale.unpack(values[at]) - sketcher.lowest(0, lane));
             excess = Math.max(excess, sketcher.highest(0, lane) - Scale.unpack(values[at + size]));
         }
-        return excess;
+        return excess - Scale.unpack(values[highs(node) + LANES * blocks + block]);
     }
 
     /** See {@link Outline.Part#floor}. */

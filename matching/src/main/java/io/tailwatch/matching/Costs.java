@@ -19,7 +19,7 @@ final class Costs {
     static final int LABEL = 500;
 
     /** Besides its points and its sketch: its id twice, its newest point, its silence, and its entries. */
-    private static final int SLOT_BYTES = 64;
+    private static final int SLOT_BYTES = 58;
 
     private static final int WATCH_BYTES = 900;
 

@@ -24,10 +24,6 @@ final class Forest {
     private static final int LEAVES_PER_TASK = 256;
     private static final int LEAVES_PER_PASS = 16;
     private static final int PASS = LEAVES_PER_PASS * Tree.LEAF_SIZE;
-    private static final long EVERY_FOURTH_BIT = 0x0111_1111_1111_1111L;
-
-    /** Its bits alternate, so that small numbers of either sign added to it share their highest bits. */
-    private static final int NO_MOVE = 0x5555;
 
     private final RoadIndex roads;
     private final PathStore paths;
@@ -118,7 +114,7 @@ final class Forest {
     }
 
     /**
-     * A path's code is its kind, and then the bits of where it starts and ends, interleaved. Its kind says in which
+     * A path's code is its kind, and where it starts and ends. Its kind says in which
      * part of the window it leaps farthest, if it leaps.
      */
     private void encode(int[] slots, int from, int to, boolean withEnds, long[] codes) {
@@ -143,7 +139,9 @@ final class Forest {
                 kind = leap > longest ? part : kind;
                 longest = Math.max(longest, leap);
             }
-            codes[i] = code(kind, places[0], places[last]);
+            codes[i] = kind == 0
+                    ? code(0, last, places[0], places[last])
+                    : code(kind, last, place(paths.point(slots[i], 0)), place(paths.latest(slots[i])));
         }
     }
 
@@ -152,22 +150,22 @@ final class Forest {
         return Grid.place(Plane.x(located) >> scale.placeShift(), Plane.y(located) >> scale.placeShift());
     }
 
-    /** A path that does not leap ends near its start, so its middle and its move tell it apart better. */
-    private static long code(int kind, int start, int end) {
+    /**
+     * A path that does not leap ends near its start, so its middle and its move tell it apart better. For one that does,
+     * each side counts by how long the path stays there.
+     */
+    private static long code(int kind, int kinds, int start, int end) {
         int x = Grid.x(start);
         int y = Grid.y(start);
         int endX = Grid.x(end);
         int endY = Grid.y(end);
-        return kind == 0
-                ? interleave((x + endX) / 2, (y + endY) / 2, NO_MOVE + (endX - x) / 2, NO_MOVE + (endY - y) / 2)
-                : interleave(x, y, endX, endY) | (long) kind << 60;
-    }
-
-    private static long interleave(int a, int b, int c, int d) {
-        return Long.expand(a >> 1, EVERY_FOURTH_BIT << 3)
-                | Long.expand(b >> 1, EVERY_FOURTH_BIT << 2)
-                | Long.expand(c >> 1, EVERY_FOURTH_BIT << 1)
-                | Long.expand(d >> 1, EVERY_FOURTH_BIT);
+        if (kind == 0) {
+            return Cuts.code(0, (x + endX) / 2, (y + endY) / 2, (Grid.SIDE + endX - x) / 2, (Grid.SIDE + endY - y) / 2);
+        }
+        int before = 2 * kind - 1;
+        int after = 2 * kinds - before;
+        int longer = Math.max(before, after);
+        return Cuts.code(kind, x * before / longer, y * before / longer, endX * after / longer, endY * after / longer);
     }
 
     private void inPasses(Tree tree, Workers workers, Consumer<Pass> step) {

@@ -18,8 +18,7 @@ final class PathStore implements PathSink {
     // The directories never grow, so that one thread can append while another adds.
     private final long[][] points = new long[MAX_CHUNKS][];
     private final long[][] vehicles = new long[MAX_CHUNKS][];
-    /** The last tick in which the vehicle was silent, and for how long then: a report need not touch it. */
-    private final long[][] silences = new long[MAX_CHUNKS][];
+    private final char[][] silences = new char[MAX_CHUNKS][];
 
     private final int window;
     private final Long2IntOpenHashMap slotByVehicle = new Long2IntOpenHashMap();
@@ -93,7 +92,7 @@ final class PathStore implements PathSink {
         System.arraycopy(path.points(), 0, rings, ring + newest + 1, window - newest - 1);
         System.arraycopy(path.points(), window - newest - 1, rings, ring, newest + 1);
         vehicles[chunk(slot)][within(slot)] = path.vehicle();
-        silences[chunk(slot)][within(slot)] = tick << 32 | path.silentTicks();
+        silences[chunk(slot)][within(slot)] = (char) path.silentTicks();
         return slot;
     }
 
@@ -102,7 +101,7 @@ final class PathStore implements PathSink {
         if (points[chunk(slot)] == null) {
             points[chunk(slot)] = new long[CHUNK_SLOTS * window];
             vehicles[chunk(slot)] = new long[CHUNK_SLOTS];
-            silences[chunk(slot)] = new long[CHUNK_SLOTS];
+            silences[chunk(slot)] = new char[CHUNK_SLOTS];
         }
         slotByVehicle.put(vehicle, slot);
 
@@ -117,10 +116,8 @@ final class PathStore implements PathSink {
         for (int i = 0; i < count; i++) {
             int slot = slots[i];
             long point = newPoints[i];
-            if (point == Point.NONE) {
-                point = latestPoints[slot];
-                silences[chunk(slot)][within(slot)] = tick << 32 | (silentTicksAt(slot, tick - 1) + 1L);
-            }
+            silences[chunk(slot)][within(slot)] = (char) (point == Point.NONE ? silentTicks(slot) + 1 : 0);
+            point = point == Point.NONE ? latestPoints[slot] : point;
             points[chunk(slot)][within(slot) * window + place] = point;
             latestPoints[slot] = point;
         }
@@ -202,12 +199,7 @@ final class PathStore implements PathSink {
     }
 
     int silentTicks(int slot) {
-        return silentTicksAt(slot, tick);
-    }
-
-    private int silentTicksAt(int slot, long when) {
-        long silence = silences[chunk(slot)][within(slot)];
-        return (int) (silence >>> 32) == (int) when ? (int) silence : 0;
+        return silences[chunk(slot)][within(slot)];
     }
 
     long vehicle(int slot) {

@@ -1,7 +1,6 @@
 package io.tailwatch.matching;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 
 /**
  * Paths in nested groups, each with boxes round its members' sketches. Node 0 is the root, and a node's children are
@@ -12,9 +11,6 @@ final class Tree {
 
     /** Stands in for a member that has gone to another tree. */
     static final int GONE = -1;
-
-    private static final int DIGIT_BITS = 4;
-    private static final int DIGITS = 1 << DIGIT_BITS;
 
     final Boxes keys;
 
@@ -34,66 +30,70 @@ final class Tree {
         keys = new Boxes(horizon.blocks());
     }
 
-    /** Groups the slots by the highest bits in which their codes differ, and leaves the boxes empty. Takes both arrays. */
+    /** Groups the slots by their {@link Cuts#code codes}, and leaves the boxes empty. Takes both arrays. */
     void plant(int[] slots, long[] codes) {
         members = slots;
         leaves.clear();
         links.size(2);
-        divide(0, 0, slots.length, codes, new long[slots.length], new int[slots.length]);
+        new Planting(codes).divide(0, 0, slots.length);
         keys.reset(size());
         ends.reset(size());
     }
 
-    private void divide(int node, int from, int to, long[] codes, long[] spareCodes, int[] spareSlots) {
-        if (to - from <= LEAF_SIZE) {
-            link(node, from, ~(to - from));
-            leaves.add(node);
-            return;
+    private final class Planting {
+        private final Cuts cuts = new Cuts();
+        private final long[] codes;
+        private final byte[] groups = new byte[members.length];
+        private final long[] spareCodes = new long[members.length];
+        private final int[] spareSlots = new int[members.length];
+
+        Planting(long[] codes) {
+            this.codes = codes;
         }
-        int[] cuts = distribute(from, to, codes, spareCodes, spareSlots);
-        int children = 0;
-        for (int digit = 0, start = from; digit < DIGITS; digit++) {
-            // Small groups share a leaf.
-            if (cuts[digit] > start && (digit == DIGITS - 1 || cuts[digit + 1] - start > LEAF_SIZE)) {
-                start = cuts[digit];
-                cuts[children++] = start;
+
+        void divide(int node, int from, int to) {
+            if (to - from <= LEAF_SIZE) {
+                link(node, from, ~(to - from));
+                leaves.add(node);
+                return;
+            }
+            cuts.group(codes, from, to, node == 0, groups);
+            int[] limits = sort(from, to);
+            int children = 0;
+            for (int group = 0, start = from; group < limits.length; group++) {
+                // Small groups share a leaf.
+                if (limits[group] > start && (group == limits.length - 1 || limits[group + 1] - start > LEAF_SIZE)) {
+                    start = limits[group];
+                    limits[children++] = start;
+                }
+            }
+            int first = size();
+            link(node, first, children);
+            links.size(2 * (first + children));
+            for (int child = 0; child < children; child++) {
+                divide(first + child, child == 0 ? from : limits[child - 1], limits[child]);
             }
         }
-        int first = size();
-        link(node, first, children);
-        links.size(2 * (first + children));
-        for (int child = 0; child < children; child++) {
-            divide(first + child, child == 0 ? from : cuts[child - 1], cuts[child], codes, spareCodes, spareSlots);
-        }
-    }
 
-    /** Sorts by one digit, and returns where each of its values ends. Equal codes are dealt out evenly. */
-    private int[] distribute(int from, int to, long[] codes, long[] spareCodes, int[] spareSlots) {
-        long differing = 0;
-        for (int i = from; i < to; i++) {
-            differing |= codes[i] ^ codes[from];
-        }
-        int[] next = new int[DIGITS];
-        if (differing == 0) {
-            Arrays.setAll(next, digit -> from + (int) ((long) (to - from) * (digit + 1) / DIGITS));
+        /** Returns where each group ends. */
+        private int[] sort(int from, int to) {
+            int[] next = new int[Cuts.MOST_GROUPS];
+            for (int i = from; i < to; i++) {
+                next[groups[i]]++;
+            }
+            for (int group = 0, start = from; group < next.length; group++) {
+                start += next[group];
+                next[group] = start - next[group];
+            }
+            for (int i = from; i < to; i++) {
+                int place = next[groups[i]]++;
+                spareCodes[place] = codes[i];
+                spareSlots[place] = members[i];
+            }
+            System.arraycopy(spareCodes, from, codes, from, to - from);
+            System.arraycopy(spareSlots, from, members, from, to - from);
             return next;
         }
-        int shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(differing) - DIGIT_BITS);
-        for (int i = from; i < to; i++) {
-            next[(int) (codes[i] >>> shift) & (DIGITS - 1)]++;
-        }
-        for (int digit = 0, start = from; digit < DIGITS; digit++) {
-            start += next[digit];
-            next[digit] = start - next[digit];
-        }
-        for (int i = from; i < to; i++) {
-            int place = next[(int) (codes[i] >>> shift) & (DIGITS - 1)]++;
-            spareCodes[place] = codes[i];
-            spareSlots[place] = members[i];
-        }
-        System.arraycopy(spareCodes, from, codes, from, to - from);
-        System.arraycopy(spareSlots, from, members, from, to - from);
-        return next;
     }
 
     private void link(int node, int first, int count) {
