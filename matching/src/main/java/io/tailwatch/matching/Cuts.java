@@ -23,18 +23,19 @@ final class Cuts {
 
     /** The coordinates have 16 bits, and the kind is under {@link #MOST_GROUPS}. */
     static long code(int kind, int a, int b, int c, int d) {
-        return (((((long) kind << AXIS_BITS | a >> 1) << AXIS_BITS | b >> 1) << AXIS_BITS | c >> 1) << AXIS_BITS) | d >> 1;
+        return (((((long) kind << AXIS_BITS | a >> 1) << AXIS_BITS | b >> 1) << AXIS_BITS | c >> 1) << AXIS_BITS)
+                | d >> 1;
     }
 
     private static int coordinate(long code, int axis) {
-        return (int) (code >>> axis * AXIS_BITS) & ((1 << AXIS_BITS) - 1);
+        return (int) (code >>> (axis * AXIS_BITS)) & ((1 << AXIS_BITS) - 1);
     }
 
     /** Sets each code's group. At least two groups get some. */
     void group(long[] codes, int from, int to, boolean root, byte[] groups) {
         boolean mixed = false;
         for (int i = from; root && i < to; i++) {
-            groups[i] = (byte) (codes[i] >>> AXES * AXIS_BITS);
+            groups[i] = (byte) (codes[i] >>> (AXES * AXIS_BITS));
             mixed |= groups[i] != groups[from];
         }
         if (mixed) {
@@ -48,7 +49,8 @@ final class Cuts {
             float perGroup = 1 / (deviations[axis] * DEVIATIONS);
             float start = (1 << bits) / 2f - means[axis] * perGroup;
             for (int i = from; bits > 0 && i < to; i++) {
-                int group = Math.min(Math.max(0, (int) (start + coordinate(codes[i], axis) * perGroup)), (1 << bits) - 1);
+                int group =
+                        Math.min(Math.max(0, (int) (start + coordinate(codes[i], axis) * perGroup)), (1 << bits) - 1);
                 groups[i] = (byte) (groups[i] << bits | group);
                 differing |= groups[i] ^ groups[from];
             }

@@ -130,7 +130,7 @@ final class Forest {
                 places[block] = sketches.place(slots[i], ringPlaces[block - 1]);
             }
             places[0] = withEnds ? place(paths.point(slots[i], 0)) : places[1];
-            places[last] = withEnds ? place(paths.latest(slots[i])) : places[last - 1];
+            places[last] = withEnds ? place(paths.point(slots[i], horizon.window() - 1)) : places[last - 1];
             int kind = 0;
             long longest = scale.leapDm();
             for (int part = 1; part <= last; part++) {
@@ -141,7 +141,11 @@ final class Forest {
             }
             codes[i] = kind == 0
                     ? code(0, last, places[0], places[last])
-                    : code(kind, last, place(paths.point(slots[i], 0)), place(paths.latest(slots[i])));
+                    : code(
+                            kind,
+                            last,
+                            place(paths.point(slots[i], 0)),
+                            place(paths.point(slots[i], horizon.window() - 1)));
         }
     }
 

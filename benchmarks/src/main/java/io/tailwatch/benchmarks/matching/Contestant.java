@@ -81,7 +81,8 @@ final class Contestant {
                 late.deliver(engine);
                 engine.endLoad(meter);
             });
-            List<Asked> fallen = live.stream().filter(each -> !each.watch.stands()).toList();
+            List<Asked> fallen =
+                    live.stream().filter(each -> !each.watch.stands()).toList();
             fallen.forEach(each -> each.kind = Kind.ORDINARY);
             stood += live.size() - fallen.size();
             repeatNanos += search(fallen);
@@ -132,7 +133,9 @@ final class Contestant {
     List<Query> samples(int eachKind) {
         return Arrays.stream(Kind.values())
                 .flatMap(kind -> {
-                    List<Asked> all = byId.values().stream().filter(each -> each.kind == kind).toList();
+                    List<Asked> all = byId.values().stream()
+                            .filter(each -> each.kind == kind)
+                            .toList();
                     int count = Math.min(eachKind, all.size());
                     return IntStream.range(0, count).mapToObj(i -> all.get(i * all.size() / count).query);
                 })
@@ -140,7 +143,8 @@ final class Contestant {
     }
 
     boolean answered(Query query, long[] vehicles, long[] scoresDm) {
-        return Arrays.equals(result(query).vehicles(), vehicles) && Arrays.equals(result(query).scoresDm(), scoresDm);
+        return Arrays.equals(result(query).vehicles(), vehicles)
+                && Arrays.equals(result(query).scoresDm(), scoresDm);
     }
 
     /** How many of the latest results differ from the other's. */

@@ -64,7 +64,9 @@ public final class MatchingBenchmark implements Callable<Integer> {
     @Option(names = "--ticks")
     private int ticks = 51;
 
-    @Option(names = "--samples", description = "Results of each kind of rider in the last tick to check against the oracle.")
+    @Option(
+            names = "--samples",
+            description = "Results of each kind of rider in the last tick to check against the oracle.")
     private int samples = 1;
 
     @Option(names = "--threads")
@@ -89,7 +91,8 @@ public final class MatchingBenchmark implements Callable<Integer> {
         int lastTick = firstTick + ticks - 1;
         Demand demand = Demand.of(traffic, lastTick + 1, k);
         List<Contestant> runs = IntStream.range(0, designs.size())
-                .mapToObj(id -> new Contestant(id, engine(designs.get(id), roads, window), roads.plane(), window, threads))
+                .mapToObj(id ->
+                        new Contestant(id, engine(designs.get(id), roads, window), roads.plane(), window, threads))
                 .toList();
         long[] lookups = new long[runs.size()];
         CompletableFuture<PositionBatch> next = CompletableFuture.completedFuture(traffic.next(0));

@@ -26,10 +26,10 @@ import io.tailwatch.simulator.Scenario;
 import io.tailwatch.simulator.Traffic;
 import io.tailwatch.simulator.oracle.Oracle;
 import java.util.Comparator;
+import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -121,7 +121,9 @@ class BaselinesTest {
         ShardSet shards = new ShardSet(roads, window, TimedLoad.SHARDS);
         Oracle oracle = new Oracle(roads.graph(), window.size());
         Contestant contestant = new Contestant(0, engine, roads.plane(), window, 1);
-        List<Query> queries = IntStream.range(0, riders.length).mapToObj(id -> Query.of(id, riders[id], Query.DEFAULT_K)).toList();
+        List<Query> queries = IntStream.range(0, riders.length)
+                .mapToObj(id -> Query.of(id, riders[id], Query.DEFAULT_K))
+                .toList();
         int wrong = 0;
         for (int tick = 0; tick < 70; tick++) {
             PositionBatch batch = positions.apply(tick);

@@ -7,12 +7,13 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.SplittableRandom;
 
-/** Vehicles that drive at random in one district, as densely as in a city. Some park, and some miss a report. */
+/** Vehicles that drive at random in one district, as densely as in a city. Some park, miss a report or leap. */
 final class Wanderers {
     private static final int VEHICLES_PER_NODE = 4;
     private static final int TOP_SPEED_DM = 150;
     private static final int ONE_PARKED_IN = 16;
     private static final int ONE_SILENT_IN = 50;
+    private static final int ONE_LEAP_IN = 500;
 
     private final RoadGraph graph;
     private final SplittableRandom random = new SplittableRandom(1);
@@ -64,9 +65,14 @@ final class Wanderers {
             if (vehicle % ONE_PARKED_IN != 0) {
                 drive(vehicle, random.nextInt(TOP_SPEED_DM));
             }
+            int luck = random.nextInt(ONE_LEAP_IN * 2);
+            if (luck == 0) {
+                arcs[vehicle] = arcs[random.nextInt(arcs.length)];
+                drivenDm[vehicle] = 0;
+            }
             if (random.nextInt(ONE_SILENT_IN) != 0) {
                 vehicles[count] = vehicle;
-                points[count++] = point(vehicle);
+                points[count++] = luck == 1 ? Point.of(random.nextInt(graph.edgeCount()), 0) : point(vehicle);
             }
         }
         table.store(tick, vehicles, points, count, new byte[count]);
