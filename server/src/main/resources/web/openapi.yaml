@@ -90,7 +90,7 @@ paths:
     get:
       operationId: streamQuery
       summary: One event for each tick of a query, in order. The stream ends after its last tick.
-      security: [{}, token: [query]]
+      security: [{}, token: [query], queryToken: []]
       parameters:
         - $ref: '#/components/parameters/id'
         - $ref: '#/components/parameters/lastEventId'
@@ -104,6 +104,33 @@ paths:
             application/vnd.tailwatch.feed.v2: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed: {schema: {$ref: '#/components/schemas/Frames'}}
         '204': {description: The query has no tick left to send.}
+        default: {$ref: '#/components/responses/Error'}
+    options:
+      operationId: preflightStream
+      summary: Lets a page of the token's origin resume the stream.
+      security: [{}, token: [query], queryToken: []]
+      parameters: [$ref: '#/components/parameters/id']
+      responses:
+        '204': {description: It may.}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/queries/{id}/token:
+    post:
+      operationId: issueQueryToken
+      summary: A short-lived token for this one query, to give to its rider's phone.
+      security: [{}, token: [query]]
+      parameters:
+        - $ref: '#/components/parameters/id'
+        - {name: seconds, in: query, schema: {type: integer, minimum: 1, maximum: 14400, default: 900}}
+        - {name: origin, in: query, description: The site whose pages may use it., schema: {type: string}}
+      responses:
+        '200':
+          description: The token, and the Unix time at which it stops working.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [token, expires_ms]
+                properties: {token: {type: string}, expires_ms: {type: integer, format: int64}}
         default: {$ref: '#/components/responses/Error'}
   /v1/feeds/{feed}/results:
     get:
@@ -155,7 +182,7 @@ paths:
     get:
       operationId: getPath
       summary: A vehicle's saved positions in the window, oldest first.
-      security: [{}, token: [query]]
+      security: [{}, token: [vehicles], queryToken: []]
       parameters:
         - $ref: '#/components/parameters/id'
         - {name: coordinates, in: query, description: Adds lat and lon., schema: {type: boolean}}
@@ -279,6 +306,11 @@ paths:
 components:
   securitySchemes:
     token: {type: http, scheme: bearer}
+    queryToken:
+      type: apiKey
+      in: query
+      name: access_token
+      description: Reads one query's results and its latest matches' paths. It may also be sent as a bearer token.
   parameters:
     id: {name: id, in: path, required: true, schema: {$ref: '#/components/schemas/Whole'}}
     feed: {name: feed, in: path, required: true, schema: {type: string, minLength: 1, maxLength: 128}}

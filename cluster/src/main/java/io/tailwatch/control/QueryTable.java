@@ -241,14 +241,14 @@ final class QueryTable implements QuerySet.History {
         return next;
     }
 
-    /** Forgets at most so many. Those with the same last tick all go, so the next call takes up what is left of them. */
-    QueryTable forgettingEndedBefore(long tick, int most) {
+    /** Forgets at most so many, and the spare ones only if they ended before the second tick. Those with the same last tick all go, so the next call takes up what is left of them. */
+    QueryTable forgettingEndedBefore(long tick, long spareTick, int most) {
         QueryTable next = new QueryTable(this);
         for (int left = most; left > 0; left--) {
             StoredQuery oldest = next.byEnd.first();
             if (oldest == null
                     || (oldest.lastTick() != next.forgetting
-                            && (next.withAnEnd <= SPARE_ENDED || oldest.lastTick() >= tick))) {
+                            && oldest.lastTick() >= (next.withAnEnd <= SPARE_ENDED ? spareTick : tick))) {
                 next.forgetting = NO_TICK;
                 break;
             }

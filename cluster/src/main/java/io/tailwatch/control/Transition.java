@@ -24,6 +24,9 @@ final class Transition {
     /** Ended queries are kept while a resumed stream or a recomputed tick may need them. */
     private static final int ENDED_KEPT_TICKS = Schedule.KEPT_TICKS + 15;
 
+    /** On the wall clock, none is kept this much longer, however few there are: each names a rider. */
+    private static final int SPARE_KEPT_TICKS = 3600 - ENDED_KEPT_TICKS;
+
     /** More than one command can add, so that forgetting keeps up. */
     private static final int MOST_FORGOTTEN = Query.MAX_PER_REQUEST + 1;
 
@@ -239,7 +242,10 @@ final class Transition {
         long before = manual
                 ? layout.published() - ENDED_KEPT_TICKS
                 : recentlyFixed.size() > ENDED_KEPT_TICKS ? recentlyFixed.getFirst() : Long.MIN_VALUE;
-        queries = queries.forgettingEndedBefore(before, MOST_FORGOTTEN);
+        queries = queries.forgettingEndedBefore(
+                before,
+                before == Long.MIN_VALUE || manual ? Long.MIN_VALUE : before - SPARE_KEPT_TICKS,
+                MOST_FORGOTTEN);
         changes = changes.forgettingBefore(before, MOST_FORGOTTEN);
     }
 }

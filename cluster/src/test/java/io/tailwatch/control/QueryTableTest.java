@@ -126,6 +126,16 @@ class QueryTableTest {
     }
 
     @Test
+    void evenALoneRiderIsForgottenAnHourAfterItsQueryEnded() {
+        log.add(100, Query.of(7, 5, 10));
+        log.end(110, 7);
+        LongStream.rangeClosed(111, 3710).forEach(tick -> log.apply(new Command.Fix(tick)));
+        assertThat(log.state.queries().lives(7)).hasSize(1);
+        log.apply(new Command.Fix(3711));
+        assertThat(log.state.queries().lives(7)).isEmpty();
+    }
+
+    @Test
     void requestsMadeAtOnceCannotOverfillTheMemoryAndThoseThatStandCarryOn() {
         log.limit = new QueryLimit(100 * (QueryLimit.TABLE_BYTES + 50 + 10 * 1000), 50, 1000);
         Command one = log.adding(100, many(0, 60, 10, 110));

@@ -116,7 +116,8 @@ public final class Server implements AutoCloseable {
                 parts,
                 registry,
                 identity.keys(),
-                identity.tokens())));
+                identity.tokens(),
+                data.resolve("audit"))));
 
         parts.start();
         LOG.info("Server {} listens on {}", self.id(), identity.urlOf(self));

@@ -22,8 +22,10 @@ import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -54,7 +56,8 @@ public final class Gateway implements AutoCloseable {
             Admin admin,
             PrometheusMeterRegistry registry,
             @Nullable Keys keys,
-            @Nullable Tokens tokens) {}
+            @Nullable Tokens tokens,
+            Path auditFolder) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
 
@@ -65,8 +68,10 @@ public final class Gateway implements AutoCloseable {
     private static final int CHUNK_BYTES = 64 << 10;
 
     private final Vertx eventLoops;
+    private final AuditLog audit;
 
-    private Gateway(Vertx eventLoops) {
+    private Gateway(Vertx eventLoops, AuditLog audit) {
+        this.audit = audit;
         this.eventLoops = eventLoops;
     }
 
@@ -82,9 +87,9 @@ public final class Gateway implements AutoCloseable {
                 .setEventLoopPoolSize(loops)
                 .setPreferNativeTransport(true)
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
-        Gateway gateway = new Gateway(eventLoops);
+        Gateway gateway = new Gateway(eventLoops, new AuditLog(parts));
         LoadBoard loads = new LoadBoard(parts);
-        Routes routes = new Routes(parts, new Bodies(parts.platform()), loads);
+        Routes routes = new Routes(parts, new Bodies(parts.platform()), loads, gateway.audit);
         Supplier<Deployable> listener = () -> context -> listen(context, parts, routes, connections);
         try {
             eventLoops
@@ -111,6 +116,7 @@ public final class Gateway implements AutoCloseable {
     @Override
     public void close() {
         eventLoops.close().await();
+        audit.close().completeOnTimeout(null, 2, TimeUnit.SECONDS).join();
     }
 
     private static io.vertx.core.Future<?> listen(

@@ -100,9 +100,14 @@ final class QueryRoutes {
             return CompletableFuture.supplyAsync(() -> inTicks(parse.apply(json)), executor)
                     .thenCompose(queries -> queries.isEmpty()
                             ? CompletableFuture.completedFuture(List.<StandingQuery>of())
-                            : order.make(since -> book.add(queries, since)))
+                            : add(request, order, queries))
                     .thenApplyAsync(reply.andThen(Json::write), executor);
         });
+    }
+
+    private CompletableFuture<List<StandingQuery>> add(RoutingContext request, ChangeOrder order, List<Query> queries) {
+        AuditLog.concerns(request, queries);
+        return order.make(since -> book.add(queries, since));
     }
 
     /** Refuses a time in place of a tick, which would give a query that never starts or never ends. */

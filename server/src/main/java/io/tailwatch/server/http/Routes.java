@@ -5,29 +5,31 @@ import static io.tailwatch.server.http.Replies.json;
 import io.micrometer.core.instrument.Gauge;
 import io.tailwatch.server.http.Tokens.Right;
 import io.vertx.core.Context;
-import io.vertx.core.Handler;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
-import java.util.List;
 import java.util.Objects;
 
 /** The table of routes, with the right that each one needs. */
 final class Routes {
-    private static final String BEARER = "Bearer ";
-
     private final Gateway.Parts parts;
+    private final Access access;
+    private final AuditLog audit;
+    private final GrantedQuery granted;
     private final PositionRoutes positions;
     private final QueryRoutes queries;
     private final OperatorRoutes operator;
     private final MapRoutes map;
     private final Pages pages = new Pages();
 
-    Routes(Gateway.Parts parts, Bodies bodies, LoadBoard loads) {
+    Routes(Gateway.Parts parts, Bodies bodies, LoadBoard loads, AuditLog audit) {
         this.parts = parts;
+        this.audit = audit;
+        access = new Access(parts, audit);
         positions = new PositionRoutes(parts, bodies);
         queries = new QueryRoutes(parts, bodies);
+        granted = new GrantedQuery(parts, queries);
         operator = new OperatorRoutes(parts, bodies, loads);
         map = new MapRoutes(parts);
         Gauge.builder("tailwatch.request.bytes", bodies, Bodies::bytesInFlight)
@@ -36,30 +38,35 @@ final class Routes {
     }
 
     Router router(Context eventLoop, int maxStreams) {
-        StreamRoutes results = new StreamRoutes(parts, queries, maxStreams, eventLoop);
+        StreamRoutes results = new StreamRoutes(parts, queries, granted, maxStreams, eventLoop);
         Router router = Router.router(eventLoop.owner());
         if (parts.tokens() == null) {
             router.route().handler(new LocalOnly(parts.self().host())::check);
         }
-        router.post("/v1/positions").handler(with(Right.POSITIONS, json(positions::post)));
-        router.post("/v1/queries").handler(with(Right.QUERY, json(queries::post)));
-        router.get("/v1/queries/version").handler(with(Right.QUERY, json(_ -> queries.version())));
-        router.put("/v1/queries/:id").handler(with(Right.QUERY, json(queries::put)));
-        router.get("/v1/queries/:id").handler(with(Right.QUERY, json(queries::get)));
-        router.delete("/v1/queries/:id").handler(with(Right.QUERY, json(queries::delete)));
-        router.get("/v1/queries/:id/results").handler(with(Right.QUERY, results::ofQuery));
-        router.get("/v1/feeds/:feed/results").handler(with(Right.QUERY, results::ofFeed));
-        router.get("/v1/feeds/:feed/queries").handler(with(Right.QUERY, json(queries::ofFeed)));
-        router.delete("/v1/feeds/:feed/queries").handler(with(Right.QUERY, json(queries::deleteFeed)));
-        router.get("/v1/vehicles/:id/path").handler(with(Right.QUERY, json(positions::path)));
-        router.post("/v1/ticks/:tick/close").handler(with(Right.ADMIN, json(operator::closeTick)));
-        router.post("/v1/members").handler(with(Right.ADMIN, json(operator::addMember)));
-        router.delete("/v1/members/:id").handler(with(Right.ADMIN, json(operator::retireMember)));
-        router.get("/v1/map/bounds").handler(with(Right.QUERY, json(_ -> map.bounds())));
-        router.get("/v1/map/roads/:z/:x/:y").handler(with(Right.QUERY, json(map::roads)));
-        router.get("/v1/map/regions").handler(with(Right.QUERY, json(_ -> map.regions())));
-        router.get("/v1/status").handler(withAnyToken(json(_ -> operator.status())));
-        router.get("/metrics").handler(withAnyToken(operator::metrics));
+        router.post("/v1/positions").handler(access.with(Right.POSITIONS, json(positions::post)));
+        router.post("/v1/queries").handler(access.with(Right.QUERY, json(audit.of(queries::post))));
+        router.get("/v1/queries/version").handler(access.with(Right.QUERY, json(_ -> queries.version())));
+        router.put("/v1/queries/:id").handler(access.with(Right.QUERY, json(audit.of(queries::put))));
+        router.get("/v1/queries/:id").handler(access.with(Right.QUERY, json(audit.of(queries::get))));
+        router.delete("/v1/queries/:id").handler(access.with(Right.QUERY, json(audit.of(queries::delete))));
+        router.get("/v1/queries/:id/results")
+                .handler(access.withQueryTokenOr(Right.QUERY, audit.ofStream(results::ofQuery)));
+        router.options("/v1/queries/:id/results").handler(access.withQueryTokenOr(Right.QUERY, access::preflight));
+        router.post("/v1/queries/:id/token")
+                .handler(access.with(Right.QUERY, json(audit.of(request -> access.issue(request, queries)))));
+        router.get("/v1/feeds/:feed/results").handler(access.with(Right.QUERY, audit.ofStream(results::ofFeed)));
+        router.get("/v1/feeds/:feed/queries").handler(access.with(Right.QUERY, json(audit.of(queries::ofFeed))));
+        router.delete("/v1/feeds/:feed/queries").handler(access.with(Right.QUERY, json(audit.of(queries::deleteFeed))));
+        router.get("/v1/vehicles/:id/path")
+                .handler(access.withQueryTokenOr(Right.VEHICLES, json(audit.of(granted.ifListed(positions::path)))));
+        router.post("/v1/ticks/:tick/close").handler(access.with(Right.ADMIN, json(operator::closeTick)));
+        router.post("/v1/members").handler(access.with(Right.ADMIN, json(audit.of(operator::addMember))));
+        router.delete("/v1/members/:id").handler(access.with(Right.ADMIN, json(audit.of(operator::retireMember))));
+        router.get("/v1/map/bounds").handler(access.with(Right.QUERY, json(_ -> map.bounds())));
+        router.get("/v1/map/roads/:z/:x/:y").handler(access.with(Right.QUERY, json(map::roads)));
+        router.get("/v1/map/regions").handler(access.with(Right.QUERY, json(_ -> map.regions())));
+        router.get("/v1/status").handler(access.withAnyRight(json(_ -> operator.status())));
+        router.get("/metrics").handler(access.withAnyRight(operator::metrics));
         router.get("/healthz").method(HttpMethod.HEAD).handler(json(_ -> OperatorRoutes.health()));
         router.get("/readyz").method(HttpMethod.HEAD).handler(json(_ -> operator.readiness()));
         router.errorHandler(
@@ -88,35 +95,5 @@ final class Routes {
                 .counter("tailwatch.refused.requests", "status", Integer.toString(refusal.status()))
                 .increment();
         Replies.refuse(request.response(), refusal);
-    }
-
-    private Handler<RoutingContext> with(Right right, Handler<RoutingContext> handler) {
-        return guarded(List.of(right), handler);
-    }
-
-    private Handler<RoutingContext> withAnyToken(Handler<RoutingContext> handler) {
-        return guarded(List.of(), handler);
-    }
-
-    private Handler<RoutingContext> guarded(List<Right> needed, Handler<RoutingContext> handler) {
-        Tokens tokens = parts.tokens();
-        if (tokens == null) {
-            return handler;
-        }
-        return request -> {
-            String header = request.request().getHeader("Authorization");
-            if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
-                throw new Refusal(401, "this needs a token: send Authorization: Bearer TOKEN");
-            }
-            Tokens.Token token = tokens.find(header.substring(BEARER.length()).strip())
-                    .orElseThrow(() -> new Refusal(401, "the token is not one of this cluster's"));
-            if (!token.rights().containsAll(needed)) {
-                throw new Refusal(
-                        403,
-                        "this needs a token with the right '"
-                                + needed.getFirst().label() + "'");
-            }
-            handler.handle(request);
-        };
     }
 }

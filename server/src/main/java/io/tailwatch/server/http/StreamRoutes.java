@@ -22,24 +22,48 @@ final class StreamRoutes {
 
     private final Gateway.Parts parts;
     private final QueryRoutes queries;
+    private final GrantedQuery granted;
     private final int maxStreams;
     private final Context eventLoop;
 
-    StreamRoutes(Gateway.Parts parts, QueryRoutes queries, int maxStreams, Context eventLoop) {
+    StreamRoutes(Gateway.Parts parts, QueryRoutes queries, GrantedQuery granted, int maxStreams, Context eventLoop) {
         this.parts = parts;
         this.queries = queries;
+        this.granted = granted;
         this.maxStreams = maxStreams;
         this.eventLoop = eventLoop;
     }
 
     void ofQuery(RoutingContext request) {
         long id = QueryRoutes.id(request);
+        QueryTokens.Grant grant = Access.grantOf(request);
+        if (grant != null) {
+            ofGrant(request, id, grant);
+            return;
+        }
         OptionalLong from = fromTick(request.request());
         // Otherwise the query may have been added, or its id used again, a moment ago through another server.
         boolean certain = from.isPresent()
                 && from.getAsLong() <= parts.book().fixedThrough()
                 && parts.book().lives(id).stream().anyMatch(life -> life.covers(from.getAsLong()));
         open(request, Format.QUERY_EVENTS, !certain, () -> single(id, from, resumes(request.request())));
+    }
+
+    /** The stream lasts only as long as the token. */
+    private void ofGrant(RoutingContext request, long id, QueryTokens.Grant grant) {
+        if (!grant.query().equals(Long.toString(id))) {
+            throw new Refusal(403, "this token is for query " + grant.query());
+        }
+        long timer = request.vertx()
+                .setTimer(
+                        Math.max(1, grant.millisLeftAt(parts.liveness().nowMillis())),
+                        _ -> new ResponseSink(eventLoop, request.request()).abort());
+        request.addEndHandler(_ -> request.vertx().cancelTimer(timer));
+        Replies.whenDone(
+                request,
+                granted.subject(grant),
+                subject -> open(
+                        request, Format.QUERY_EVENTS, parts.config().schedule().manual(), () -> subject));
     }
 
     private Subject single(long id, OptionalLong from, boolean resumes) {

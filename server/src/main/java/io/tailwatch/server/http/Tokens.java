@@ -22,7 +22,11 @@ import java.util.Optional;
  * @param format the version of the file's format
  */
 public record Tokens(int format, List<Token> tokens) {
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 2;
+
+    /** All the rights that there were in format 1. */
+    private static final List<Right> FIRST_RIGHTS = List.of(Right.POSITIONS, Right.QUERY, Right.ADMIN);
+
     private static final int SECRET_BYTES = 32;
     private static final int MIN_SECRET_CHARS = 16;
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -31,7 +35,11 @@ public record Tokens(int format, List<Token> tokens) {
     public enum Right {
         POSITIONS,
         QUERY,
-        ADMIN;
+        ADMIN,
+        /** To read any vehicle's path. */
+        VEHICLES,
+        /** To read all saved positions. */
+        EXPORT;
 
         @JsonValue
         public String label() {
@@ -39,7 +47,7 @@ public record Tokens(int format, List<Token> tokens) {
         }
     }
 
-    /** A secret and what it allows. The name is for people only. */
+    /** A secret and what it allows. The name goes into the audit log. */
     public record Token(String name, String secret, List<Right> rights) {
         @Override
         public String toString() {
@@ -71,8 +79,8 @@ public record Tokens(int format, List<Token> tokens) {
         } catch (IOException e) {
             throw new BadInputException("cannot read tokens from " + file + ": " + e.getMessage(), e);
         }
-        if (read == null || read.format != FORMAT || read.tokens == null) {
-            throw new BadInputException(file + " is not a tokens file of format " + FORMAT);
+        if (read == null || read.format < 1 || read.format > FORMAT || read.tokens == null) {
+            throw new BadInputException(file + " is not a tokens file of format 1 to " + FORMAT);
         }
         for (Token token : read.tokens) {
             if (token.secret == null || token.secret.length() < MIN_SECRET_CHARS || token.rights == null) {
@@ -80,7 +88,17 @@ public record Tokens(int format, List<Token> tokens) {
                         .formatted(file, token.name, MIN_SECRET_CHARS));
             }
         }
-        return read;
+        return read.format == FORMAT
+                ? read
+                : new Tokens(
+                        FORMAT, read.tokens.stream().map(Tokens::fromFormat1).toList());
+    }
+
+    /** A token that could do everything still can. */
+    private static Token fromFormat1(Token token) {
+        return token.rights.containsAll(FIRST_RIGHTS)
+                ? new Token(token.name, token.secret, List.of(Right.values()))
+                : token;
     }
 
     /** The secret of the first token that has all of these rights. */

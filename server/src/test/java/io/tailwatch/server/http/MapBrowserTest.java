@@ -212,6 +212,36 @@ class MapBrowserTest {
     }
 
     @Test
+    void aPageOfAnotherSiteFollowsAQueryWithItsTokenAcrossAReconnect(@TempDir Path folder) {
+        Tokens tokens = Tokens.create(folder.resolve("tokens.json"));
+        api = new TestGateway(Schedule.MANUAL, TestGateway.TWO_ROADS, null, tokens, HttpClient.newBuilder());
+        api.cluster.book.addNow(List.of(Query.of(7, 5, 2)));
+        api.cluster.book.close(1).join();
+        try (TestGateway site = new TestGateway(Schedule.MANUAL)) {
+            String token = api.send(
+                            "POST",
+                            "/v1/queries/7/token?origin=" + site.uri(""),
+                            "",
+                            "Authorization",
+                            "Bearer " + tokens.secretFor(Tokens.Right.QUERY))
+                    .json()
+                    .get("token")
+                    .asText();
+            browser.get(site.uri("/healthz").toString());
+            browser.executeScript(
+                    "window.ticks = []; window.source = new EventSource(arguments[0]); source.onmessage = e => ticks.push(e.lastEventId)",
+                    api.uri("/v1/queries/7/results?from=0&access_token=" + token)
+                            .toString());
+            await("two ticks come", () -> "0,1".equals(browser.executeScript("return ticks.join()")));
+            api.cluster.majority = false;
+            await("the stream ends", () -> api.parts.streams().openCount() == 0);
+            api.cluster.majority = true;
+            api.cluster.book.close(2).join();
+            await("it resumes", () -> "0,1,2".equals(browser.executeScript("return ticks.join()")));
+        }
+    }
+
+    @Test
     void asksForATokenAndShowsTheCluster(@TempDir Path folder) {
         Tokens tokens = Tokens.create(folder.resolve("tokens.json"));
         api = new TestGateway(Schedule.WALL, TestGateway.TWO_ROADS, null, tokens, HttpClient.newBuilder());

@@ -84,10 +84,18 @@ class SecurityTest {
             TestGateway.Reply reply =
                     api.send(method, target, "", "Authorization", "bearer " + tokens.secretFor(right));
             if (needed.isEmpty() || needed.equals(right.label())) {
-                assertThat(reply.status()).as(target).isIn(200, 400);
+                assertThat(reply.status()).as(target).isIn(200, 204, 400);
             } else {
                 reply.assertRefused(403, needed);
             }
+        }
+        String forOneQuery = new QueryTokens(tokens, "test")
+                .issue(tokens.tokens().getLast(), new QueryTokens.Grant("7", "5", 0, 1000, null));
+        TestGateway.Reply reply = api.send(method, target, "", "Authorization", "Bearer " + forOneQuery);
+        if (security.at("/2").has("queryToken")) {
+            assertThat(reply.status()).as(target).isIn(204, 400);
+        } else {
+            reply.assertRefused(403, "a token for one query");
         }
     }
 
@@ -167,6 +175,16 @@ class SecurityTest {
 
         Files.writeString(file, "{\"format\":1,\"tokens\":[{\"name\":\"weak\",\"secret\":\"abc\",\"rights\":[]}]}");
         assertThatThrownBy(() -> Tokens.read(file)).hasMessageContaining("token 'weak' needs");
+    }
+
+    @Test
+    void inTheFirstReleasesFileOnlyTheTokenWithEveryRightGainsTheNewOnes() throws IOException {
+        Path file = Files.writeString(folder.resolve("tokens.json"), """
+                {"format":1,"tokens":[{"name":"query","secret":"0123456789abcdef","rights":["query"]},
+                {"name":"all","secret":"fedcba9876543210","rights":["positions","query","admin"]}]}""");
+        assertThat(Tokens.read(file).tokens())
+                .map(Tokens.Token::rights)
+                .containsExactly(List.of(Tokens.Right.QUERY), List.of(Tokens.Right.values()));
     }
 
     private static HttpClient.Builder trusting(Keys keys) throws Exception {

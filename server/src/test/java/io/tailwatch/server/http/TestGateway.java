@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.tailwatch.disk.DurableFiles;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.net.ClusterConfig;
@@ -27,6 +28,8 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -63,6 +66,7 @@ final class TestGateway implements AutoCloseable {
     final Gateway.Parts parts;
     final Vertx vertx = Vertx.vertx();
     final HttpClient client;
+    private final Path scratch = newFolder();
     private final Gateway gateway;
     private final Platform platform = new ThreadPlatform(2);
 
@@ -96,7 +100,8 @@ final class TestGateway implements AutoCloseable {
                 cluster,
                 registry,
                 keys,
-                tokens);
+                tokens,
+                scratch.resolve("audit"));
     }
 
     URI uri(String target) {
@@ -151,6 +156,19 @@ final class TestGateway implements AutoCloseable {
         gateway.close();
         vertx.close().await();
         platform.close();
+        try {
+            DurableFiles.deleteTree(scratch);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static Path newFolder() {
+        try {
+            return Files.createTempDirectory("gateway");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Below the ports that outgoing connections take, so that none takes it before the gateway does. */
