@@ -121,13 +121,19 @@ final class FenceFinder {
         statuses.put(local.self(), own.get());
         List<Integer> voters = Fence.newest(statuses.values()).voters();
         long waited = LocalServer.millis() - contentAt;
-        Optional<Fence> fence = Fence.from(local.self(), statuses, leeway);
+        // A voter whose server is up is most likely still opening its files.
+        boolean proofIsNear = waited < RECHECK_MILLIS * 5
+                && voters.stream()
+                        .anyMatch(voter ->
+                                !statuses.containsKey(voter) && local.liveness().isUp(voter));
+        Optional<Fence> fence = Fence.from(local.self(), statuses, proofIsNear ? Fence.Leeway.NONE : leeway);
         if (asked != null && fence.isPresent() && !keeper.gate().caughtUp(asked)) {
             adopt(asked, fence.get(), statuses);
         }
         boolean voter = voters.contains(local.self());
         if (fence.isEmpty()
                 && voter
+                && !proofIsNear
                 && waited > LEADERLESS_MILLIS
                 && !keeper.gate().hasFence()) {
             complain(voters, statuses);

@@ -169,6 +169,11 @@ public final class FailureDetector implements Liveness {
         Optional.ofNullable(byId.get(server)).ifPresent(peer -> peer.answered(awake));
     }
 
+    /** This server has no core to spare. Its first stall may then be a long one, so it asks for patience beforehand. */
+    public void saturated() {
+        expectStall(PATIENCE / 3);
+    }
+
     public void receive(int sender, byte[] note) {
         long now = nanos.getAsLong();
         Beat beat = Beat.read(note);
@@ -240,10 +245,15 @@ public final class FailureDetector implements Liveness {
     private void noteStall(long sinceLastStep) {
         awake += Math.min(sinceLastStep, 2 * STEP);
         if (sinceLastStep > SILENCE) {
+            LOG.warn("This server stood still for {} ms", sinceLastStep / MILLI);
             verdicts.stalled(awake);
         }
-        if (sinceLastStep >= stall || awake - stallAwake > MEMORY) {
-            stall = sinceLastStep;
+        expectStall(sinceLastStep);
+    }
+
+    private void expectStall(long length) {
+        if (length >= stall || awake - stallAwake > MEMORY) {
+            stall = length;
             stallAwake = awake;
         }
     }

@@ -1,5 +1,6 @@
 package io.tailwatch.net;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.tailwatch.model.BadInputException;
 import io.vertx.core.Context;
 import io.vertx.core.Promise;
@@ -8,6 +9,7 @@ import io.vertx.core.VertxOptions;
 import io.vertx.core.internal.VertxInternal;
 import io.vertx.core.net.NetClient;
 import io.vertx.core.net.NetServer;
+import java.lang.management.ManagementFactory;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.nio.file.Path;
@@ -26,6 +28,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One server's connections to the others. All of it runs on one event loop, the network thread. */
 public final class Network implements AutoCloseable {
+    private static final OperatingSystemMXBean SYSTEM =
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    private static final double SATURATED = 0.85;
+
     private final Vertx vertx;
     private final Context context;
     private final Member self;
@@ -39,6 +45,8 @@ public final class Network implements AutoCloseable {
     private final Peers peers = new TcpPeers();
     private final Deadlines deadlines = new Deadlines();
     private long stepTimer = -1;
+    private long cpuReadAt = System.nanoTime();
+    private long cpuNanos = SYSTEM.getProcessCpuTime();
     private volatile boolean closed;
 
     private Network(
@@ -161,8 +169,21 @@ public final class Network implements AutoCloseable {
     private void step() {
         links.follow(detector.members());
         links.keepOpen();
+        watchCores();
         detector.step();
         deadlines.check();
+    }
+
+    private void watchCores() {
+        long now = System.nanoTime();
+        if (now - cpuReadAt >= DetectorTimes.LEASE) {
+            long used = SYSTEM.getProcessCpuTime();
+            if (used - cpuNanos > SATURATED * Runtime.getRuntime().availableProcessors() * (now - cpuReadAt)) {
+                detector.saturated();
+            }
+            cpuNanos = used;
+            cpuReadAt = now;
+        }
     }
 
     private Link.Dialler dialler() {

@@ -34,7 +34,7 @@ final class PeerWatch {
     private long relayedAt;
     private boolean asking;
     private boolean doubted;
-    private boolean accused;
+    private long accusedAwake = Long.MAX_VALUE;
     private long askedAwake;
     private long heardAwake;
     private long echoedAwake;
@@ -96,7 +96,7 @@ final class PeerWatch {
         boolean before = asking;
         boolean overdue = now - inTouchAt(now) > LEASE - 2 * ASKING;
         asking = neighbour || accused || doubted || overdue || verdict != Verdict.UP;
-        this.accused = accused;
+        accusedAwake = accused ? Math.min(accusedAwake, awake) : Long.MAX_VALUE;
         if (asking && !before) {
             askedAwake = awake;
         }
@@ -125,7 +125,8 @@ final class PeerWatch {
 
     /** An accuser has already waited for all but the last of the allowed silence. */
     private long silence(long awake) {
-        return asking ? awake - Math.max(heardAwake, askedAwake - (accused ? report.allowedSilence() - ASKING : 0)) : 0;
+        long since = Math.min(askedAwake, accusedAwake - (report.allowedSilence() - ASKING));
+        return asking ? awake - Math.max(heardAwake, since) : 0;
     }
 
     private long deafness(long awake) {

@@ -3,6 +3,7 @@ package io.tailwatch.net;
 import static io.tailwatch.net.DetectorTimes.LEASE;
 import static io.tailwatch.net.DetectorTimes.MEMORY;
 import static io.tailwatch.net.DetectorTimes.PATIENCE;
+import static io.tailwatch.net.DetectorTimes.SILENCE;
 
 import io.tailwatch.net.Liveness.Verdict;
 import java.util.List;
@@ -65,7 +66,9 @@ final class Verdicts {
      * the rest would silence those too. One that nobody else misses is more likely behind a stalled link.
      */
     private boolean failedAlone(PeerWatch peer, List<PeerWatch> peers, long awake) {
+        boolean justWoke = !peer.isSilent(awake) && peer.report.allowedSilence() > SILENCE;
         return peer.wasUp
+                && !justWoke
                 && awake - troubleAwake >= MEMORY
                 && peers.stream()
                         .noneMatch(

@@ -57,11 +57,13 @@ class DiskTrustTest {
             if (harm == Harm.OLD_SNAPSHOT) {
                 Files.delete(old.resolve("ledger"));
                 Files.createLink(old.resolve("ledger"), disk.resolve("ledger"));
+                cluster.start(1);
+                cluster.awaitWhole(SHARD, 0, 1, 2);
                 cluster.mute(2);
             } else {
                 cluster.stop(2);
+                cluster.start(1);
             }
-            cluster.start(1);
             cluster.commit(SHARD, 500, 100);
             if (harm == Harm.OLD_SNAPSHOT) {
                 cluster.stop(2);

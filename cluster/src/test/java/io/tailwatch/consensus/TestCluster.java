@@ -79,7 +79,8 @@ final class TestCluster implements AutoCloseable {
 
     static void copyTree(Path from, Path to) throws IOException {
         try (Stream<Path> paths = Files.walk(from)) {
-            for (Path path : paths.toList()) {
+            for (Path path : paths.filter(path -> !path.toString().matches(".*\\.(tmp|draft)"))
+                    .toList()) {
                 Files.copy(path, to.resolve(from.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
             }
         }

@@ -106,6 +106,21 @@ class FailureDetectorTest {
     }
 
     @Test
+    void aSaturatedServerMayStallForASecondButIsStillFoundLost() {
+        cluster.all.get(1).saturated();
+        cluster.time.advance(Duration.ofSeconds(1));
+        cluster.pause(1, 700);
+        cluster.time.advance(Duration.ofSeconds(2));
+        assertThat(cluster.suspected).isEmpty();
+        cluster.pause(1, 1_300);
+        cluster.time.advance(Duration.ofSeconds(3));
+        assertThat(cluster.lost).isEmpty();
+        cluster.pause(1, 10_000);
+        assertThat(cluster.millisUntil(() -> cluster.othersSay(Verdict.LOST, 1)))
+                .isLessThan(1_700);
+    }
+
+    @Test
     void aMinorityLosesItsMajorityWithinALeaseWhicheverWayPacketsAreLost() {
         int few = (servers - 1) / 2;
         for (int way = 1; way <= 3; way++) {

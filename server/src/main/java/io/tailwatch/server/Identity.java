@@ -18,10 +18,6 @@ record Identity(
         Member self,
         @Nullable Keys keys,
         @Nullable Tokens tokens) {
-    static Identity read(Path configFile, int id) {
-        return read(new ServerOptions(configFile, id, configFile, configFile, 0));
-    }
-
     static Identity read(ServerOptions options) {
         Path configFile = options.configFile();
         int id = options.id();

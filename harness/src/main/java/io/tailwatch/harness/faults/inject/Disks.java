@@ -18,7 +18,7 @@ final class Disks {
 
     private Disks() {}
 
-    private static List<Path> below(Path folder) throws IOException {
+    static List<Path> below(Path folder) throws IOException {
         try (Stream<Path> paths = Files.walk(folder)) {
             return paths.skip(1).sorted().toList();
         }

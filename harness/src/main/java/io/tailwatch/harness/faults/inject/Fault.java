@@ -36,6 +36,8 @@ public record Fault(Kind kind, Target target) {
         LONG_OUTAGE,
         ROLLING_RESTART,
         FORGETFUL_MAJORITY,
+        ROLLED_BACK_MAJORITY,
+        ALL_DOWN_ONE_LATE,
         CUT_REPLICAS,
         EVEN_SPLIT,
         CUT_VOTERS,
@@ -44,7 +46,15 @@ public record Fault(Kind kind, Target target) {
 
         public boolean needsSandbox() {
             return switch (this) {
-                case FULL_DISK, ISOLATE, MUTE, DEAF, CUT_LINK, CUT_REPLICAS, EVEN_SPLIT, CUT_VOTERS -> true;
+                case FULL_DISK,
+                        ROLLED_BACK_MAJORITY,
+                        ISOLATE,
+                        MUTE,
+                        DEAF,
+                        CUT_LINK,
+                        CUT_REPLICAS,
+                        EVEN_SPLIT,
+                        CUT_VOTERS -> true;
                 default -> false;
             };
         }

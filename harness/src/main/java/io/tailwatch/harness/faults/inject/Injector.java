@@ -24,6 +24,7 @@ public final class Injector {
     private static final Duration OUTAGE = Duration.ofSeconds(150);
 
     private static final Duration PAUSE = Duration.ofSeconds(5);
+    private static final Duration SNAPSHOT_AGE = Duration.ofSeconds(2);
     private static final int CLOCK_OFF_SECONDS = 5;
 
     private final Testbed bed;
@@ -97,6 +98,8 @@ public final class Injector {
             case LONG_OUTAGE -> keepDown(roles.servers(), OUTAGE, roles);
             case ROLLING_RESTART -> restartInTurn(roles.serversFrom(server));
             case FORGETFUL_MAJORITY -> forgetWhileLeaderSleeps(roles.replicasWith(server));
+            case ROLLED_BACK_MAJORITY -> rollBackBesideLaggard(roles.replicasWith(server), roles);
+            case ALL_DOWN_ONE_LATE -> restartWithout(server, roles);
             case CUT_REPLICAS -> split(roles.replicasWith(server).subList(0, 2), roles);
             case EVEN_SPLIT -> split(roles.serversFrom(server).subList(0, half), roles);
             case CUT_VOTERS -> split(roles.voters().subList(0, roles.voters().size() / 2 + 1), roles);
@@ -167,6 +170,42 @@ public final class Injector {
         bed.resume(laggard);
         Thread.sleep(HOLD.plus(PAUSE));
         bed.resume(leader);
+    }
+
+    /** Leaves a shard's newest entries on its dead leader alone, and no trace of that on the other disks. */
+    private void rollBackBesideLaggard(List<Integer> replicas, Roles roles) throws IOException, InterruptedException {
+        int leader = replicas.get(0);
+        List<Integer> laggard = replicas.subList(1, 2);
+        int restored = replicas.get(2);
+        bed.sandbox().drop(hosts(laggard), hosts(roles.allBut(laggard)), true);
+        bed.pause(restored);
+        var snapshot = new VolumeSnapshot(bed.server(restored).data());
+        bed.resume(restored);
+        Thread.sleep(SNAPSHOT_AGE);
+        bed.kill(List.of(leader, restored));
+        snapshot.restore();
+        bed.start(restored);
+        bed.sandbox().heal();
+        Thread.sleep(HOLD.plus(PAUSE));
+        if (!operator.reports(restored, "nothing vouches")) {
+            history.accept(new Event.Trouble(
+                    System.currentTimeMillis(), "server " + restored + " does not say that its disk waits for proof"));
+        }
+        bed.start(leader);
+    }
+
+    /** The others must recover from a power cut by themselves. */
+    private void restartWithout(int late, Roles roles) throws IOException, InterruptedException {
+        bed.kill(roles.servers());
+        Thread.sleep(PAUSE);
+        for (int server : roles.allBut(List.of(late))) {
+            bed.start(server);
+        }
+        for (int server : roles.allBut(List.of(late))) {
+            operator.awaitReady(server);
+        }
+        Thread.sleep(PAUSE);
+        bed.start(late);
     }
 
     private void fillDisk(int server) throws IOException, InterruptedException {

@@ -80,6 +80,11 @@ public final class Operator {
                 && Roles.ids(Replies.json(status).path("map").path("servers")).contains(server);
     }
 
+    boolean reports(int server, String problem) throws InterruptedException {
+        Exchange status = wire.call(server, "GET", "/v1/status", TIMEOUT);
+        return status.isOk() && Replies.json(status).path("problems").toString().contains(problem);
+    }
+
     void awaitReady(int server) throws StuckException, InterruptedException {
         await("for server " + server + " to be ready", () -> unready(server));
     }
