@@ -9,6 +9,18 @@ info:
 security: [{}, token: []]
 paths:
   /v1/positions:
+    get:
+      operationId: exportPositions
+      summary: Exactly the saved positions of each tick, as it is sealed.
+      security: [{}, token: [export]]
+      parameters:
+        - {name: from, in: query, required: true, schema: {type: integer, format: int64, minimum: 0}}
+        - {name: until, in: query, description: The last tick., schema: {type: integer, format: int64, minimum: 0}}
+      responses:
+        '200':
+          description: Batches of positions.bin. Each tick ends with an empty one.
+          content: {application/octet-stream: {}}
+        default: {$ref: '#/components/responses/Error'}
     post:
       operationId: savePositions
       summary: Save up to 65,536 positions for one tick. Sending one again is safe.

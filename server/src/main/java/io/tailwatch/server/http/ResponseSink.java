@@ -44,7 +44,7 @@ final class ResponseSink implements Sink {
         }
         int length = Math.min(SLICE_BYTES, bytes.length - at);
         response.write(BufferInternal.buffer(Unpooled.wrappedBuffer(bytes, at, length)))
-                .onFailure(_ -> close())
+                .onFailure(_ -> breakOff(request))
                 .onSuccess(_ -> {
                     if (at + length == bytes.length) {
                         write.finished();
@@ -75,11 +75,11 @@ final class ResponseSink implements Sink {
 
     @Override
     public void abort() {
-        eventLoop.runOnContext(_ -> close());
+        eventLoop.runOnContext(_ -> breakOff(request));
     }
 
     /** An orderly close would wait for the unread bytes, for ever. */
-    private void close() {
+    static void breakOff(HttpServerRequest request) {
         var _ = ((ConnectionBase) request.connection()).channelHandlerContext().close();
     }
 }

@@ -18,6 +18,7 @@ final class Routes {
     private final AuditLog audit;
     private final GrantedQuery granted;
     private final PositionRoutes positions;
+private final ExportRoutes exports;
     private final QueryRoutes queries;
     private final OperatorRoutes operator;
     private final MapRoutes map;
@@ -28,6 +29,7 @@ final class Routes {
         this.audit = audit;
         access = new Access(parts, audit);
         positions = new PositionRoutes(parts, bodies);
+exports = new ExportRoutes(parts);
         queries = new QueryRoutes(parts, bodies);
         granted = new GrantedQuery(parts, queries);
         operator = new OperatorRoutes(parts, bodies, loads);
@@ -44,6 +46,7 @@ final class Routes {
             router.route().handler(new LocalOnly(parts.self().host())::check);
         }
         router.post("/v1/positions").handler(access.with(Right.POSITIONS, json(positions::post)));
+        router.get("/v1/positions").handler(access.with(Right.EXPORT, audit.ofStream(exports::get)));
         router.post("/v1/queries").handler(access.with(Right.QUERY, json(audit.of(queries::post))));
         router.get("/v1/queries/version").handler(access.with(Right.QUERY, json(_ -> queries.version())));
         router.put("/v1/queries/:id").handler(access.with(Right.QUERY, json(audit.of(queries::put))));

@@ -196,7 +196,14 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
 
     @Override
     public CompletableFuture<TickPositions> readTick(int shard, long tick) {
-        throw new UnsupportedOperationException();
+        return tick < book.fixedThrough() - Schedule.KEPT_TICKS
+                ? CompletableFuture.failedFuture(new ExpiredException("tick " + tick + " has left the log"))
+                : book.whenFixed(tick).thenApplyAsync(_ -> savedAt(tick));
+    }
+
+    private synchronized TickPositions savedAt(long tick) {
+        long[] vehicles = saved.keySet().stream().filter(id -> saved.get(id).containsKey(tick)).mapToLong(id -> id).toArray();
+        return new TickPositions(vehicles, LongStream.of(vehicles).map(id -> saved.get(id).get(tick)).toArray());
     }
 
     @Override

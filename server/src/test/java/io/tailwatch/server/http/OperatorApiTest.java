@@ -32,7 +32,7 @@ class OperatorApiTest {
     @Test
     void everyErrorIsJson() {
         api.get("/v2/nothing").assertRefused(404, "/v2/nothing");
-        api.get("/v1/positions").assertRefused(405, "GET /v1/positions");
+        api.send("DELETE", "/v1/positions", "").assertRefused(405, "DELETE /v1/positions");
         api.get("/" + "x".repeat(5000)).assertRefused(400, "malformed");
         api.send("POST", "/v1/ticks/3/close", "").assertRefused(400, "manual");
     }
