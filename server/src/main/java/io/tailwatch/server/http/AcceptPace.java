@@ -3,6 +3,7 @@ package io.tailwatch.server.http;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.util.concurrent.EventExecutor;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.net.impl.ConnectionBase;
@@ -17,6 +18,9 @@ import java.util.concurrent.atomic.AtomicInteger;
  * at once then wait in the kernel, and their handshakes never stand between an open connection and its next request.
  */
 final class AcceptPace extends ChannelInboundHandlerAdapter {
+    /** Their handshakes take the loops some tens of milliseconds. With fewer, a new sender waits long in the kernel. */
+    private static final int ACCEPTED_A_TURN = 128;
+
     private final List<EventExecutor> eventLoops = new ArrayList<>();
     private final AtomicBoolean installed = new AtomicBoolean();
 
@@ -25,6 +29,10 @@ final class AcceptPace extends ChannelInboundHandlerAdapter {
         if (!installed.getAndSet(true)) {
             Channel channel = ((ConnectionBase) connection).channel();
             channel.eventLoop().parent().forEach(eventLoops::add);
+            channel.parent()
+                    .config()
+                    .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
+                    .maxMessagesPerRead(ACCEPTED_A_TURN);
             channel.parent().pipeline().addFirst(this);
         }
     }

@@ -30,7 +30,8 @@ final class ExportRoutes {
 
     void get(RoutingContext request) {
         long from = Numbers.tick("from", request.request().getParam("from"));
-        long until = Numbers.whole("until", request.request().getParam("until", Long.toString(Numbers.MAX_TICK)), from, Numbers.MAX_TICK);
+        long until = Numbers.whole(
+                "until", request.request().getParam("until", Long.toString(Numbers.MAX_TICK)), from, Numbers.MAX_TICK);
         Refusal.requireMajority(parts.liveness());
         if (open.incrementAndGet() > MOST_AT_ONCE) {
             open.decrementAndGet();
@@ -42,7 +43,9 @@ final class ExportRoutes {
     /** Batches that a cluster would take, and after a tick's last an empty one, which says that the tick is whole. */
     private byte[] encode(long tick, TickPositions saved, boolean endsTick) {
         RoadGraph graph = parts.roads().graph();
-        int[] edgeIds = Arrays.stream(saved.points()).mapToInt(point -> graph.edgeId(Point.edge(point))).toArray();
+        int[] edgeIds = Arrays.stream(saved.points())
+                .mapToInt(point -> graph.edgeId(Point.edge(point)))
+                .toArray();
         int[] offsetsDm = Arrays.stream(saved.points()).mapToInt(Point::offset).toArray();
         PositionBatch all = new PositionBatch(tick, saved.vehicles(), edgeIds, offsetsDm);
         ByteWriter out = new ByteWriter(PositionBatchCodec.RECORD_BYTES * (all.size() + 2));
@@ -103,7 +106,9 @@ final class ExportRoutes {
             shard = (shard + 1) % parts.config().shards();
             boolean endsTick = shard == 0;
             tick += endsTick ? 1 : 0;
-            var _ = read.thenApplyAsync(saved -> encode(wanted, saved, endsTick), parts.platform().workers(Priority.CATCHING_UP))
+            var _ = read.thenApplyAsync(
+                            saved -> encode(wanted, saved, endsTick),
+                            parts.platform().workers(Priority.CATCHING_UP))
                     .whenComplete((bytes, failure) -> eventLoop.runOnContext(_ -> {
                         if (failure == null) {
                             write(bytes);
@@ -126,8 +131,8 @@ final class ExportRoutes {
         /** Once the head has gone, only a broken connection tells that the export is not whole. */
         private void fail(Throwable failure) {
             if (response.closed() || response.ended()) {
-return;
-}
+                return;
+            }
             if (response.headWritten()) {
                 ResponseSink.breakOff(request.request());
             } else {

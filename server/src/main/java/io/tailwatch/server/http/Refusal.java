@@ -43,13 +43,13 @@ final class Refusal extends RuntimeException {
 
     static void requireMajority(Liveness liveness) {
         if (!liveness.hasMajority()) {
-throw noMajority();
-}
-}
+            throw noMajority();
+        }
+    }
 
-static Refusal noMajority() {
-return new Refusal(503, "this server cannot reach a majority of the cluster; try another server");
-}
+    static Refusal noMajority() {
+        return new Refusal(503, "this server cannot reach a majority of the cluster; try another server");
+    }
 
     /** For a step that stores nothing of the request: whatever went wrong, the answer is "unavailable". */
     static <T> CompletableFuture<T> unavailableIfFails(CompletableFuture<T> step, String what) {
@@ -69,7 +69,7 @@ return new Refusal(503, "this server cannot reach a majority of the cluster; try
             case Refusal refusal -> refusal;
             case BadInputException _ -> new Refusal(400, message);
             case PositionLog.OverloadedException _ -> new Refusal(429, message);
-case PositionLog.ExpiredException _ -> new Refusal(404, message);
+            case PositionLog.ExpiredException _ -> new Refusal(404, message);
             case QueryBook.ChangeException change -> new Refusal(status(change.kind()), message);
             case TimeoutException _ -> new Refusal(504, "no answer came in time; repeat the request");
             default -> {

@@ -18,7 +18,7 @@ final class Routes {
     private final AuditLog audit;
     private final GrantedQuery granted;
     private final PositionRoutes positions;
-private final ExportRoutes exports;
+    private final ExportRoutes exports;
     private final QueryRoutes queries;
     private final OperatorRoutes operator;
     private final MapRoutes map;
@@ -29,7 +29,7 @@ private final ExportRoutes exports;
         this.audit = audit;
         access = new Access(parts, audit);
         positions = new PositionRoutes(parts, bodies);
-exports = new ExportRoutes(parts);
+        exports = new ExportRoutes(parts);
         queries = new QueryRoutes(parts, bodies);
         granted = new GrantedQuery(parts, queries);
         operator = new OperatorRoutes(parts, bodies, loads);

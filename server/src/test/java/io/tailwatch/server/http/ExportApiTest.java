@@ -26,7 +26,8 @@ class ExportApiTest {
 
     private static String next(InputStream in) throws IOException {
         PositionBatch batch = PositionBatchCodec.read(in).orElseThrow();
-        return batch.tick() + " " + Arrays.toString(batch.vehicles()) + Arrays.toString(batch.edgeIds()) + Arrays.toString(batch.offsetsDm());
+        return batch.tick() + " " + Arrays.toString(batch.vehicles()) + Arrays.toString(batch.edgeIds())
+                + Arrays.toString(batch.offsetsDm());
     }
 
     @Test
@@ -57,6 +58,7 @@ class ExportApiTest {
         api.cluster.majority = false;
         open.forEach(in -> assertThatThrownBy(in::readAllBytes).isInstanceOf(IOException.class));
         api.cluster.majority = true;
-        TestGateway.await("their places are free", () -> api.get("/v1/positions?from=1").status() == 404);
+        TestGateway.await(
+                "their places are free", () -> api.get("/v1/positions?from=1").status() == 404);
     }
 }

@@ -202,8 +202,13 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
     }
 
     private synchronized TickPositions savedAt(long tick) {
-        long[] vehicles = saved.keySet().stream().filter(id -> saved.get(id).containsKey(tick)).mapToLong(id -> id).toArray();
-        return new TickPositions(vehicles, LongStream.of(vehicles).map(id -> saved.get(id).get(tick)).toArray());
+        long[] vehicles = saved.keySet().stream()
+                .filter(id -> saved.get(id).containsKey(tick))
+                .mapToLong(id -> id)
+                .toArray();
+        return new TickPositions(
+                vehicles,
+                LongStream.of(vehicles).map(id -> saved.get(id).get(tick)).toArray());
     }
 
     @Override
