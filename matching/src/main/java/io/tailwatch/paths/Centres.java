@@ -1,5 +1,6 @@
 package io.tailwatch.paths;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -42,10 +43,16 @@ final class Centres {
         int[] keyBySlot = new int[ticks.slotLimit()];
         inBatches(slots.length, (from, count, buffer) -> {
             long[] places = new long[count];
+            long[] standing = new long[count];
             long[] xSums = new long[count];
             long[] ySums = new long[count];
+            int[] batch = Arrays.copyOfRange(slots, from, from + count);
+            Arrays.fill(standing, SILENT);
             for (int i = 0; i < periods; i++) {
-                readMeans(ticks, means[i], slots, from, firstKeyTick + (long) i * period, tick, places, buffer);
+                for (int n = 0; n < count; n++) {
+                    places[n] = batch[n] < means[i].length ? means[i][batch[n]] : SILENT;
+                }
+                placeSilent(ticks, batch, firstKeyTick + (long) i * period, tick, places, standing, buffer);
                 add(places, xSums, ySums);
             }
             for (int n = 0; n < count; n++) {
@@ -60,73 +67,68 @@ final class Centres {
                 * periodMeans.values().stream().mapToLong(means -> means.length).sum();
     }
 
-    /** A path stands still through a period without a report, so its place at the start is its mean. */
-    private void readMeans(
-            SealedTicks ticks,
-            long[] means,
-            int[] slots,
-            int from,
-            long firstTick,
-            long tick,
-            long[] places,
-            byte[] buffer) {
-        int silent = 0;
-        for (int n = 0; n < places.length; n++) {
-            places[n] = slots[from + n] < means.length ? means[slots[from + n]] : SILENT;
-            silent += (int) (places[n] >>> 63);
+    /**
+     * A path stands still through a period without a report, so its place at the start is its mean, and serves until it
+     * reports again.
+     *
+     * @param standing those places as of the period before, or {@link #SILENT} for a path that reported in it
+     */
+    private void placeSilent(
+            SealedTicks ticks, int[] slots, long firstTick, long tick, long[] places, long[] standing, byte[] buffer) {
+        IntArrayList stopped = new IntArrayList();
+        for (int n = 0; n < slots.length; n++) {
+            if (places[n] != SILENT) {
+                standing[n] = SILENT;
+            } else if (standing[n] == SILENT) {
+                stopped.add(n);
+            } else {
+                places[n] = standing[n];
+            }
         }
-        if (silent == 0) {
-            return;
-        }
-        int[] standing = new int[silent];
-        for (int n = 0, next = 0; next < silent; n++) {
-            standing[next] = slots[from + n];
-            next += (int) (places[n] >>> 63);
-        }
-        long[] points = new long[silent];
-        ticks.pointsAt(standing, 0, silent, firstTick, tick, points, buffer);
-        long[] located = new long[silent];
-        keys.plane().locate(points, silent, located);
-        for (int n = 0, next = 0; next < silent; n++) {
-            if (places[n] == SILENT) {
-                places[n] = located[next++];
+        int count = stopped.size();
+        if (count > 0) {
+            int[] stoppedSlots = new int[count];
+            Arrays.setAll(stoppedSlots, i -> slots[stopped.getInt(i)]);
+            long[] points = new long[count];
+            long[] located = new long[count];
+            ticks.pointsAt(stoppedSlots, 0, count, firstTick, tick, points, buffer);
+            keys.plane().locate(points, count, located);
+            for (int i = 0; i < count; i++) {
+                standing[stopped.getInt(i)] = located[i];
+                places[stopped.getInt(i)] = located[i];
             }
         }
     }
 
+    /** Goes through runs of consecutive slots, whose positions lie side by side. Those that are silent stay at point 0. */
     private long[] meansOf(SealedTicks ticks, long firstTick) {
         long lastTick = firstTick + period - 1;
-        int[] slots = SealedTicks.toArray(ticks.reporting(firstTick, lastTick));
-        long[] means = new long[slots.length == 0 ? 0 : slots[slots.length - 1] + 1];
-        Arrays.fill(means, SILENT);
-        inBatches(slots.length, (from, count, buffer) -> {
-            long[] points = new long[count];
-            long[] reported = new long[count];
+        BitSet reporting = ticks.reporting(firstTick, lastTick);
+        BitSet lateStarters = SealedTicks.without(reporting, ticks.reporting(firstTick, firstTick));
+        long[] means = new long[reporting.length()];
+        inBatches(means.length, (from, count, buffer) -> {
+            long[] points = new long[Math.ceilDiv(count, Long.SIZE) * Long.SIZE];
+            long[] places = new long[count];
             long[] xSums = new long[count];
             long[] ySums = new long[count];
-            long[] places = new long[count];
-            ticks.pointsAt(slots, from, count, firstTick, lastTick, points, buffer);
-            for (long tick = firstTick; tick <= lastTick; tick++) {
-                if (tick > firstTick) {
-                    ticks.column(tick).points(slots, from, count, reported, 0, buffer);
-                    carry(reported, points);
+            int[] late = SealedTicks.toArray(lateStarters.get(from, from + count));
+            if (late.length > 0) {
+                Arrays.setAll(late, i -> from + late[i]);
+                ticks.pointsAt(late, 0, late.length, firstTick, lastTick, places, buffer);
+                for (int i = 0; i < late.length; i++) {
+                    points[late[i] - from] = places[i];
                 }
+            }
+            for (long tick = firstTick; tick <= lastTick; tick++) {
+                ticks.column(tick).overwrite(from / Long.SIZE, points, buffer);
                 keys.plane().locate(points, count, places);
                 add(places, xSums, ySums);
             }
             for (int n = 0; n < count; n++) {
-                means[slots[from + n]] = PathKeys.mean(xSums[n], ySums[n], period);
+                means[from + n] = reporting.get(from + n) ? PathKeys.mean(xSums[n], ySums[n], period) : SILENT;
             }
         });
         return means;
-    }
-
-    private static void carry(long[] reported, long[] points) {
-        for (int n = 0; n < points.length; n++) {
-            // All ones for Point.NONE. Gaps come at random, so a branch would often be mispredicted.
-            long gap = reported[n] >> 63;
-            points[n] = (points[n] & gap) | (reported[n] & ~gap);
-        }
     }
 
     private static void add(long[] places, long[] xSums, long[] ySums) {
@@ -139,7 +141,7 @@ final class Centres {
     private void inBatches(int slots, Batch batch) {
         int perTask = 64 * SealedTicks.BATCH;
         workers.run(Math.ceilDiv(slots, perTask), task -> {
-            byte[] buffer = SealedTicks.bufferFor(Math.min(slots, SealedTicks.BATCH));
+            byte[] buffer = SealedTicks.bufferFor(Math.clamp(slots, Long.SIZE, SealedTicks.BATCH));
             for (int from = task * perTask; from < Math.min(slots, (task + 1) * perTask); from += SealedTicks.BATCH) {
                 batch.run(from, Math.min(SealedTicks.BATCH, slots - from), buffer);
             }

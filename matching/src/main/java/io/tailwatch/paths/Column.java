@@ -136,6 +136,35 @@ final class Column {
         }
     }
 
+    /**
+     * Overwrites the point of each slot that has one, among as many as {@code points} holds from {@code 64 * firstWord} on.
+     *
+     * @param buffer with room for eight bytes a slot, and eight more
+     */
+    void overwrite(int firstWord, long[] points, byte[] buffer) {
+        int endWord = firstWord + points.length / Long.SIZE;
+        int width = code.bytes();
+        int first = positionsBefore(firstWord);
+        long mask = code.mask();
+        MemorySegment.copy(
+                bytes,
+                JAVA_BYTE,
+                codesStart() + (long) first * width,
+                buffer,
+                0,
+                (positionsBefore(endWord) - first) * width);
+        for (int word = firstWord, at = 0; word < endWord; word++) {
+            int base = (word - firstWord) * Long.SIZE;
+            for (long present = word(word); present != 0; present &= present - 1, at += width) {
+                points[base + Long.numberOfTrailingZeros(present)] = code.decode((long) LONGS.get(buffer, at) & mask);
+            }
+        }
+    }
+
+    private int positionsBefore(int word) {
+        return bytes.get(INT, Math.min(word, words) * (long) ENTRY_BYTES + Long.BYTES);
+    }
+
     /** Writes the code of each of these slots, in any order. The column must be {@link #onHeap}. */
     void copyCodes(int[] slots, byte[] codes) {
         int start = codesStart();

@@ -53,11 +53,8 @@ public final class PositionTable {
     private final OpenTick.Spares spares = new OpenTick.Spares();
     private final TreeMap<Long, OpenTick> open = new TreeMap<>();
     private final TreeMap<Long, OpenTick> amendable = new TreeMap<>();
-    private final TreeMap<Long, Column> columns = new TreeMap<>();
+    private final Columns columns = new Columns();
     private final TreeMap<Long, Numbering> numberings = new TreeMap<>();
-
-    /** The slots in use by each span's columns, so that finding the unused ones reads few sets, and no column. */
-    private final TreeMap<Long, BitSet> slotsBySpan = new TreeMap<>();
 
     /** The tick after the sealed one as its first reader found it, so that all readers get the same. */
     private @Nullable Column draft;
@@ -65,10 +62,6 @@ public final class PositionTable {
     /** The first tick of each open {@link SealedTicks}. Columns and slots are not reused under a reader. */
     private final LongArrayList pinned = new LongArrayList();
 
-    /** Every region asks for the same ticks, so the list of their columns is made once. */
-    private Column[] lastRead = {};
-
-    private long lastReadFrom;
     private int[] batchSlots = {};
     private boolean closed;
 
@@ -77,8 +70,6 @@ public final class PositionTable {
     private volatile long retainedFrom;
     private volatile int vehicleCount;
     private volatile long slotBytes;
-    private final AtomicLong columnHeapBytes = new AtomicLong();
-    private final AtomicLong scratchBytes = new AtomicLong();
     private final AtomicLong otherBytes = new AtomicLong();
 
     /** A table that stays on the heap. */
@@ -95,26 +86,37 @@ public final class PositionTable {
      * Stores the first {@code count} positions, in order, and gives each an {@link Outcome} code. The first position
      * of a vehicle and tick wins, and repeating it is accepted until the tick expires. {@code Point.NONE} is invalid.
      */
-    public synchronized void store(long tick, long[] vehicles, long[] points, int count, byte[] outcomes) {
-        findSlots(vehicles, count);
-        if (tick > sealed && tick >= retainedFrom && !closed) {
-            for (int i = 0; i < count; i++) {
-                if (batchSlots[i] == VehicleSlots.ABSENT && (vehicles[i] | points[i]) >= 0) {
-                    batchSlots[i] = slots.findOrAdd(vehicles[i]);
+    public void store(long tick, long[] vehicles, long[] points, int count, byte[] outcomes) {
+        int[] found;
+        SealedTicks ticks;
+        synchronized (this) {
+            if (closed || tick < retainedFrom) {
+                byte gone = (closed ? Outcome.UNAVAILABLE : Outcome.EXPIRED).code();
+                for (int i = 0; i < count; i++) {
+                    outcomes[i] = (vehicles[i] | points[i]) < 0 ? Outcome.INVALID.code() : gone;
                 }
+                return;
             }
-            storeOpen(tick, points, count, outcomes);
-            return;
+            findSlots(vehicles, count);
+            if (tick > sealed) {
+                for (int i = 0; i < count; i++) {
+                    if (batchSlots[i] == VehicleSlots.ABSENT && (vehicles[i] | points[i]) >= 0) {
+                        batchSlots[i] = slots.findOrAdd(vehicles[i]);
+                    }
+                }
+                storeOpen(tick, points, count, outcomes);
+                return;
+            }
+            found = Arrays.copyOf(batchSlots, count);
+            ticks = pin(tick, tick);
         }
-        Column column = columns.getOrDefault(tick, Column.EMPTY);
-        for (int i = 0; i < count; i++) {
-            if (vehicles[i] < 0 || points[i] < 0) {
-                outcomes[i] = Outcome.INVALID.code();
-            } else if (closed || tick < retainedFrom) {
-                outcomes[i] = (closed ? Outcome.UNAVAILABLE : Outcome.EXPIRED).code();
-            } else {
-                long stored = batchSlots[i] == VehicleSlots.ABSENT ? Point.NONE : column.point(batchSlots[i]);
-                outcomes[i] = stored == Point.NONE ? Outcome.LATE.code() : repeat(stored, points[i]);
+        // Without the lock, since an old column may have to come from the disk.
+        try (ticks) {
+            Column column = ticks.column(tick);
+            for (int i = 0; i < count; i++) {
+                long stored = found[i] == VehicleSlots.ABSENT ? Point.NONE : column.point(found[i]);
+                byte valid = stored == Point.NONE ? Outcome.LATE.code() : repeat(stored, points[i]);
+                outcomes[i] = (vehicles[i] | points[i]) < 0 ? Outcome.INVALID.code() : valid;
             }
         }
     }
@@ -159,10 +161,7 @@ public final class PositionTable {
         Map<Long, OpenTick> closing = open.headMap(throughTick, true);
         closing.forEach((tick, positions) -> {
             boolean drafted = draft != null && tick == sealed + 1 && draft.size() == positions.size();
-            Column column = drafted ? Objects.requireNonNull(draft) : positions.pack();
-            columns.put(tick, column);
-            count(column, 1);
-            positions.addSlotsTo(slotsBySpan.computeIfAbsent(TickSpans.startOf(tick), _ -> new BitSet()));
+            columns.add(tick, drafted ? Objects.requireNonNull(draft) : positions.pack(), positions);
             positions.releasePoints();
         });
         amendable.putAll(closing);
@@ -181,7 +180,10 @@ public final class PositionTable {
             return;
         }
         for (var column : takeUnmoved()) {
-            replace(column.getKey(), column.getValue().movedTo(scratch));
+            Column moved = column.getValue().movedTo(scratch);
+            synchronized (this) {
+                columns.replace(column.getKey(), moved);
+            }
         }
     }
 
@@ -209,12 +211,12 @@ public final class PositionTable {
 
     /** Takes no lock. */
     public long heapBytes() {
-        return columnHeapBytes.get() + otherBytes.get() + slotBytes;
+        return columns.heapBytes() + otherBytes.get() + slotBytes;
     }
 
     /** Takes no lock. */
     public long scratchBytes() {
-        return scratchBytes.get();
+        return columns.scratchBytes();
     }
 
     /** The vehicles with positions, and for up to 16 ticks those whose last one has expired. Takes no lock. */
@@ -225,14 +227,14 @@ public final class PositionTable {
     /** How many positions a tick has so far. */
     public synchronized int positionCount(long tick) {
         OpenTick positions = open.get(tick);
-        return positions == null ? columns.getOrDefault(tick, Column.EMPTY).size() : positions.size();
+        return positions == null ? columns.of(tick).size() : positions.size();
     }
 
     /** What positions of these vehicles for this tick would be to the table. */
     public synchronized Novelty[] novelties(long tick, long[] vehicles) {
         findSlots(vehicles, vehicles.length);
         OpenTick positions = open.get(tick);
-        Column column = columns.getOrDefault(tick, Column.EMPTY);
+        Column column = columns.of(tick);
         Novelty[] novelties = new Novelty[vehicles.length];
         Arrays.setAll(novelties, i -> novelty(batchSlots[i], positions, column));
         return novelties;
@@ -251,11 +253,7 @@ public final class PositionTable {
         if (from < retainedFrom || from > sealed) {
             return from;
         }
-        return columns.tailMap(from).entrySet().stream()
-                .filter(column -> column.getValue().size() > 0)
-                .mapToLong(Map.Entry::getKey)
-                .findFirst()
-                .orElse(sealed + 1);
+        return Objects.requireNonNullElse(columns.from(from).ceilingKey(from), sealed + 1);
     }
 
     /** A vehicle's saved positions, sealed or not, from one tick through another, oldest first. */
@@ -265,7 +263,7 @@ public final class PositionTable {
         if (slot == VehicleSlots.ABSENT || first > throughTick) {
             return;
         }
-        columns.subMap(first, true, throughTick, true).forEach((tick, column) -> {
+        columns.from(first).headMap(throughTick, true).forEach((tick, column) -> {
             long point = column.point(slot);
             if (point != Point.NONE) {
                 consumer.accept(tick, point);
@@ -305,15 +303,9 @@ public final class PositionTable {
             throw new ExpiredException("reading tick " + last + " needs positions from tick " + Math.max(from, 0)
                     + ", but ticks before " + retainedFrom + " have expired");
         }
-        if (from != lastReadFrom || lastRead.length != last - from + 1) {
-            Column[] byTick = new Column[Math.toIntExact(last - from + 1)];
-            Arrays.fill(byTick, Column.EMPTY);
-            columns.subMap(from, true, last, true).forEach((tick, column) -> byTick[(int) (tick - from)] = column);
-            lastRead = byTick;
-            lastReadFrom = from;
-        }
+        Column[] run = columns.run(from, last);
         pinned.add(from);
-        return new SealedTicks(window, from, lastRead, slots.vehicles(), slots.limit(), () -> unpin(from));
+        return new SealedTicks(window, from, run, slots.vehicles(), slots.limit(), () -> unpin(from));
     }
 
     /** The same, but the last tick may be the one that {@link #canDraft}, and is then a draft. */
@@ -377,22 +369,9 @@ public final class PositionTable {
     }
 
     private synchronized List<Map.Entry<Long, Column>> takeUnmoved() {
-        var unmoved = columns.tailMap(offloadedThrough, false).entrySet().stream()
-                .map(Map.Entry::copyOf)
-                .toList();
+        var unmoved = columns.copyFrom(offloadedThrough + 1);
         offloadedThrough = sealed;
         return unmoved;
-    }
-
-    private synchronized void replace(long tick, Column moved) {
-        Column onHeap = columns.replace(tick, moved);
-        if (onHeap == null) {
-            moved.release();
-            return;
-        }
-        count(onHeap, -1);
-        count(moved, 1);
-        lastRead = new Column[0];
     }
 
     private synchronized void unpin(long tick) {
@@ -405,23 +384,11 @@ public final class PositionTable {
     /** Frees what has expired and has no reader. The rest waits for the next call. */
     private void reclaim() {
         long keepFrom = Math.min(retainedFrom, pinned.longStream().min().orElse(Long.MAX_VALUE));
-        Map<Long, Column> expired = columns.headMap(keepFrom);
-        for (Column column : expired.values()) {
-            count(column, -1);
-            column.release();
-        }
-        expired.clear();
-        if (lastReadFrom < keepFrom) {
-            lastRead = new Column[0];
-        }
-        Map<Long, BitSet> spans =
-                slotsBySpan.headMap(columns.isEmpty() ? Long.MAX_VALUE : TickSpans.startOf(columns.firstKey()));
         Map<Long, OpenTick> neverSealed = open.headMap(keepFrom);
-        if (!spans.isEmpty() || !neverSealed.isEmpty()) {
-            spans.clear();
+        if (columns.dropBefore(keepFrom) || !neverSealed.isEmpty()) {
             release(neverSealed);
             BitSet used = new BitSet(slots.limit());
-            slotsBySpan.values().forEach(used::or);
+            columns.addSlotsTo(used);
             open.values().forEach(positions -> positions.addSlotsTo(used));
             numberings.values().forEach(numbering -> numbering.addSlotsTo(used));
             slots.keepOnly(used);
@@ -435,9 +402,7 @@ public final class PositionTable {
     }
 
     private void measure() {
-        long bytes = numberings.values().stream().mapToLong(Numbering::bytes).sum()
-                + spares.bytes()
-                + (long) slotsBySpan.size() * slots.limit() / Byte.SIZE;
+        long bytes = numberings.values().stream().mapToLong(Numbering::bytes).sum() + spares.bytes();
         for (var ticks : List.of(open, amendable)) {
             for (OpenTick positions : ticks.values()) {
                 bytes += positions.bytes();
@@ -450,10 +415,5 @@ public final class PositionTable {
     private void measureSlots() {
         vehicleCount = slots.size();
         slotBytes = slots.bytes();
-    }
-
-    private void count(Column column, int sign) {
-        columnHeapBytes.addAndGet(sign * column.heapBytes());
-        scratchBytes.addAndGet(sign * column.scratchBytes());
     }
 }
