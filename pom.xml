@@ -17,6 +17,7 @@
     <module>client</module>
     <module>harness</module>
     <module>cli</module>
+    <module>simulation</module>
     <module>benchmarks</module>
   </modules>
 

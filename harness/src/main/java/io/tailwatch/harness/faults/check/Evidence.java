@@ -75,6 +75,19 @@ public final class Evidence implements Consumer<Event> {
         return others.stream().filter(kind::isInstance).map(kind::cast).toList();
     }
 
+    /** A tick whose queries could no longer change at that time. On the manual clock only its results show that. */
+    long surelyBegunBy(long ms) {
+        if (!schedule().manual()) {
+            return schedule().tickAt(ms - Findings.SLACK_MS);
+        }
+        return connections.values().stream()
+                .flatMap(connection -> connection.deliveries.stream())
+                .filter(delivery -> delivery.atMs() < ms)
+                .mapToLong(Delivery::id)
+                .max()
+                .orElse(-1);
+    }
+
     Event.Setup setup() {
         return (Event.Setup) others.getFirst();
     }

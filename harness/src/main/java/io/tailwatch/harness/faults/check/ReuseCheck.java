@@ -50,7 +50,7 @@ final class ReuseCheck {
             return;
         }
         // A change takes effect after the tick in which it is made. Any sooner, and an older one has done it.
-        long madeTick = evidence.schedule().tickAt(firstSentMs.getOrDefault(Change.of(change), 0L) - Findings.SLACK_MS);
+        long madeTick = evidence.surelyBegunBy(firstSentMs.getOrDefault(Change.of(change), 0L));
         JsonNode reply = Replies.json(exchange);
         long firstTick = reply.required("first_tick").asLong();
         if (!change.ends()) {

@@ -5,6 +5,7 @@ import io.tailwatch.harness.faults.check.Evidence.Delivery;
 import io.tailwatch.harness.faults.check.QueryCheck.Life;
 import io.tailwatch.harness.faults.history.Event;
 import io.tailwatch.harness.faults.history.Event.Exchange;
+import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.Status;
@@ -114,7 +115,7 @@ final class StreamCheck {
 
     private void checkTime(Connection connection, Delivery delivery) {
         long tick = delivery.id();
-        long deadlineMs = schedule.deadlineMillis(tick);
+        long deadlineMs = schedule.manual() ? FeedEvent.NO_DEADLINE : schedule.deadlineMillis(tick);
         if (delivery.event().tick() != tick
                 || delivery.event().deadlineMillis() != deadlineMs
                 || delivery.atMs() + Findings.SLACK_MS < schedule.closeMillis(tick)) {
@@ -126,7 +127,7 @@ final class StreamCheck {
                     delivery.atMs(),
                     delivery.event().deadlineMillis());
         }
-        long lateMs = delivery.atMs() - deadlineMs;
+        long lateMs = schedule.manual() ? 0 : delivery.atMs() - deadlineMs;
         if (lateMs <= Findings.SLACK_MS
                 || delivery.event().results().stream().allMatch(r -> r.status().isStale())) {
             return;

@@ -1,0 +1,79 @@
+package io.tailwatch.consensus;
+
+import io.tailwatch.net.ClusterConfig;
+import io.tailwatch.net.Liveness;
+import io.tailwatch.simulation.world.Jvm;
+import io.tailwatch.simulation.world.Wires;
+import io.tailwatch.simulation.world.World;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Stands in for Raft, in every group. It sends no messages, but does only what the wires and the servers would allow. */
+public final class SimulatedConsensus {
+    static final int HEARTBEAT_MILLIS = 50;
+
+    final World world;
+    final Wires wires;
+    final ClusterConfig config;
+    final List<SimulatedGroup> groups = new ArrayList<>();
+    final double checkpointMillis;
+    final double replaceAfterMillis;
+    final double steadyMillis;
+    private final Map<Integer, SimulatedGroups> servers = new HashMap<>();
+    private final Map<List<List<Integer>>, List<List<Integer>>> placements = new HashMap<>();
+
+    public SimulatedConsensus(World world, Wires wires, ClusterConfig config) {
+        this.world = world;
+        this.wires = wires;
+        this.config = config;
+        // Mostly shorter than a real cluster's, so that short runs get to them.
+        checkpointMillis = world.spread(1_000, 10_000);
+        replaceAfterMillis = world.spread(2_000, 25_000);
+        steadyMillis = world.spread(500, 5_000);
+        for (List<Integer> voters : TargetPlacement.founding(config)) {
+            groups.add(new SimulatedGroup(this, groups.size(), voters));
+        }
+        world.every(HEARTBEAT_MILLIS, () -> groups.forEach(SimulatedGroup::tend));
+    }
+
+    public HostedGroups join(Jvm jvm, Liveness liveness) {
+        SimulatedGroups server = new SimulatedGroups(this, jvm, liveness);
+        servers.put(jvm.host.id, server);
+        return server;
+    }
+
+    /** -1 while the group has no leader. */
+    public int leaderOf(int group) {
+        return groups.get(group).leader();
+    }
+
+    /** Empties a stopped server's disk, unless another's is still being refilled: that could lose what was saved. */
+    public boolean wipe(int server) {
+        boolean safe = groups.stream().allMatch(group -> group.survivesLossOf(server));
+        if (safe) {
+            groups.forEach(group -> group.wipe(server));
+        }
+        return safe;
+    }
+
+    /** The server's process, or null if it is not running. */
+    SimulatedGroups running(int server) {
+        SimulatedGroups found = servers.get(server);
+        return found != null && found.jvm.isAlive() ? found : null;
+    }
+
+    boolean areInTouch(int one, int other) {
+        return isAwake(one) && isAwake(other) && wires.joins(one, other);
+    }
+
+    List<List<Integer>> placement(List<Integer> up, List<Integer> down) {
+        return placements.computeIfAbsent(List.of(up, down), _ -> Placement.of(config.shards(), up, down));
+    }
+
+    private boolean isAwake(int server) {
+        SimulatedGroups found = servers.get(server);
+        return found != null && found.jvm.isAwake();
+    }
+}

@@ -1,0 +1,156 @@
+package io.tailwatch.consensus;
+
+import io.tailwatch.net.Liveness;
+import io.tailwatch.net.Member;
+import io.tailwatch.simulation.world.Jvm;
+import io.tailwatch.simulation.world.Lane;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+
+/** The groups as one process sees them. It learns of other leaders as a real one does, from their heartbeats. */
+final class SimulatedGroups implements HostedGroups {
+    final Jvm jvm;
+    final Liveness liveness;
+    final Lane thread;
+
+    /** The groups that it believes it leads. */
+    final Map<Integer, Reign> reigns = new TreeMap<>();
+
+    private final SimulatedConsensus consensus;
+    private final LeaderDirectory directory;
+    private final Map<Integer, Long> upMillis = new HashMap<>();
+    private IntFunction<Machine> newMachine;
+    private Set<Integer> retiring = Set.of();
+    private Set<Integer> avoided = Set.of();
+    private Set<Integer> warmingUp = Set.of();
+    private List<List<Integer>> placement;
+
+    SimulatedGroups(SimulatedConsensus consensus, Jvm jvm, Liveness liveness) {
+        this.consensus = consensus;
+        this.jvm = jvm;
+        this.liveness = liveness;
+        thread = jvm.newLoop("groups");
+        directory = new LeaderDirectory(consensus.config, liveness);
+        placement = TargetPlacement.founding(consensus.config);
+    }
+
+    @Override
+    public void start(IntFunction<Machine> newMachine) {
+        this.newMachine = newMachine;
+        consensus.groups.forEach(group -> group.reopen(this));
+        thread.every(Duration.ofMillis(SimulatedConsensus.HEARTBEAT_MILLIS), this::announce);
+        thread.every(Duration.ofMillis(500), this::place);
+        thread.every(
+                Duration.ofMillis((long) consensus.checkpointMillis),
+                () -> consensus.groups.forEach(group -> group.checkpoint(id())));
+    }
+
+    @Override
+    public CompletableFuture<byte[]> propose(int group, byte[] entry) {
+        return leads(group) && entry.length <= MAX_ENTRY_BYTES
+                ? reigns.get(group).propose(entry)
+                : CompletableFuture.failedFuture(new NotProposedException("server " + id() + " does not lead"));
+    }
+
+    @Override
+    public boolean leads(int group) {
+        Reign reign = reigns.get(group);
+        return reign != null && reign.isEstablished();
+    }
+
+    @Override
+    public OptionalInt leader(int group) {
+        Reign followed = consensus.groups.get(group).followedBy(id());
+        return followed != null && followed.term >= directory.term(group)
+                ? OptionalInt.of(followed.server.id())
+                : directory.leader(group);
+    }
+
+    @Override
+    public List<Integer> replicas(int group) {
+        return directory.replicas(group);
+    }
+
+    @Override
+    public List<String> problems() {
+        return List.of();
+    }
+
+    @Override
+    public void setRetiring(Set<Integer> servers) {
+        retiring = servers;
+    }
+
+    @Override
+    public void setAvoided(Set<Integer> servers) {
+        avoided = servers;
+    }
+
+    @Override
+    public void setWarmingUp(Set<Integer> servers) {
+        warmingUp = servers;
+    }
+
+    @Override
+    public boolean holdsReplicas(int server) {
+        return consensus.groups.stream().anyMatch(group -> directory.involves(group.number, server));
+    }
+
+    @Override
+    public boolean ready() {
+        return consensus.groups.stream().allMatch(group -> directory.isSound(group.number, id()));
+    }
+
+    int id() {
+        return jvm.host.id;
+    }
+
+    Machine newMachine(int group) {
+        return newMachine.apply(group);
+    }
+
+    boolean isWarmingUp(int server) {
+        return warmingUp.contains(server);
+    }
+
+    /** The servers that should hold the group, with its leader first. */
+    List<Integer> wanted(int group) {
+        return placement.get(group);
+    }
+
+    void announce() {
+        List<LeaderDirectory.Claim> claims = new ArrayList<>();
+        for (Reign reign : reigns.values()) {
+            if (reign.isEstablished()) {
+                claims.add(reign.claim);
+            }
+        }
+        directory.refresh(claims);
+    }
+
+    private void place() {
+        long now = jvm.world.millis();
+        List<Integer> up = new ArrayList<>();
+        List<Integer> down = new ArrayList<>();
+        for (Member member : liveness.members()) {
+            if (liveness.isUp(member.id()) || !liveness.hasMajority()) {
+                upMillis.put(member.id(), now);
+            }
+            boolean gone = now - upMillis.computeIfAbsent(member.id(), _ -> now) > consensus.replaceAfterMillis;
+            if (!retiring.contains(member.id())) {
+                (gone || avoided.contains(member.id()) ? down : up).add(member.id());
+            }
+        }
+        if (!up.isEmpty()) {
+            placement = consensus.placement(up, down);
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package io.tailwatch.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.simulation.cluster.Seams;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Runs seeds such as {@code -Dseeds=7,100-199} on all cores. {@code -Dtrace} prints all that happens. */
+class SeedsTest {
+    @Test
+    void noSeedBreaksAPromise() {
+        assertThat(sweep(System.getProperty("seeds", "0-199"))).isEmpty();
+    }
+
+    public static void main(String[] arguments) {
+        System.out.println(sweep(System.getProperty("seeds")).size() + " failed");
+    }
+
+    private static List<Long> sweep(String seeds) {
+        boolean traced = System.getProperty("trace") != null;
+        return Arrays.stream(parse(seeds))
+                .parallel()
+                .mapToObj(seed -> Simulation.run(Scenario.of(seed), Seams.PLAIN, traced ? System.out::println : null))
+                .filter(outcome -> !outcome.broken().isEmpty())
+                .peek(System.out::println)
+                .map(outcome -> outcome.scenario().seed())
+                .toList();
+    }
+
+    private static long[] parse(String seeds) {
+        return Arrays.stream(seeds.split(","))
+                .map(range -> range.split("-", 2))
+                .flatMapToLong(
+                        ends -> LongStream.rangeClosed(Long.parseLong(ends[0]), Long.parseLong(ends[ends.length - 1])))
+                .toArray();
+    }
+}

@@ -1,0 +1,154 @@
+package io.tailwatch.simulation.clients;
+
+import io.tailwatch.harness.faults.history.Event;
+import io.tailwatch.harness.faults.history.Event.Exchange;
+import io.tailwatch.model.wire.Json;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.net.Failures;
+import io.tailwatch.server.http.SimulatedGateway;
+import io.tailwatch.simulation.cluster.SimulatedCluster;
+import io.tailwatch.simulation.cluster.SimulatedServer;
+import io.tailwatch.simulation.world.World;
+import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** What the clients share. They have the true time and reach every server, as in the fault test. */
+public final class Crew {
+    /** What a request does on the server's event loop. An {@code Integer} as its value is a bare status. */
+    public interface Request extends Function<SimulatedServer.Running, CompletableFuture<?>> {}
+
+    /** Something that must end before the run does. */
+    public final class Job {
+        private final Object what;
+
+        private Job(Object what) {
+            this.what = what;
+        }
+
+        public void end() {
+            jobs.remove(this);
+        }
+    }
+
+    static final double TIMEOUT_MILLIS = 3000;
+
+    public final SimulatedCluster cluster;
+    public final World world;
+    final Schedule schedule;
+    final long firstTick;
+
+    /** Clients start nothing after this tick. */
+    long lastTick = Long.MAX_VALUE;
+
+    long streams;
+    private final Consumer<Event> history;
+    private final Set<Job> jobs = new LinkedHashSet<>();
+
+    public Crew(SimulatedCluster cluster, Consumer<Event> history) {
+        this.cluster = cluster;
+        this.history = history;
+        world = cluster.world;
+        schedule = cluster.config.schedule();
+        firstTick = tick() + 1;
+    }
+
+    /** On the manual clock too: a client closes each tick when the wall clock would, or as soon after as it can. */
+    public long tick() {
+        return schedule.tickAt(world.millis());
+    }
+
+    public void record(Event event) {
+        history.accept(event);
+    }
+
+    public Job begin(Object what) {
+        Job job = new Job(what);
+        jobs.add(job);
+        return job;
+    }
+
+    public List<Object> unfinished() {
+        return jobs.stream().map(job -> job.what).toList();
+    }
+
+    public int anyServer() {
+        return world.any(cluster.ids());
+    }
+
+    boolean isFinishing() {
+        return lastTick != Long.MAX_VALUE;
+    }
+
+    void during(long tick, double share, Runnable task) {
+        world.at((tick + share) * schedule.tickMillis(), task);
+    }
+
+    /** The request is carried out however late it is read, even if its client has given up by then. */
+    public void call(int server, double timeoutMillis, Request request, Consumer<Exchange> then) {
+        var call = new Call(server, then);
+        SimulatedServer target = cluster.server(server);
+        SimulatedServer.Running running = target == null ? null : target.running();
+        if (running == null) {
+            boolean silent = target != null && !target.host.powered;
+            world.after(silent ? timeoutMillis : 1, () -> call.end(Exchange.NOT_CONNECTED, ""));
+            return;
+        }
+        world.after(timeoutMillis, () -> call.end(Exchange.NO_REPLY, ""));
+        running.eventLoop().later(world.between(0.1, 2), () -> {
+            var _ = CompletableFuture.completedFuture(running)
+                    .thenCompose(request::apply)
+                    .whenCompleteAsync(call::answer, running.eventLoop());
+        });
+    }
+
+    /** Tries one server after another until the reply is one that a repeat would not change. */
+    public void insist(Request request, Consumer<Exchange> each, Consumer<Exchange> then) {
+        call(anyServer(), TIMEOUT_MILLIS, request, exchange -> {
+            each.accept(exchange);
+            if (settles(exchange)) {
+                then.accept(exchange);
+            } else {
+                world.after(world.between(20, 300), () -> insist(request, each, then));
+            }
+        });
+    }
+
+    static boolean settles(Exchange exchange) {
+        return exchange.isOk() || (exchange.status() / 100 == 4 && exchange.status() != 429);
+    }
+
+    private final class Call {
+        private final int server;
+        private final long sentMillis = world.millis();
+        private final Job job;
+        private Consumer<Exchange> then;
+
+        Call(int server, Consumer<Exchange> then) {
+            this.server = server;
+            this.then = then;
+            job = begin("a request");
+        }
+
+        void answer(Object value, Throwable failure) {
+            int status = failure != null ? SimulatedGateway.statusOf(failure) : value instanceof Integer bare ? bare : 200;
+            String body = failure != null
+                    ? String.valueOf(Failures.cause(failure).getMessage())
+                    : value == null ? "" : new String(Json.write(value), StandardCharsets.UTF_8);
+            world.after(world.between(0.1, 2), () -> end(status, body));
+        }
+
+        void end(int status, String body) {
+            Consumer<Exchange> waiting = then;
+            if (waiting != null) {
+                then = null;
+                job.end();
+                waiting.accept(new Exchange(server, sentMillis, world.millis(), status, body));
+            }
+        }
+    }
+}

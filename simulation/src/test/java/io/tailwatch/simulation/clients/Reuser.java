@@ -1,0 +1,101 @@
+package io.tailwatch.simulation.clients;
+
+import io.tailwatch.harness.faults.history.Event;
+import io.tailwatch.harness.faults.history.Event.Exchange;
+import io.tailwatch.harness.faults.history.Event.Topic;
+import io.tailwatch.model.Query;
+import io.tailwatch.simulation.world.World;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/** Uses one query id for one rider after another. It is hasty, so it leaves old copies of its changes behind. */
+final class Reuser {
+    private final Crew crew;
+    private final World world;
+    private final Askers askers;
+    private final Crew.Job job;
+    private Query query;
+    private int use;
+
+    Reuser(Crew crew, Askers askers, String feed) {
+        this.crew = crew;
+        this.askers = askers;
+        world = crew.world;
+        query = askers.query(askers.newId(), feed);
+        job = crew.begin("the reuse of query " + query.id());
+    }
+
+    void useAgain() {
+        if (crew.isFinishing()) {
+            job.end();
+            return;
+        }
+        // Two uses in a row may have one body, so that not even the body tells their changes apart.
+        query = world.chance(0.5) ? query : askers.query(query.id(), query.feed());
+        use++;
+        change(false, added -> world.after(world.spread(100, 4000), () -> change(true, this::resumeLater)));
+    }
+
+    /** Comes back to the query once its id has been taken over, and waits for more ticks than it has. */
+    private void resumeLater(Exchange ended) {
+        long first = ended.isOk() ? Askers.tickIn(ended, "first_tick") : 0;
+        long last = ended.isOk() ? Askers.tickIn(ended, "last_tick") : 0;
+        if (first < last) {
+            Topic topic = new Topic(query.feed(), query.id(), first);
+            long from = world.random().nextLong(first, last + 1);
+            crew.during(last + 2, 0, new Subscriber(crew, topic, Subscriber.Habit.RESTLESS, from)::start);
+        }
+        useAgain();
+    }
+
+    private void change(boolean ends, Consumer<Exchange> then) {
+        crew.insist(
+                server -> server.gateway().version(),
+                _ -> {},
+                version -> new Change(ends, OptionalLong.of(Long.parseLong(version.reply())), then).repeat(100));
+    }
+
+    private final class Change {
+        private final Query stated = query;
+        private final int number = use;
+        private final boolean ends;
+        private final OptionalLong version;
+        private final Consumer<Exchange> then;
+        private boolean settled;
+
+        Change(boolean ends, OptionalLong version, Consumer<Exchange> then) {
+            this.ends = ends;
+            this.version = version;
+            this.then = then;
+        }
+
+        void repeat(double waitMillis) {
+            if (!settled) {
+                send();
+                world.after(waitMillis, () -> repeat(Math.min(1000, 2 * waitMillis)));
+            }
+        }
+
+        private void send() {
+            crew.call(
+                    crew.anyServer(),
+                    Crew.TIMEOUT_MILLIS,
+                    server -> ends
+                            ? server.gateway().delete(stated.id(), version)
+                            : server.gateway().put(stated, version),
+                    this::replied);
+        }
+
+        private void replied(Exchange exchange) {
+            crew.record(new Event.Reused(stated, number, ends, false, exchange));
+            if (!settled && Crew.settles(exchange)) {
+                settled = true;
+                crew.record(new Event.Reused(stated, number, ends, true, exchange));
+                if (world.chance(0.5)) {
+                    world.after(world.between(0, 5000), this::send);
+                }
+                then.accept(exchange);
+            }
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package io.tailwatch.simulation.cluster;
+
+import io.tailwatch.consensus.SimulatedConsensus;
+import io.tailwatch.control.Layout;
+import io.tailwatch.net.ClusterConfig;
+import io.tailwatch.net.Member;
+import io.tailwatch.net.SimulatedPeers;
+import io.tailwatch.roads.city.CityGenerator;
+import io.tailwatch.roads.distance.RoadIndex;
+import io.tailwatch.roads.distance.RoadIndexes;
+import io.tailwatch.simulation.world.Wires;
+import io.tailwatch.simulation.world.World;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** The servers that have been added and not yet taken away, and what they share. */
+public final class SimulatedCluster {
+    public static final RoadIndex ROADS = RoadIndexes.build(CityGenerator.generate(100, 1));
+
+    public final World world;
+    public final ClusterConfig config;
+    public final Wires wires;
+    public final SimulatedConsensus consensus;
+    final Seams seams;
+    final Map<Integer, SimulatedPeers> processes = new TreeMap<>();
+    private final Map<Integer, SimulatedServer> servers = new TreeMap<>();
+    private List<Integer> ids = List.of();
+
+    public SimulatedCluster(World world, ClusterConfig config, Seams seams) {
+        this.world = world;
+        this.config = config;
+        this.seams = seams;
+        wires = new Wires(world);
+        consensus = new SimulatedConsensus(world, wires, config);
+        config.members().forEach(member -> add(member.id()));
+    }
+
+    public static Member member(int id) {
+        return new Member(id, "server-" + id, 0, 0);
+    }
+
+    public List<Integer> ids() {
+        return ids;
+    }
+
+    /** Null once it has been taken away. */
+    public SimulatedServer server(int id) {
+        return servers.get(id);
+    }
+
+    public List<SimulatedServer> servers() {
+        return List.copyOf(servers.values());
+    }
+
+    public void add(int id) {
+        SimulatedServer server = new SimulatedServer(this, id);
+        servers.put(id, server);
+        ids = List.copyOf(servers.keySet());
+        world.after(world.spread(1, 1000), server::start);
+    }
+
+    public void remove(int id) {
+        servers.remove(id).stop(false);
+        ids = List.copyOf(servers.keySet());
+    }
+
+    /** Empty once every server is ready, has a region, and knows exactly these members. */
+    public Optional<String> unsettled() {
+        return ids.stream()
+                .flatMap(id -> flaw(server(id).running()).map(flaw -> "server " + id + flaw).stream())
+                .findFirst();
+    }
+
+    private Optional<String> flaw(SimulatedServer.Running server) {
+        if (server == null || !server.core().ready()) {
+            return Optional.of(" is not ready");
+        }
+        Layout layout = server.core().control().view().layout();
+        List<Integer> members =
+                layout.membership().members().stream().map(Member::id).toList();
+        return members.equals(ids) && layout.withoutRegion().isEmpty()
+                ? Optional.empty()
+                : Optional.of(" has members %s, and no region on %s".formatted(members, layout.withoutRegion()));
+    }
+}

@@ -1,0 +1,91 @@
+package io.tailwatch.simulation.cluster;
+
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.tailwatch.consensus.HostedGroups;
+import io.tailwatch.control.QueryBook;
+import io.tailwatch.log.DiskWatch;
+import io.tailwatch.log.PositionLog;
+import io.tailwatch.log.ShardedLog;
+import io.tailwatch.net.Liveness;
+import io.tailwatch.net.MemberList;
+import io.tailwatch.net.Peers;
+import io.tailwatch.net.SimulatedPeers;
+import io.tailwatch.paths.Scratch;
+import io.tailwatch.server.Core;
+import io.tailwatch.server.http.SimulatedGateway;
+import io.tailwatch.server.results.ResultSpace;
+import io.tailwatch.simulation.world.Host;
+import io.tailwatch.simulation.world.Jvm;
+import io.tailwatch.simulation.world.Lane;
+
+/** One server through all its restarts. It assembles a real {@link Core}, as {@code Server} does, from fakes. */
+public final class SimulatedServer {
+    /** @param liveness the detector itself, whatever the seams put round it */
+    public record Running(Jvm jvm, Lane eventLoop, Liveness liveness, Core core, SimulatedGateway gateway) {}
+
+    private static final long DISK_BYTES = 100L << 30;
+
+    public final Host host;
+    private final SimulatedCluster cluster;
+    private MemberList memberFile;
+    private Running running;
+
+    SimulatedServer(SimulatedCluster cluster, int id) {
+        this.cluster = cluster;
+        host = new Host(cluster.world, id);
+        memberFile = new MemberList(0, cluster.config.members());
+    }
+
+    /** Null unless its process is alive. */
+    public Running running() {
+        return host.isRunning() ? running : null;
+    }
+
+    public void start() {
+        if (host.isRunning()) {
+            return;
+        }
+        Jvm jvm = host.launch();
+        Seams seams = cluster.seams;
+        var schedule = cluster.config.schedule();
+        var peers = new SimulatedPeers(
+                jvm, cluster.wires, cluster.processes, !schedule.manual(), memberFile, list -> memberFile = list);
+        Liveness liveness = seams.around(jvm, Liveness.class, peers.liveness());
+        Core core = new Core(
+                jvm,
+                seams.around(jvm, Peers.class, peers),
+                liveness,
+                seams.around(jvm, HostedGroups.class, cluster.consensus.join(jvm, peers.liveness())),
+                cluster.config,
+                SimulatedCluster.ROADS,
+                new ShardedLog.Storage(
+                        () -> new DiskWatch.Disk(host.diskFull ? 0 : DISK_BYTES, DISK_BYTES), _ -> Scratch.NONE),
+                ResultSpace.HEAP_ONLY,
+                new CompositeMeterRegistry());
+        Lane eventLoop = jvm.newLoop("http");
+        var gateway = new SimulatedGateway(
+                eventLoop,
+                schedule,
+                SimulatedCluster.ROADS.graph(),
+                liveness,
+                seams.around(jvm, PositionLog.class, core.log()),
+                seams.around(jvm, QueryBook.class, core.queries()),
+                core.streams());
+        running = new Running(jvm, eventLoop, peers.liveness(), core, gateway);
+        core.start();
+    }
+
+    /** Without power, its connections fall silent instead of breaking. */
+    public void stop(boolean losesPower) {
+        if (host.isRunning()) {
+            host.powered = !losesPower;
+            host.jvm().close();
+        }
+    }
+
+    public void wipeDiskIfSafe() {
+        if (!host.isRunning() && cluster.consensus.wipe(host.id)) {
+            memberFile = new MemberList(0, cluster.config.members());
+        }
+    }
+}

@@ -1,0 +1,26 @@
+package io.tailwatch.simulation.faults;
+
+/** What can go wrong. Any number may overlap. */
+public enum Fault {
+    CRASH,
+    /** The server's connections fall silent instead of breaking. */
+    POWER_CUT,
+    /** Of most of the servers, or all. */
+    BLACKOUT,
+    EMPTY_DISK,
+    FULL_DISK,
+    PAUSE,
+    /** Between any two sets of servers, both ways or one. */
+    PARTITION,
+    /** Between two servers, both ways or one. */
+    CUT_LINK,
+    DELAYS,
+    LOSSES,
+    WRONG_CLOCK,
+    SLOW_SERVER,
+    LAGGING_REPLICAS,
+    /** Matching takes far longer than a tick allows, on one server or on all. */
+    OVERLOAD,
+    ADD_SERVER,
+    RETIRE_SERVER
+}

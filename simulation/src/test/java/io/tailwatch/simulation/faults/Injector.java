@@ -1,0 +1,187 @@
+package io.tailwatch.simulation.faults;
+
+import io.tailwatch.simulation.clients.Crew;
+import io.tailwatch.simulation.cluster.SimulatedCluster;
+import io.tailwatch.simulation.cluster.SimulatedServer;
+import io.tailwatch.simulation.world.Host;
+import io.tailwatch.simulation.world.Jvm;
+import io.tailwatch.simulation.world.Wires;
+import io.tailwatch.simulation.world.World;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Starts faults, and ends each after a drawn time or when told to heal. */
+public final class Injector {
+    private final SimulatedCluster cluster;
+    private final World world;
+    private final Wires wires;
+    private final Operator operator;
+    private final Witness witness;
+    private final List<Runnable> cures = new ArrayList<>();
+
+    public Injector(Crew crew) {
+        cluster = crew.cluster;
+        world = cluster.world;
+        wires = cluster.wires;
+        operator = new Operator(crew);
+        witness = new Witness(crew);
+    }
+
+    public void inject(Fault fault, double millis) {
+        SimulatedServer target = target();
+        world.trace("FAULT %s at server %d for %.0f ms".formatted(fault, target.host.id, millis));
+        Runnable undo = begin(fault, target);
+        Runnable cure = () -> {
+            world.trace("CURED %s at server %d".formatted(fault, target.host.id));
+            undo.run();
+            witness.look();
+        };
+        cures.add(cure);
+        witness.look();
+        world.after(millis, () -> {
+            if (cures.remove(cure)) {
+                cure.run();
+            }
+        });
+    }
+
+    public void heal() {
+        cures.forEach(Runnable::run);
+        cures.clear();
+    }
+
+    /** Whether the servers that were being added or retired have been. */
+    public boolean isIdle() {
+        return operator.isIdle();
+    }
+
+    /** Half the time a leader, and then often the control group's. */
+    private SimulatedServer target() {
+        int group = world.chance(0.5) ? 0 : world.random().nextInt(cluster.config.shards() + 1);
+        SimulatedServer leader = cluster.server(cluster.consensus.leaderOf(group));
+        return leader != null && world.chance(0.5) ? leader : world.any(cluster.servers());
+    }
+
+    private Runnable begin(Fault fault, SimulatedServer target) {
+        Host host = target.host;
+        int servers = cluster.ids().size();
+        return switch (fault) {
+            case CRASH -> stop(List.of(target), false);
+            case POWER_CUT -> stop(List.of(target), true);
+            case BLACKOUT -> stop(withOthers(target, world.chance(0.5) ? servers : servers / 2 + 1), world.chance(0.5));
+            case EMPTY_DISK -> {
+                Runnable restart = stop(List.of(target), false);
+                target.wipeDiskIfSafe();
+                yield restart;
+            }
+            case FULL_DISK -> set(List.of(target), h -> h.diskFull = true, h -> h.diskFull = false);
+            case PAUSE -> pause(host);
+            case PARTITION -> {
+                List<Integer> side = ids(withOthers(target, world.chance(0.5) ? 1 : 1 + servers / 2 - draw(servers / 2)));
+                yield cut((from, to) -> side.contains(from) && !side.contains(to));
+            }
+            case CUT_LINK -> {
+                int other = withOthers(target, 2).getLast().host.id;
+                yield cut((from, to) -> from == host.id && to == other);
+            }
+            case DELAYS -> {
+                wires.delayedShare = world.spread(0.005, 0.3);
+                wires.longestDelayMillis = world.spread(10, 1000);
+                yield () -> wires.delayedShare = 0;
+            }
+            case LOSSES -> {
+                wires.lostShare = world.spread(0.001, 0.1);
+                yield () -> wires.lostShare = 0;
+            }
+            case WRONG_CLOCK -> {
+                // Only one clock may be wrong.
+                cluster.servers().forEach(server -> server.host.clockErrorMillis = 0);
+                double error = world.spread(300, 100_000) * (world.chance(0.5) ? 1 : -1);
+                yield set(List.of(target), h -> h.clockErrorMillis = error, h -> h.clockErrorMillis = 0);
+            }
+            case SLOW_SERVER ->
+                set(List.of(target), h -> h.slownessMillis = world.spread(2, 60), h -> h.slownessMillis = 0);
+            case LAGGING_REPLICAS ->
+                set(List.of(target), h -> h.applyLagMillis = world.spread(20, 2000), h -> h.applyLagMillis = 0);
+            case OVERLOAD -> {
+                double factor = world.spread(20, 400);
+                yield set(
+                        withOthers(target, world.chance(0.5) ? 1 : servers),
+                        h -> h.overload = factor,
+                        h -> h.overload = 1);
+            }
+            case ADD_SERVER -> {
+                operator.addServer();
+                yield () -> {};
+            }
+            case RETIRE_SERVER -> {
+                operator.retire(host.id);
+                yield () -> {};
+            }
+        };
+    }
+
+    private Runnable stop(List<SimulatedServer> servers, boolean losesPower) {
+        List<SimulatedServer> stopped =
+                servers.stream().filter(server -> server.host.isRunning()).toList();
+        stopped.forEach(server -> server.stop(losesPower));
+        return () -> stopped.forEach(server -> world.after(world.spread(1, 1000), () -> {
+            if (cluster.ids().contains(server.host.id)) {
+                server.start();
+                witness.look();
+            }
+        }));
+    }
+
+    private Runnable pause(Host host) {
+        if (!host.isAwake()) {
+            return () -> {};
+        }
+        Jvm jvm = host.jvm();
+        jvm.pause();
+        Runnable record = witness.paused(host.id);
+        return () -> {
+            jvm.resume();
+            record.run();
+        };
+    }
+
+    /** That way, the other way, or both. */
+    private Runnable cut(Wires.Cut outwards) {
+        Wires.Cut inwards = (from, to) -> outwards.blocks(to, from);
+        Wires.Cut both = (from, to) -> outwards.blocks(from, to) || inwards.blocks(from, to);
+        Wires.Cut cut = world.any(List.of(outwards, inwards, both, both));
+        if (world.isTraced()) {
+            world.trace(cluster.ids().stream()
+                    .flatMap(from -> cluster.ids().stream()
+                            .filter(to -> !to.equals(from) && cut.blocks(from, to))
+                            .map(to -> from + ">" + to))
+                    .toList());
+        }
+        wires.cut(cut);
+        return () -> wires.mend(cut);
+    }
+
+    private static Runnable set(List<SimulatedServer> servers, Consumer<Host> harm, Consumer<Host> cure) {
+        servers.forEach(server -> harm.accept(server.host));
+        return () -> servers.forEach(server -> cure.accept(server.host));
+    }
+
+    private List<SimulatedServer> withOthers(SimulatedServer first, int count) {
+        List<SimulatedServer> all = new ArrayList<>(cluster.servers());
+        all.remove(first);
+        Collections.shuffle(all, world.random());
+        all.addFirst(first);
+        return all.subList(0, count);
+    }
+
+    private int draw(int bound) {
+        return world.random().nextInt(bound + 1);
+    }
+
+    private static List<Integer> ids(List<SimulatedServer> servers) {
+        return servers.stream().map(server -> server.host.id).toList();
+    }
+}

@@ -1,0 +1,73 @@
+package io.tailwatch.simulation.faults;
+
+import io.tailwatch.harness.faults.history.Event;
+import io.tailwatch.net.Member;
+import io.tailwatch.simulation.clients.Crew;
+import io.tailwatch.simulation.cluster.SimulatedCluster;
+import io.tailwatch.simulation.cluster.SimulatedServer;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Tells the checker what no client can see: when a server was paused, and when it truly had no majority. */
+final class Witness {
+    /** @param reached every server that it could reach at any time since */
+    private record CutOff(long fromMillis, BitSet reached) {}
+
+    private final Crew crew;
+    private final SimulatedCluster cluster;
+    private final Map<Integer, CutOff> cutOff = new TreeMap<>();
+    private long lookedMillis;
+
+    Witness(Crew crew) {
+        this.crew = crew;
+        cluster = crew.cluster;
+        // Lists of members change without a fault.
+        crew.world.every(100, this::look);
+    }
+
+    /** Returns what to run when the pause ends. */
+    Runnable paused(int server) {
+        long from = crew.world.millis();
+        return () -> crew.record(new Event.Paused(server, from, crew.world.millis()));
+    }
+
+    /** Round trips take time, so servers that are reached one after another may add up to a majority. */
+    void look() {
+        long now = crew.world.millis();
+        for (int id : cluster.ids()) {
+            SimulatedServer server = cluster.server(id);
+            List<Member> members =
+                    server.host.isAwake() ? server.running().liveness().members() : List.of();
+            BitSet reached = reachedBy(id, members);
+            CutOff period = cutOff.get(id);
+            if (period != null) {
+                period.reached.or(reached);
+                if (!isMinority(period.reached, members)) {
+                    cutOff.remove(id);
+                    crew.record(new Event.Minority(id, period.fromMillis, lookedMillis));
+                }
+            }
+            if (isMinority(reached, members)) {
+                cutOff.putIfAbsent(id, new CutOff(now, reached));
+            }
+        }
+        lookedMillis = now;
+    }
+
+    private BitSet reachedBy(int id, List<Member> members) {
+        BitSet reached = new BitSet();
+        for (int i = 0; i < members.size() && isMinority(reached, members); i++) {
+            SimulatedServer other = cluster.server(members.get(i).id());
+            if (other != null && other.host.isAwake() && cluster.wires.joins(id, other.host.id)) {
+                reached.set(other.host.id);
+            }
+        }
+        return reached;
+    }
+
+    private static boolean isMinority(BitSet reached, List<Member> members) {
+        return !members.isEmpty() && reached.cardinality() <= members.size() / 2;
+    }
+}

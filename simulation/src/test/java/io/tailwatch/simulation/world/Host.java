@@ -1,0 +1,52 @@
+package io.tailwatch.simulation.world;
+
+/** A machine, which outlasts its server's processes, and whatever is wrong with it just now. */
+public final class Host {
+    public final World world;
+    public final int id;
+    final int cores;
+
+    /** How far its wall clock is out when it counts as right. */
+    final double skewMillis;
+
+    public boolean powered = true;
+    public boolean diskFull;
+    public double clockErrorMillis;
+
+    /** The longest that any thread may wait for a core. */
+    public double slownessMillis;
+
+    /** The longest that a replica may take to apply what it knows to be committed. */
+    public double applyLagMillis;
+
+    /** How many times as long as usual matching takes. */
+    public double overload = 1;
+
+    private Jvm jvm;
+
+    public Host(World world, int id) {
+        this.world = world;
+        this.id = id;
+        cores = world.random().nextInt(1, 5);
+        skewMillis = world.between(-40, 40);
+    }
+
+    public Jvm launch() {
+        powered = true;
+        jvm = new Jvm(this);
+        return jvm;
+    }
+
+    /** The newest process, which may have ended; null before the first. */
+    public Jvm jvm() {
+        return jvm;
+    }
+
+    public boolean isRunning() {
+        return jvm != null && jvm.isAlive();
+    }
+
+    public boolean isAwake() {
+        return jvm != null && jvm.isAwake();
+    }
+}

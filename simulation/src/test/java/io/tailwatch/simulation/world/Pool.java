@@ -1,0 +1,50 @@
+package io.tailwatch.simulation.world;
+
+import io.tailwatch.runtime.Priority;
+import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
+
+/** The workers of one priority. A task holds one for a drawn time, and has its effect at the end of it. */
+final class Pool implements Executor {
+    final Priority priority;
+    int running;
+    long cpuNanos;
+    private final Jvm jvm;
+    private final Lane ends;
+    private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
+
+    Pool(Jvm jvm, Priority priority) {
+        this.jvm = jvm;
+        this.priority = priority;
+        ends = jvm.newLoop(priority.name());
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        waiting.add(task);
+        startWaiting();
+    }
+
+    private void startWaiting() {
+        while (running < jvm.width(priority) && !waiting.isEmpty()) {
+            Runnable task = waiting.remove();
+            double millis = cpuMillis();
+            running++;
+            // More urgent work takes most of a core that it shares.
+            ends.later(millis * (1 + 2.0 * jvm.busyAbove(priority) / jvm.host.cores), () -> {
+                cpuNanos += (long) (millis * 1e6);
+                task.run();
+                running--;
+                startWaiting();
+            });
+        }
+    }
+
+    private double cpuMillis() {
+        return switch (priority) {
+            case SAVING, LIVE -> jvm.world.between(0.02, 0.5);
+            case MATCHING, CATCHING_UP -> jvm.world.between(0.1, 2) * jvm.host.overload;
+            case PLANNING -> jvm.world.between(1, 50) * jvm.host.overload;
+        };
+    }
+}
