@@ -16,7 +16,6 @@ import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.Priority;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 
 /** The control group from any server: takes commands to its leader, and serves as a voter where this server is one. */
 public final class Control implements AutoCloseable {
@@ -31,7 +30,6 @@ public final class Control implements AutoCloseable {
     private final ControlNews news;
     private final Batcher<byte[], byte[]> entries;
     private final AtomicInteger pending = new AtomicInteger();
-    private volatile @Nullable ControlMachine machine;
 
     public Control(Platform platform, ClusterConfig config, Peers peers, Liveness liveness, Groups groups) {
         founding = ControlState.founding(config);
@@ -63,15 +61,13 @@ public final class Control implements AutoCloseable {
     }
 
     public Machine newMachine() {
-        ControlMachine fresh = new ControlMachine(
+        return new ControlMachine(
                 founding,
                 here.platform().workers(Priority.CATCHING_UP),
                 (commands, state) -> here.loop().execute(() -> {
                     view.offer(state);
                     news.add(commands, state);
                 }));
-        machine = fresh;
-        return fresh;
     }
 
     /** Completes once the command has taken effect and this server's view shows it. Fails with a {@link ChangeException}. */
@@ -94,17 +90,8 @@ public final class Control implements AutoCloseable {
 
     /** For clients' changes, of which only so many may wait. The cluster's own commands are never refused for them. */
     CompletableFuture<CommandReply> commit(Command command) {
-        return limited(Json.write(command));
-    }
-
-    /** Costs no entry. A deposed leader may give an old one, which can only make a change try again. */
-    CompletableFuture<Long> leadersVersion() {
-        return limited(Proposal.VERSION_REQUEST).thenApply(CommandReply::version);
-    }
-
-    private CompletableFuture<CommandReply> limited(byte[] command) {
         CompletableFuture<CommandReply> outcome = pending.incrementAndGet() <= MAX_PENDING
-                ? propose(command)
+                ? propose(Json.write(command))
                 : CompletableFuture.failedFuture(
                         new ChangeException(ChangeException.Kind.TOO_MANY, "too many query changes are waiting"));
         return outcome.whenComplete((_, _) -> pending.decrementAndGet());
@@ -117,15 +104,8 @@ public final class Control implements AutoCloseable {
     }
 
     private CompletableFuture<byte[]> lead(byte[] command) {
-        ControlMachine replica = machine;
-        if (replica == null || !here.liveness().hasMajority()) {
+        if (!here.liveness().hasMajority()) {
             return CompletableFuture.completedFuture(NOT_PROPOSED);
-        }
-        if (command.length == 0) {
-            return CompletableFuture.completedFuture(
-                    here.groups().leads(Groups.CONTROL)
-                            ? Json.write(CommandReply.done(replica.version()))
-                            : NOT_PROPOSED);
         }
         return entries.add(command)
                 .exceptionallyCompose(failure -> Failures.cause(failure) instanceof Groups.NotProposedException

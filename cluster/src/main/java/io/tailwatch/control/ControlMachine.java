@@ -23,7 +23,7 @@ final class ControlMachine implements Machine {
     private final ControlState founding;
     private final Executor encoder;
     private final Listener listener;
-    private volatile ControlState state;
+    private ControlState state;
     private long appliedIndex = -1;
     private long bytesLogged;
     private int checkpointBytes;
@@ -34,11 +34,6 @@ final class ControlMachine implements Machine {
         state = founding;
         this.encoder = encoder;
         this.listener = listener;
-    }
-
-    /** From any thread. */
-    long version() {
-        return state.version();
     }
 
     @Override

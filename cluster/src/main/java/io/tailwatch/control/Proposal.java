@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class Proposal {
-    /** Is not put in the log. The leader answers it with its version. */
-    static final byte[] VERSION_REQUEST = {};
-
     private sealed interface Stage {}
 
     private record Seeking() implements Stage {}
@@ -88,15 +85,13 @@ final class Proposal {
     private void answered(byte[] answer, @Nullable Throwable failure) {
         stage = new Seeking();
         if (failure != null) {
-            mayHaveCommitted |= command.length > 0 && !(Failures.cause(failure) instanceof NotSentException);
+            mayHaveCommitted |= !(Failures.cause(failure) instanceof NotSentException);
             return;
         }
         CommandReply reply = Json.read(answer, CommandReply.class);
         if (reply.refusal() == null) {
             stage = new Committed(inNanos(Timing.CALL));
-            var _ = command.length == 0
-                    ? outcome.complete(reply)
-                    : view.whenVersion(reply.version()).thenRun(() -> outcome.complete(reply));
+            var _ = view.whenVersion(reply.version()).thenRun(() -> outcome.complete(reply));
         } else if (reply.refusal() != Kind.UNAVAILABLE) {
             refuse(reply.refusal(), reply.message());
         }

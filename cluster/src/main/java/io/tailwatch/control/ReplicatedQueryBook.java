@@ -37,9 +37,16 @@ public final class ReplicatedQueryBook implements QueryBook {
                 platform.newLoop("pauses"), platform::nanos, () -> view.state().version());
     }
 
+    /** Through the log, since a leader that has been deposed without knowing it would give an old one. */
     @Override
     public CompletableFuture<Long> version() {
-        return control.leadersVersion();
+        return sync().handle((_, failure) -> {
+            if (failure != null) {
+                throw new ChangeException(
+                        ChangeException.Kind.UNAVAILABLE, "the control group has no leader that this server can reach");
+            }
+            return view.state().version();
+        });
     }
 
     @Override

@@ -81,20 +81,23 @@ class ControlTest {
 
     @Test
     void aChangeThatWasNeverSentIsUnavailableAndOneThatWasIsUnknown() {
+        long since = cluster.await(follower.book.version());
         follower.heldProposals = new ArrayList<>();
-        CompletableFuture<?> sent = add(follower, Query.of(1, 5, 10));
+        CompletableFuture<?> sent = follower.book.add(List.of(Query.of(1, 5, 10)), since);
         cluster.advanceMillis(100);
         follower.up = false;
 
         assertFails(sent, Kind.UNKNOWN);
-        assertFails(add(follower, Query.of(2, 5, 10)), Kind.UNAVAILABLE);
+        assertFails(follower.book.add(List.of(Query.of(2, 5, 10)), since), Kind.UNAVAILABLE);
+        assertFails(follower.book.version(), Kind.UNAVAILABLE);
     }
 
     @Test
     void anEntryThatIsHeldUpBetweenServersUndoesNothing() {
         cluster.await(add(voter, Query.of(7, 5, 10)));
+        long since = cluster.await(follower.book.version());
         follower.heldProposals = new ArrayList<>();
-        assertFails(end(follower, 7), Kind.UNKNOWN);
+        assertFails(follower.book.end(7, since), Kind.UNKNOWN);
         StandingQuery ended = cluster.await(end(voter, 7));
         StandingQuery next = cluster.await(add(voter, Query.of(7, 6, 10))).getFirst();
 
@@ -121,11 +124,12 @@ class ControlTest {
     void entriesAreAppliedWhileACheckpointIsEncoded() {
         cluster.await(add(voter, feed("app", 0, 6000)));
         Machine machine = cluster.voter(0);
+        long entries = cluster.entries();
         assertThat(machine.checkpoint()).isEmpty();
         cluster.await(end(voter, 5));
 
         Machine.Checkpoint checkpoint = machine.checkpoint().orElseThrow();
-        assertThat(checkpoint.index()).isEqualTo(1);
+        assertThat(checkpoint.index()).isEqualTo(entries);
         assertThat(ControlState.restore(checkpoint.state(), false)
                         .queries()
                         .load()
@@ -160,6 +164,6 @@ class ControlTest {
         assertThat(crowd).noneMatch(CompletableFuture::isDone);
 
         crowd.forEach(cluster::await);
-        assertThat(cluster.await(follower.book.version())).isEqualTo(3);
+        assertThat(follower.control.view().state().version()).isEqualTo(3);
     }
 }

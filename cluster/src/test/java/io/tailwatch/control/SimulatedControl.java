@@ -103,7 +103,7 @@ final class SimulatedControl {
                             }
                         }));
             };
-            if (heldProposals != null && topic == Topic.CONTROL_PROPOSE && request.length > 0) {
+            if (heldProposals != null && topic == Topic.CONTROL_PROPOSE) {
                 heldProposals.add(deliver);
             } else {
                 network.after(HOP, deliver);

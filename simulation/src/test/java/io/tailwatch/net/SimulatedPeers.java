@@ -47,7 +47,8 @@ public final class SimulatedPeers implements Peers, NoteLinks {
         world = jvm.world;
         thread = jvm.newLoop("network");
         handlers = new Handlers(self());
-        detector = FailureDetector.start(jvm, thread, new FailureDetector.Setup(self(), needsTime, members, save, this));
+        detector =
+                FailureDetector.start(jvm, thread, new FailureDetector.Setup(self(), needsTime, members, save, this));
         everyone.put(self(), this);
         thread.every(Duration.ofMillis(50), this::expire);
         jvm.onEnd(() -> everyone.values().forEach(other -> other.reset(other.lines.get(self()))));

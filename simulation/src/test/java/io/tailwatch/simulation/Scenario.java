@@ -16,7 +16,14 @@ import java.util.stream.IntStream;
  * @param faultSeconds how long faults go on for
  */
 record Scenario(
-        long seed, int servers, int shards, int window, boolean manual, List<Fault> kinds, int faults, int faultSeconds) {
+        long seed,
+        int servers,
+        int shards,
+        int window,
+        boolean manual,
+        List<Fault> kinds,
+        int faults,
+        int faultSeconds) {
 
     /** A run's cost grows with the square of its servers, so most are small. */
     static Scenario of(long seed) {

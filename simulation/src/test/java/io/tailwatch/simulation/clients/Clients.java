@@ -28,8 +28,8 @@ public final class Clients {
     public Clients(Crew crew) {
         this.crew = crew;
         world = crew.world;
-        Fleet fleet = new Fleet(
-                world, SimulatedCluster.ROADS.graph(), world.random().nextInt(8, 40));
+        Fleet fleet =
+                new Fleet(world, SimulatedCluster.ROADS.graph(), world.random().nextInt(8, 40));
         senders = new Senders(crew, fleet);
         askers = new Askers(crew, fleet);
     }

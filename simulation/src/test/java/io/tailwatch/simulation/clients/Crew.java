@@ -2,8 +2,8 @@ package io.tailwatch.simulation.clients;
 
 import io.tailwatch.harness.faults.history.Event;
 import io.tailwatch.harness.faults.history.Event.Exchange;
-import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.wire.Json;
 import io.tailwatch.net.Failures;
 import io.tailwatch.server.http.SimulatedGateway;
 import io.tailwatch.simulation.cluster.SimulatedCluster;
@@ -135,7 +135,8 @@ public final class Crew {
         }
 
         void answer(Object value, Throwable failure) {
-            int status = failure != null ? SimulatedGateway.statusOf(failure) : value instanceof Integer bare ? bare : 200;
+            int status =
+                    failure != null ? SimulatedGateway.statusOf(failure) : value instanceof Integer bare ? bare : 200;
             String body = failure != null
                     ? String.valueOf(Failures.cause(failure).getMessage())
                     : value == null ? "" : new String(Json.write(value), StandardCharsets.UTF_8);

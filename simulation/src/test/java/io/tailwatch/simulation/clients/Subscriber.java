@@ -70,7 +70,8 @@ final class Subscriber {
     private void connect() {
         if (wantsMore()) {
             Connection connection = new Connection();
-            crew.call(server, habit == Habit.STEADY ? 1000 : Crew.TIMEOUT_MILLIS, connection::serve, connection::opened);
+            crew.call(
+                    server, habit == Habit.STEADY ? 1000 : Crew.TIMEOUT_MILLIS, connection::serve, connection::opened);
         } else {
             job.end();
         }
@@ -163,8 +164,8 @@ final class Subscriber {
                 int line = events.indexOf('\n', at);
                 int end = events.indexOf('\n', line + 1);
                 long id = Long.parseLong(events.substring(at + "id: ".length(), line));
-                crew.record(
-                        new Event.Received(number, world.millis(), id, events.substring(line + "\ndata: ".length(), end)));
+                crew.record(new Event.Received(
+                        number, world.millis(), id, events.substring(line + "\ndata: ".length(), end)));
                 nextTick = id + 1;
                 heardMillis = world.millis();
                 at = end + 2;

@@ -79,7 +79,8 @@ public final class Injector {
             case FULL_DISK -> set(List.of(target), h -> h.diskFull = true, h -> h.diskFull = false);
             case PAUSE -> pause(host);
             case PARTITION -> {
-                List<Integer> side = ids(withOthers(target, world.chance(0.5) ? 1 : 1 + servers / 2 - draw(servers / 2)));
+                List<Integer> side =
+                        ids(withOthers(target, world.chance(0.5) ? 1 : 1 + servers / 2 - draw(servers / 2)));
                 yield cut((from, to) -> side.contains(from) && !side.contains(to));
             }
             case CUT_LINK -> {
