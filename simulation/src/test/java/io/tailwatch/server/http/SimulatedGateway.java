@@ -87,7 +87,7 @@ public record SimulatedGateway(
                 .thenApplyAsync(_ -> open(new Subject.Feed(feed), Format.FEED_EVENTS, from, sink), eventLoop);
     }
 
-    /** @param resumes whether the subscriber names the tick before as its last event */
+    /** A subscriber that resumes names the tick before as its last event. */
     public CompletableFuture<Optional<Streams.Handle>> followQuery(long id, long from, boolean resumes, Sink sink) {
         boolean certain = from <= book.fixedThrough() && book.lives(id).stream().anyMatch(life -> life.covers(from));
         return sync(!certain)

@@ -77,7 +77,6 @@ public final class Lane implements Loop {
     private final class Alarm implements Timer, Runnable {
         private final double millis;
         private final boolean repeats;
-        private final Runnable ring = () -> arrive(this);
         private Runnable task;
 
         Alarm(double millis, Runnable task, boolean repeats) {
@@ -87,7 +86,7 @@ public final class Lane implements Loop {
         }
 
         Alarm set() {
-            world.after(Math.max(0, millis) + world.between(0.01, WAKE_MILLIS), ring);
+            later(Math.max(0, millis) + world.between(0.01, WAKE_MILLIS), this);
             return this;
         }
 
