@@ -14,6 +14,7 @@ final class BackfillCourse implements Course {
 
     private final Backfill order;
     private final Window window;
+    private long tick;
     private boolean ended;
 
     BackfillCourse(Backfill order, Window window) {
@@ -25,9 +26,13 @@ final class BackfillCourse implements Course {
         return ended;
     }
 
+    Progress.Backfilled progress() {
+        return new Progress.Backfilled(order.id(), ended ? order.toTick() : tick - 1);
+    }
+
     @Override
     public @Nullable Task after(@Nullable Task held) {
-        long tick = held == null ? order.fromTick() : held.tick() + 1;
+        tick = held == null ? order.fromTick() : held.tick() + 1;
         ended |= tick > order.toTick();
         return ended ? null : new Task(new Holding(tick, window.epochOf(tick), order.map()), false);
     }

@@ -96,11 +96,14 @@ final class Barrier {
         });
     }
 
-    /** A region that skips a tick never arrives. One that is further on under an older map may yet come back. */
+    /**
+     * A region that has skipped the tick, or was let go before this one asked, never arrives. One that is further on
+     * under an older map may yet come back.
+     */
     private boolean hasPassed(int server, Occasion occasion) {
         Progress progress = Progress.of(liveness, server);
         return occasion.run == LiveCourse.RUN
                 ? progress.tick() > occasion.tick && progress.map() >= occasion.map
-                : progress.endedBackfill() == occasion.run;
+                : progress.backfilled().hasPassed(occasion.run, occasion.tick);
     }
 }

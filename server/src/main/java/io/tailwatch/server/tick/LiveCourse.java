@@ -45,8 +45,8 @@ final class LiveCourse implements Course {
         this.meter = meter;
     }
 
-    Progress progress(long endedBackfill) {
-        return new Progress(tick, map, overloaded, endedBackfill, rehearsedMap);
+    Progress progress(Progress.Backfilled backfilled) {
+        return new Progress(tick, map, overloaded, backfilled, rehearsedMap);
     }
 
     @Override

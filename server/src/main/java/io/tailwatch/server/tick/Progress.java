@@ -12,10 +12,18 @@ import java.util.Arrays;
  * @param tick the tick that the live run is at, having finished or skipped all before it
  * @param map the map that it is doing that tick under
  * @param overloaded whether it had to leave work undone in its last search
- * @param endedBackfill the id of the last backfill that has ended here
  * @param rehearsedMap the map under which this server, about to join, has shown that it keeps up
  */
-public record Progress(long tick, long map, boolean overloaded, long endedBackfill, long rehearsedMap) {
+public record Progress(long tick, long map, boolean overloaded, Backfilled backfilled, long rehearsedMap) {
+    /** The backfill that is ordered has left every tick up to this one behind. */
+    public record Backfilled(long run, long through) {
+        public static final Backfilled NONE = new Backfilled(0, -1);
+
+        public boolean hasPassed(long run, long tick) {
+            return this.run == run && through >= tick;
+        }
+    }
+
     public static final String SUBJECT = "tick";
 
     public byte[] encode() {
@@ -23,7 +31,8 @@ public record Progress(long tick, long map, boolean overloaded, long endedBackfi
                 .signed(tick)
                 .unsigned(map)
                 .unsigned(overloaded ? 1 : 0)
-                .unsigned(endedBackfill)
+                .unsigned(backfilled.run)
+.signed(backfilled.through)
                 .unsigned(rehearsedMap)
                 .toArray();
     }
@@ -47,7 +56,7 @@ public record Progress(long tick, long map, boolean overloaded, long endedBackfi
     public static Progress of(Liveness liveness, int server) {
         return liveness.announced(server, SUBJECT)
                 .map(ByteReader::new)
-                .map(in -> new Progress(in.signed(), in.unsigned(), in.unsigned() == 1, in.unsigned(), in.unsigned()))
-                .orElse(new Progress(0, 0, false, 0, 0));
+                .map(in -> new Progress(in.signed(), in.unsigned(), in.unsigned() == 1, new Backfilled(in.unsigned(), in.signed()), in.unsigned()))
+                .orElse(new Progress(0, 0, false, Backfilled.NONE, 0));
     }
 }

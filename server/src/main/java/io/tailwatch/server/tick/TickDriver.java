@@ -118,7 +118,7 @@ public final class TickDriver implements AutoCloseable {
     }
 
     private void tell() {
-        Progress progress = course.progress(backfill != null && backfill.course.ended() ? backfill.run.id() : 0);
+        Progress progress = course.progress(backfill == null ? Progress.Backfilled.NONE : backfill.course.progress());
         if (!progress.equals(told)) {
             told = progress;
             source.tell(progress);

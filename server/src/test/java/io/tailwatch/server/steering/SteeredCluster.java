@@ -15,6 +15,7 @@ import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.roads.distance.RoadIndexes;
 import io.tailwatch.runtime.SimulatedTime;
 import io.tailwatch.server.tick.Progress;
+import io.tailwatch.server.tick.Progress.Backfilled;
 import io.tailwatch.server.tick.RegionReport;
 import io.tailwatch.server.tick.SoleVoter;
 import io.tailwatch.server.tick.SteppedNetwork;
@@ -40,7 +41,7 @@ final class SteeredCluster {
     /** Such commands are not committed until {@link #release}. */
     Predicate<Command> stalls = _ -> false;
 
-    IntFunction<Progress> progress = _ -> new Progress(closedTick() + 1, 0, false, 0, 0);
+    IntFunction<Progress> progress = _ -> new Progress(closedTick() + 1, 0, false, Backfilled.NONE, 0);
 
     private final SimulatedTime time = new SimulatedTime(1, Instant.ofEpochSecond(1000));
     private final CompletableFuture<Void> released = new CompletableFuture<>();

@@ -8,6 +8,7 @@ import io.tailwatch.control.MapPlan;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.RegionMap;
 import io.tailwatch.server.tick.Progress;
+import io.tailwatch.server.tick.Progress.Backfilled;
 import java.time.Duration;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -71,7 +72,7 @@ class SteeringTest {
         cluster.advance(10_000);
         assertThat(latest().rehearsal()).isTrue();
 
-        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 0, false, 0, rehearsed.number());
+        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 0, false, Backfilled.NONE, rehearsed.number());
         cluster.advance(50);
         assertThat(latest().fromTick()).isBetween(cluster.closedTick() + 2, cluster.closedTick() + 4);
         assertThat(latest().map().owners()).isEqualTo(rehearsed.owners());
@@ -80,7 +81,7 @@ class SteeringTest {
     @Test
     void anOverloadedClusterDoesNotWaitForARehearsal() {
         rehearse(2);
-        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 0, server == 1, 0, 0);
+        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 0, server == 1, Backfilled.NONE, 0);
         cluster.advance(50);
         assertThat(latest().rehearsal()).isFalse();
         assertThat(latest().includes(2)).isTrue();
@@ -89,12 +90,12 @@ class SteeringTest {
     @Test
     void workMovesOffAnOverloadedRegionUnlessMostAre() {
         cluster.advance(3000);
-        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 0, server > 0, 0, 0);
+        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 0, server > 0, Backfilled.NONE, 0);
         cluster.reportCosts(server -> server == 3 ? 900 : 100);
         cluster.advance(5000);
         assertThat(latest().map().number()).isOne();
 
-        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 0, server == 3, 0, 0);
+        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 0, server == 3, Backfilled.NONE, 0);
         cluster.reportCosts(server -> server == 3 ? 900 : 100);
         assertThat(latest().map().number()).isEqualTo(2);
     }
@@ -115,19 +116,19 @@ class SteeringTest {
     void aBackfillWaitsForTheLiveRunAndIsWithdrawnWhenAllHaveEndedIt() {
         cluster.advance(3000);
         long missing = cluster.closedTick() - 10;
-        cluster.progress = server -> new Progress(cluster.closedTick() - server, 0, false, 0, 0);
+        cluster.progress = server -> new Progress(cluster.closedTick() - server, 0, false, Backfilled.NONE, 0);
         askFor(missing, 2000);
         assertThat(cluster.layout().backfill()).isNull();
 
-        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 0, false, 0, 0);
+        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 0, false, Backfilled.NONE, 0);
         cluster.advance(50);
         Backfill order = Objects.requireNonNull(cluster.layout().backfill());
         assertThat(order.fromTick()).isEqualTo(missing);
 
-        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 0, false, server == 3 ? 0 : order.id(), 0);
+        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 0, false, new Backfilled(order.id(), order.toTick() - (server == 3 ? 1 : 0)), 0);
         cluster.advance(500);
         assertThat(cluster.layout().backfill()).isEqualTo(order);
-        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 0, false, order.id(), 0);
+        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 0, false, new Backfilled(order.id(), order.toTick()), 0);
         cluster.advance(50);
         assertThat(cluster.layout().backfill()).isNull();
     }
