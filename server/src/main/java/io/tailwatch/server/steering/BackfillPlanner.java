@@ -75,6 +75,7 @@ final class BackfillPlanner {
         return order.toTick() < oldestWorthDoing(layout)
                 || !Arrays.stream(servers).allMatch(liveness::isUp)
                 || Arrays.stream(servers)
-                        .allMatch(server -> Progress.of(liveness, server).backfilled().hasPassed(order.id(), order.toTick()));
+                        .allMatch(server ->
+                                Progress.of(liveness, server).backfilled().hasPassed(order.id(), order.toTick()));
     }
 }

@@ -32,7 +32,7 @@ public record Progress(long tick, long map, boolean overloaded, Backfilled backf
                 .unsigned(map)
                 .unsigned(overloaded ? 1 : 0)
                 .unsigned(backfilled.run)
-.signed(backfilled.through)
+                .signed(backfilled.through)
                 .unsigned(rehearsedMap)
                 .toArray();
     }
@@ -56,7 +56,12 @@ public record Progress(long tick, long map, boolean overloaded, Backfilled backf
     public static Progress of(Liveness liveness, int server) {
         return liveness.announced(server, SUBJECT)
                 .map(ByteReader::new)
-                .map(in -> new Progress(in.signed(), in.unsigned(), in.unsigned() == 1, new Backfilled(in.unsigned(), in.signed()), in.unsigned()))
+                .map(in -> new Progress(
+                        in.signed(),
+                        in.unsigned(),
+                        in.unsigned() == 1,
+                        new Backfilled(in.unsigned(), in.signed()),
+                        in.unsigned()))
                 .orElse(new Progress(0, 0, false, Backfilled.NONE, 0));
     }
 }

@@ -72,7 +72,8 @@ class SteeringTest {
         cluster.advance(10_000);
         assertThat(latest().rehearsal()).isTrue();
 
-        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 0, false, Backfilled.NONE, rehearsed.number());
+        cluster.progress =
+                server -> new Progress(cluster.closedTick() + 1, 0, false, Backfilled.NONE, rehearsed.number());
         cluster.advance(50);
         assertThat(latest().fromTick()).isBetween(cluster.closedTick() + 2, cluster.closedTick() + 4);
         assertThat(latest().map().owners()).isEqualTo(rehearsed.owners());
@@ -125,10 +126,16 @@ class SteeringTest {
         Backfill order = Objects.requireNonNull(cluster.layout().backfill());
         assertThat(order.fromTick()).isEqualTo(missing);
 
-        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 0, false, new Backfilled(order.id(), order.toTick() - (server == 3 ? 1 : 0)), 0);
+        cluster.progress = server -> new Progress(
+                cluster.closedTick() + 1,
+                0,
+                false,
+                new Backfilled(order.id(), order.toTick() - (server == 3 ? 1 : 0)),
+                0);
         cluster.advance(500);
         assertThat(cluster.layout().backfill()).isEqualTo(order);
-        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 0, false, new Backfilled(order.id(), order.toTick()), 0);
+        cluster.progress = server ->
+                new Progress(cluster.closedTick() + 1, 0, false, new Backfilled(order.id(), order.toTick()), 0);
         cluster.advance(50);
         assertThat(cluster.layout().backfill()).isNull();
     }

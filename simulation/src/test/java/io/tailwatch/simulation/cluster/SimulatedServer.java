@@ -20,7 +20,7 @@ import io.tailwatch.simulation.world.Lane;
 
 /** One server through all its restarts. It assembles a real {@link Core}, as {@code Server} does, from fakes. */
 public final class SimulatedServer {
-    /** @param liveness the detector itself, whatever the seams put round it */
+    /** Its liveness is the detector itself, whatever the seams put round that. */
     public record Running(Jvm jvm, Lane eventLoop, Liveness liveness, Core core, SimulatedGateway gateway) {}
 
     private static final long DISK_BYTES = 100L << 30;
