@@ -42,7 +42,9 @@ first idea. It finishes whole queries too, but lets one region's costly riders s
 Runs on one shared machine: three servers with one matching thread each, and a tenth of the riders jumping in tick 90. The jump stays in
 their windows for 60 ticks, and the shares are of those ticks.
 
-@TABLE@
+| Version | Exact |
+| --- | --- |
+| Slices that end by the clock, 120,000 queries with k = 20 | 55% |
 
 No result was late in any of them, no position was refused, and all were exact in the tick after the jump left the window.
 
@@ -96,7 +98,7 @@ ends when real positions come, and holds back only readiness. Rehearsal stays, a
 
 | Tick and steering | Before | After |
 | --- | --- | --- |
-| Lines | 2,502 | @LINES@ |
+| Lines | 2,502 | 2,950 |
 | Threads and pools of their own | 7, and one for each probe | none: two loops |
 | Named durations | 24 | 18 |
 | Ways to end or extend a search | the costly lane, the hold, patience, the grace, skipping | a last slice and a stop |

@@ -220,24 +220,29 @@ final class Run {
         return Phase.AMENDING;
     }
 
-    /** What is given up for lack of time is stored as incomplete. What a fault has left stays open, to be done again. */
+    /**
+     * What is given up for lack of time is stored as incomplete. What a fault has left stays open, to be done again, and
+     * so does a tick that came too late to begin: it says nothing of what its queries cost.
+     */
     private Phase finish(Task now, Search own) {
         boolean givesUp = own.hasUnsearched() || !own.ended();
         course.searched(now, own.hasUnsearched() || (givesUp && !jobs.idle()));
         own.close();
-        jobs.start(
-                _ -> {
-                    TickSearch found = own.get();
-                    if (givesUp) {
-                        found.giveUp();
-                    }
-                    parts.results().add(now.tick(), now.map(), found.results(), givesUp || found.complete());
-                    return true;
-                },
-                _ -> {});
+        TickSearch found = own.begun();
+        if (found != null) {
+            jobs.start(_ -> store(now, found, givesUp), _ -> {});
+        }
         released = barrier.arrive(id, now);
         var _ = released.thenRun(this::step);
         return Phase.FINISHED;
+    }
+
+    private boolean store(Task now, TickSearch found, boolean givesUp) {
+        if (givesUp) {
+            found.giveUp();
+        }
+        parts.results().add(now.tick(), now.map(), found.results(), found.complete());
+        return true;
     }
 
     private boolean mustLeave(Task now) {

@@ -51,7 +51,7 @@ final class Search {
     }
 
     /** For a job, while no other of this search's is running. */
-    TickSearch get() {
+    private TickSearch get() {
         TickSearch begun = search;
         if (begun == null) {
             begun = begin.get();

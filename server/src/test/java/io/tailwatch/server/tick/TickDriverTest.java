@@ -14,6 +14,8 @@ import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Priority;
 import io.tailwatch.server.results.Gathering;
 import java.time.Duration;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -146,6 +148,21 @@ class TickDriverTest {
         assertThat(live.certainBy(850)).isZero();
         assertThat(live.certainBy(850)).isEqualTo(QUERIES);
         assertThat(live.certainNow(delayed)).isEqualTo(QUERIES);
+    }
+
+    @Test
+    void ticksThatAnOutageMadeTooLateToSearchAreStillOwedToStreamsThatResume() {
+        Live live = new Live(3, 1);
+        long first = live.tick;
+        Map<Priority, Duration> atShards = live.cores.platforms.getFirst().jobTimes;
+        atShards.put(Priority.LIVE, Duration.ofSeconds(15));
+        live.at(WALL.closeMillis(first) - 100, atShards::clear);
+        // The last ticks are still out of time when the reads come back, and the next has yet to be searched.
+        live.cores.advanceTo(WALL.closeMillis(first) + 14_950);
+
+        Gathering skipped = live.cores.fetch(first + 5);
+        live.cores.time.advance(Duration.ofMillis(10));
+        assertThat(IntStream.range(0, QUERIES).mapToObj(skipped::prospect)).containsOnly(Gathering.Prospect.RECOMPUTE);
     }
 
     @Test
