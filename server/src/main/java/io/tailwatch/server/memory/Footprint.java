@@ -2,7 +2,7 @@ package io.tailwatch.server.memory;
 
 /**
  * The heap that a load takes on the fullest server, after another has been lost and while results are being computed
- * again. The figures are measured, and docs/memory.md has the method.
+ * again. The figures are measured, and journal/memory-account.md has the method.
  */
 record Footprint(int servers, int window, int edges) {
     /** A region may hold this many times its even share of the paths. {@code PathRent} keeps it to that. */
@@ -16,8 +16,8 @@ record Footprint(int servers, int window, int edges) {
     /** What a leader keeps to serve each run of regions. */
     private static final int SERVING_BYTES = 100;
 
-    private static final int WATCH_BYTES = 4000;
-    private static final int WATCH_BYTES_PER_K = 600;
+    private static final int WATCH_BYTES = 3000;
+    private static final int WATCH_BYTES_PER_K = 700;
     private static final int EDGE_BYTES = 100;
 
     /** Raft's buffers, recent results, request bodies and streams, each of which has a bound of its own. */
@@ -30,7 +30,7 @@ record Footprint(int servers, int window, int edges) {
 
     long bytesPerVehicle() {
         return (long) Math.ceil(REPLICA_BYTES * share(REPLICAS) + REGIONS * SERVING_BYTES * share(1))
-                + inRegions(200 + 10 * window);
+                + inRegions(270 + Long.BYTES * window);
     }
 
     long bytesPerQuery() {

@@ -1,0 +1,51 @@
+# One account of memory
+
+Valid load killed whole majorities with `OutOfMemoryError`, and nothing was refused first. There were two guards, and each watched the
+wrong thing. One compared the shards' tables with 65% of the heap, so it missed regions, queries and results. The other took 200,000
+vehicles a core for the capacity, counted only those that had reported in the last five ticks, and let an idle cluster take 4M at once.
+
+## Options
+
+| Design | Why not, or why |
+| --- | --- |
+| Refuse when the heap is nearly full after a collection | Not built. A query is durable before it costs anything, and a vehicle reaches its region a tick after it is saved. The heap also says nothing of what a lost server's share will need. |
+| Add up what each part says that it holds | Not built, for the last reason. The parts do count their bytes, which is where the model's figures came from. |
+| **A model of the fullest server after a loss** | Depends only on counts, the members and the smallest heap. Every server gets the same answer, and a query's admission can be replayed from the control log. |
+
+A fixed split between vehicles and queries would have no race between them, but would refuse a small fleet with many queries for no
+reason. So each takes what the other leaves, less a reserve. Two floods at once can overshoot by what arrives in the half second that
+the counts take to spread, which the collector's quarter absorbs.
+
+## The figures
+
+One server on a town of 30,000 intersections, live heap after 100 ticks, one run a row:
+
+| Vehicles | Queries | k | Traffic | MB |
+| ---: | ---: | ---: | --- | ---: |
+| 20,000 | 100 | 10 | steady | 56 |
+| 120,000 | 100 | 10 | steady | 178 |
+| 120,000 | 15,000 | 1 | steady | 220 |
+| 120,000 | 15,000 | 10 | steady | 290 |
+| 120,000 | 3,000 | 100 | steady | 284 |
+| 120,000 | 3,000 | 10 | stale fixes | 206 |
+
+That is 2.3 kB a query and 350 to 520 bytes for each k, to which neighbouring regions add up to half. A vehicle comes to 1.2 kB, where
+the parts count 950; we took the rest for bounded buffers that were still filling. On five machines with the city, the same sums without
+the reserves give about 800 MB a server, and the heaps held 741 to 831.
+
+## Uneven regions
+
+Equal cost is not equal memory: on 40 servers, regions held from 1,429 to 129,588 paths. Charging for the worst case would have halved
+the capacity. A hard cap would have touched every move that the balancer makes. A rent needs no change to it: a region that is over 85%
+full reports each path as dearer, and raises the price at each report until paths leave.
+
+The first version let the rent fall as quickly as it rose. The paths came straight back, and overshot the room by 0.5% in the stepped
+test. Falling eight times more slowly keeps it under. In that test the bound costs a busiest server of 1.55 times the mean, where equal
+counts would give over 3. No rent is charged until a region is nearly full.
+
+## Touching the heap
+
+The launcher used to read the size of `edges.csv` and, for a city, take and touch the whole heap, because a collection that is first to
+touch a page is many times slower ([collector.md](collector.md)). With a limit of 60% that would pin 10 GB on a machine that needs one. The
+server now allocates what the account predicts for a city's traffic on its map, in blocks that the collector never copies, and drops
+them. Five servers went from 31 GB of anonymous memory to 15, and forty from 127 to 70.
