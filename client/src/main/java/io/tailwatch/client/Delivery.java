@@ -6,7 +6,6 @@ import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.PositionBatchCodec;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.IntStream;
 
 /** What is known of one request's positions, and the next attempt for those still in doubt. */
@@ -25,6 +24,7 @@ final class Delivery {
     private PositionBatch open;
 
     private int[] openIndexes;
+    private boolean foundLate;
 
     Delivery(PositionBatch batch) {
         codes = new byte[batch.size()];
@@ -32,6 +32,15 @@ final class Delivery {
         open = batch;
         openIndexes = new int[batch.size()];
         Arrays.setAll(openIndexes, index -> index);
+    }
+
+    long tick() {
+        return open.tick();
+    }
+
+    /** Whether a reply has shown that its tick is closed. */
+    boolean foundLate() {
+        return foundLate;
     }
 
     int unsettled() {
@@ -60,7 +69,8 @@ final class Delivery {
         IntStream.Builder inDoubt = IntStream.builder();
         for (Rejection rejection : rejections) {
             int index = openIndexes[rejection.index()];
-            Outcome outcome = Outcome.valueOf(rejection.reason().toUpperCase(Locale.ROOT));
+            Outcome outcome = Outcome.ofReason(rejection.reason());
+            foundLate |= outcome == Outcome.LATE;
             maybeStored[index] |= outcome == Outcome.UNKNOWN;
             // An attempt held by a paused server may yet arrive when the tick is no longer early.
             if (outcome == Outcome.UNAVAILABLE

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Decides when a client's unsettled batches are sent. Only a few requests are under way at once, and batches that have
@@ -20,6 +21,8 @@ final class Outbox {
     /** About 400 MB, or seven seconds of a city. */
     private static final int MAX_POSITIONS = 1 << 24;
 
+    private static final int MAX_OLD_POSITIONS = MAX_POSITIONS / 3 * 2;
+
     /** A batch's thread costs about as much memory as this many positions. */
     private static final int THREAD_WEIGHT = 128;
 
@@ -29,19 +32,29 @@ final class Outbox {
     /** By this age a batch's tick has usually closed. It is repeated only to learn its outcome, which can wait. */
     private static final Duration OLD = Duration.ofMillis(1500);
 
+    /** Each is listed in the reply. More at once would take the client's and the servers' cores from the open ticks. */
+    private static final int OLD_POSITIONS_AT_ONCE = 4 * Bundle.MAX_POSITIONS;
+
     private static final int OLD_REQUESTS_AT_ONCE = 32;
 
     private final Router router;
+
+    /** The newest tick goes first. */
     private final Turnstile lanes = new Turnstile(LANES);
 
     /** Counted in positions. */
     private final Semaphore room = new Semaphore(MAX_POSITIONS);
 
     /**
-     * An old request holds a turn through an attempt and the pause after it. An outage leaves thousands of them, and
+     * An old request holds turns for its positions through an attempt and the pause after it. An outage leaves thousands of them, and
      * without turns they would greet the recovering cluster with many times its usual load.
      */
-    private final Semaphore turns = new Semaphore(OLD_REQUESTS_AT_ONCE, true);
+    private final Semaphore turns = new Semaphore(OLD_POSITIONS_AT_ONCE, true);
+
+    private final AtomicLong oldPositions = new AtomicLong();
+
+    /** The newest tick for which a position has been refused as late. */
+    private final AtomicLong closed = new AtomicLong(Long.MIN_VALUE);
 
     /** By tick, the newest bundle that has yet to leave. */
     private final Map<Long, Bundle> boarding = new HashMap<>();
@@ -59,9 +72,9 @@ final class Outbox {
             CompletableFuture<Receipt> receipt = board(batch);
             // On a copy, so that a caller who cancels it frees no room.
             return receipt.whenComplete((_, _) -> room.release(lasting)).copy();
-        } catch (ClientException closed) {
+        } catch (ClientException shut) {
             room.release(lasting + batch.size());
-            return CompletableFuture.failedFuture(closed);
+            return CompletableFuture.failedFuture(shut);
         }
     }
 
@@ -86,13 +99,13 @@ final class Outbox {
             Backoff backoff = new Backoff(router.options.giveUpAfter());
             boolean hasLane;
             try {
-                hasLane = lanes.enter(backoff.left());
+                hasLane = lanes.enter(bundle.tick(), backoff.left());
             } finally {
                 depart(bundle);
             }
             Delivery delivery = new Delivery(bundle.takePositions());
             try {
-                if (hasLane && attempt(delivery, backoff)) {
+                if (hasLane) {
                     repeatUntilSettled(delivery, backoff);
                 }
             } finally {
@@ -106,17 +119,38 @@ final class Outbox {
         }
     }
 
+    /** The caller has entered a lane. */
     private void repeatUntilSettled(Delivery delivery, Backoff backoff) throws InterruptedException {
         boolean again = true;
-        while (again && backoff.spent().compareTo(OLD) < 0) {
-            again = lanes.enter(backoff.left()) && attempt(delivery, backoff);
-        }
-        while (again && turns.tryAcquire(backoff.left().toNanos(), TimeUnit.NANOSECONDS)) {
-            try {
-                again = lanes.enter(backoff.left()) && attempt(delivery, backoff);
-            } finally {
-                turns.release();
+        while (again && delivery.tick() > closed.get()) {
+            again = attempt(delivery, backoff);
+            if (again && backoff.spent().compareTo(OLD) >= 0) {
+                repeatInTurn(delivery, backoff);
+                return;
             }
+            again = again && lanes.enter(delivery.tick(), backoff.left());
+        }
+        if (again) {
+            lanes.leave();
+            repeatInTurn(delivery, backoff);
+        }
+    }
+
+    /** Gives up if old requests would leave too little room for new ones. */
+    private void repeatInTurn(Delivery delivery, Backoff backoff) throws InterruptedException {
+        int positions = delivery.unsettled();
+        int weight = Math.clamp(positions, OLD_POSITIONS_AT_ONCE / OLD_REQUESTS_AT_ONCE, OLD_POSITIONS_AT_ONCE);
+        try {
+            boolean again = oldPositions.addAndGet(positions) <= MAX_OLD_POSITIONS;
+            while (again && turns.tryAcquire(weight, backoff.left().toNanos(), TimeUnit.NANOSECONDS)) {
+                try {
+                    again = lanes.enter(delivery.tick(), backoff.left()) && attempt(delivery, backoff);
+                } finally {
+                    turns.release(weight);
+                }
+            }
+        } finally {
+            oldPositions.addAndGet(-positions);
         }
     }
 
@@ -127,6 +161,9 @@ final class Outbox {
         try {
             reply = router.ask(delivery.call(router.options.json()));
             delivery.learn(reply);
+            if (delivery.foundLate()) {
+                closed.accumulateAndGet(delivery.tick(), Math::max);
+            }
         } finally {
             lanes.leave();
         }

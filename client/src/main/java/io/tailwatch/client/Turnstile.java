@@ -1,36 +1,46 @@
 package io.tailwatch.client;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.TreeSet;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Lets a fixed number in at a time, newest first. In order of arrival, a backlog would make every new batch wait until
+ * Lets a fixed number in at a time: the highest rank first, and of equals the newest. In order of arrival, a backlog would make every new batch wait until
  * its tick had closed, and nothing would be saved until the whole backlog had been refused.
  */
 final class Turnstile {
-    private final ArrayDeque<CountDownLatch> waiting = new ArrayDeque<>();
+    private record Waiter(long rank, long number, CountDownLatch turn) {}
+
+    private final TreeSet<Waiter> waiting =
+            new TreeSet<>(Comparator.comparingLong(Waiter::rank).thenComparingLong(Waiter::number));
+    private long arrivals;
     private int free;
 
     Turnstile(int places) {
         free = places;
     }
 
-    /** False if no place came in time. Otherwise the caller must {@link #leave}. */
     boolean enter(Duration timeout) throws InterruptedException {
-        CountDownLatch turn = new CountDownLatch(1);
+        return enter(0, timeout);
+    }
+
+    /** False if no place came in time. Otherwise the caller must {@link #leave}. */
+    boolean enter(long rank, Duration timeout) throws InterruptedException {
+        Waiter waiter;
         synchronized (this) {
             if (free > 0) {
                 free--;
                 return true;
             }
-            waiting.push(turn);
+            waiter = new Waiter(rank, arrivals++, new CountDownLatch(1));
+            waiting.add(waiter);
         }
         try {
-            return turn.await(timeout.toNanos(), TimeUnit.NANOSECONDS) || !withdraw(turn);
+            return waiter.turn.await(timeout.toNanos(), TimeUnit.NANOSECONDS) || !withdraw(waiter);
         } catch (InterruptedException stopped) {
-            if (!withdraw(turn)) {
+            if (!withdraw(waiter)) {
                 leave();
             }
             throw stopped;
@@ -41,12 +51,12 @@ final class Turnstile {
         if (waiting.isEmpty()) {
             free++;
         } else {
-            waiting.pop().countDown();
+            waiting.removeLast().turn.countDown();
         }
     }
 
     /** False if it has just been given a place. */
-    private synchronized boolean withdraw(CountDownLatch turn) {
-        return waiting.removeLastOccurrence(turn);
+    private synchronized boolean withdraw(Waiter waiter) {
+        return waiting.remove(waiter);
     }
 }

@@ -190,6 +190,35 @@ class SendingTest {
     }
 
     @Test
+    void aBacklogForClosedTicksLeavesTheLanesToOpenOnes() throws IOException {
+        CountDownLatch recovered = new CountDownLatch(1);
+        int size = Bundle.MAX_POSITIONS;
+        try (FakeServer server = new FakeServer((_, exchange) -> {
+                    PositionBatch batch = batchIn(exchange);
+                    if (batch.size() == size) {
+                        recovered.await();
+                    }
+                    reply(
+                            exchange,
+                            200,
+                            batch.tick() == 7 ? "{'rejected':[{'index':0,'reason':'late'}]}" : ALL_ACCEPTED);
+                });
+                TailwatchClient client = new TailwatchClient(options(server))) {
+            assertThat(client.send(FOUR).join().outcome(0)).isEqualTo(Outcome.LATE);
+            PositionBatch old = new PositionBatch(6, new long[size], new int[size], new int[size]);
+            List<CompletableFuture<Receipt>> backlog = IntStream.range(0, 2 * Outbox.LANES)
+                    .mapToObj(_ -> client.send(old))
+                    .toList();
+            for (int tick = 8; tick < 20; tick++) {
+                PositionBatch open = new PositionBatch(tick, new long[1], new int[1], new int[1]);
+                assertThat(client.send(open).join().outcome(0)).isEqualTo(Outcome.ACCEPTED);
+            }
+            recovered.countDown();
+            assertThat(backlog).allMatch(receipt -> receipt.join().count(Outcome.ACCEPTED) == size);
+        }
+    }
+
+    @Test
     void aRefusedRequestGivesBackItsLaneAndItsRoom() throws IOException {
         int size = PositionBatch.MAX_SIZE;
         PositionBatch large = new PositionBatch(7, new long[size], new int[size], new int[size]);

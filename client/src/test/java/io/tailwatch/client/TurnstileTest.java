@@ -12,26 +12,27 @@ class TurnstileTest {
     private final Turnstile turnstile = new Turnstile(1);
 
     @Test
-    void letsTheNewestInFirst() throws InterruptedException {
+    void letsTheHighestRankInFirstAndOfEqualsTheNewest() throws InterruptedException {
         assertThat(turnstile.enter(Duration.ZERO)).isTrue();
         List<Integer> order = new CopyOnWriteArrayList<>();
         List<Thread> waiters = new ArrayList<>();
-        for (int i = 0; i < 3; i++) {
+        long[] ranks = {5, 5, 3, 5, 4};
+        for (int i = 0; i < ranks.length; i++) {
             int number = i;
-            waiters.add(startWaiting(() -> order.add(number)));
+            waiters.add(startWaiting(ranks[i], () -> order.add(number)));
         }
         turnstile.leave();
         for (Thread waiter : waiters) {
             waiter.join();
         }
-        assertThat(order).containsExactly(2, 1, 0);
+        assertThat(order).containsExactly(3, 1, 0, 4, 2);
     }
 
     @Test
     void thoseWhoGiveUpTakeNoPlace() throws InterruptedException {
         assertThat(turnstile.enter(Duration.ZERO)).isTrue();
         assertThat(turnstile.enter(Duration.ZERO)).isFalse();
-        Thread interrupted = startWaiting(() -> {});
+        Thread interrupted = startWaiting(0, () -> {});
         interrupted.interrupt();
         interrupted.join();
         turnstile.leave();
@@ -39,10 +40,10 @@ class TurnstileTest {
         assertThat(turnstile.enter(Duration.ZERO)).isFalse();
     }
 
-    private Thread startWaiting(Runnable inside) {
+    private Thread startWaiting(long rank, Runnable inside) {
         Thread thread = Thread.ofPlatform().start(() -> {
             try {
-                if (turnstile.enter(Duration.ofMinutes(1))) {
+                if (turnstile.enter(rank, Duration.ofMinutes(1))) {
                     inside.run();
                     turnstile.leave();
                 }

@@ -15,6 +15,18 @@ public enum Outcome {
 
     private static final Outcome[] VALUES = values();
 
+    private final String reason = name().toLowerCase(Locale.ROOT);
+
+    /** By the name used in the HTTP API. */
+    public static Outcome ofReason(String reason) {
+        for (Outcome outcome : VALUES) {
+            if (outcome.reason.equals(reason)) {
+                return outcome;
+            }
+        }
+        throw new IllegalArgumentException("no outcome is called " + reason);
+    }
+
     public static Outcome ofCode(byte code) {
         return VALUES[code];
     }
@@ -26,6 +38,6 @@ public enum Outcome {
 
     /** The name used in the HTTP API. */
     public String reason() {
-        return name().toLowerCase(Locale.ROOT);
+        return reason;
     }
 }
