@@ -15,6 +15,7 @@ import java.util.OptionalLong;
  * @param asks whether the sender wants an answer
  * @param echo the latest beat that the sender has had from the receiver
  * @param ages for each member in order, how long ago it was in touch; empty unless the receiver is a neighbour
+ * @param newsAfter {@code news} leaves out what the sender had learnt by this count
  * @param newsCount the sender's count of announcements, if {@code news} brings the receiver up to it, or else 0
  */
 @SuppressWarnings("ArrayRecordComponent")
@@ -28,6 +29,7 @@ record Beat(
         boolean asks,
         Echo echo,
         byte[] ages,
+        long newsAfter,
         long newsCount,
         byte[] news) {
 
@@ -50,6 +52,7 @@ record Beat(
                 new Echo(in.unsigned(), in.signed(), in.signed(), in.unsigned()),
                 in.block(),
                 in.unsigned(),
+                in.unsigned(),
                 in.block());
     }
 
@@ -60,6 +63,6 @@ record Beat(
         agreedOffset.ifPresent(out::signed);
         out.unsigned(asks ? 1 : 0);
         out.unsigned(echo.run()).signed(echo.sent()).signed(echo.received()).unsigned(echo.newsCount());
-        return out.block(ages).unsigned(newsCount).block(news).toArray();
+        return out.block(ages).unsigned(newsAfter).unsigned(newsCount).block(news).toArray();
     }
 }

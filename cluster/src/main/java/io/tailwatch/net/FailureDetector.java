@@ -394,6 +394,7 @@ public final class FailureDetector implements Liveness {
             long age = other == null ? 0 : now - other.inTouchAt(now);
             ages[i] = (byte) (age < LEASE ? Math.ceilDiv(age, AGE_UNIT) : UNKNOWN_AGE);
         }
+        long confirmed = peer.neighbour ? peer.confirmedNews(run) : 0;
         var beat = new Beat(
                 run,
                 list.version(),
@@ -404,8 +405,9 @@ public final class FailureDetector implements Liveness {
                 peer.isAsked(),
                 peer.echo(),
                 ages,
+                confirmed,
                 peer.neighbour ? announcements.count() : 0,
-                announcements.write(peer.neighbour ? peer.confirmedNews(run) : 0, peer.id, !relays));
+                announcements.write(confirmed, peer.id, !relays));
         setup.links().send(peer.id, beat.write());
     }
 

@@ -69,8 +69,8 @@ final class PeerWatch {
         latest = beat;
         received = now;
         heardAwake = awake;
-        // A beat for an earlier run of this server leaves out the news that that run had confirmed.
-        newsCount = beat.echo().run() == ownRun ? Math.max(newsCount, beat.newsCount()) : newsCount;
+        // A restart at either end can leave a gap, which the sender fills if it is not confirmed.
+        newsCount = beat.newsAfter() <= newsCount ? Math.max(newsCount, beat.newsCount()) : newsCount;
         if (beat.echo().run() == ownRun && (!echoed || beat.echo().sent() - roundTripStart > 0)) {
             echoed = true;
             roundTripStart = beat.echo().sent();
