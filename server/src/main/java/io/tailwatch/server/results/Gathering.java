@@ -108,7 +108,7 @@ public final class Gathering {
     }
 
     /**
-     * These queries' results as they are now, to be decoded on any thread. Under one map every live path has exactly
+     * These queries' results as they are now, to be decoded on any thread. Under one map and epoch every live path has exactly
      * one owner. So if all of a map's regions have answered for all of their riders, a query without a result has no
      * live rider.
      */

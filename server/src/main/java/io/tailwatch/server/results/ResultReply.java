@@ -15,19 +15,19 @@ import java.util.List;
 record ResultReply(long revision, boolean overloaded, List<Coverage> completeUnder) {
     static final ResultReply NOTHING = new ResultReply(0, false, List.of());
 
-    /** A region map's number, and how many regions it has. */
-    record Coverage(long map, int regions) {}
+    /** A map's number and how many regions it has. Which of them owns a path also depends on the epoch. */
+    record Coverage(long map, long epoch, int regions) {}
 
     void write(ByteWriter out) {
         out.unsigned(revision).unsigned(overloaded ? 1 : 0).unsigned(completeUnder.size());
-        completeUnder.forEach(coverage -> out.unsigned(coverage.map()).unsigned(coverage.regions()));
+        completeUnder.forEach(coverage -> out.unsigned(coverage.map()).signed(coverage.epoch()).unsigned(coverage.regions()));
     }
 
     static ResultReply read(ByteReader in) {
         long revision = in.unsigned();
         boolean overloaded = in.unsigned() == 1;
         Coverage[] coverages = new Coverage[in.unsignedInt()];
-        Arrays.setAll(coverages, _ -> new Coverage(in.unsigned(), in.unsignedInt()));
+        Arrays.setAll(coverages, _ -> new Coverage(in.unsigned(), in.signed(), in.unsignedInt()));
         return new ResultReply(revision, overloaded, List.of(coverages));
     }
 }

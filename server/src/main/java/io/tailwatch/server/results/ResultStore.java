@@ -5,6 +5,7 @@ import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.net.Peers;
 import io.tailwatch.net.Topic;
+import io.tailwatch.paths.Holding;
 import io.tailwatch.paths.RegionMap;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
@@ -29,7 +30,7 @@ public final class ResultStore {
     private static final int OVERLOADED_TICKS = 10;
 
     /** A silence says of all regions together that they have no result. */
-    private static final List<ResultReply.Coverage> EVERYWHERE = List.of(new ResultReply.Coverage(0, 1));
+    private static final List<ResultReply.Coverage> EVERYWHERE = List.of(new ResultReply.Coverage(0, 0, 1));
 
     private record Waiter(ResultRequest request, CompletableFuture<byte[]> reply) {}
 
@@ -81,10 +82,12 @@ public final class ResultStore {
      *
      * @param complete whether every query whose rider the region owns is in this list, if only as incomplete
      */
-    public void add(long tick, RegionMap map, List<Result> results, boolean complete) {
+    public void add(Holding searched, List<Result> results, boolean complete) {
+        long tick = searched.tick();
+        RegionMap map = searched.map();
         PackedResults packed = PackedResults.of(results);
         boolean gaveUp = !complete || results.stream().anyMatch(result -> result.status() == Status.INCOMPLETE);
-        ResultReply.Coverage coverage = complete ? new ResultReply.Coverage(map.number(), map.servers().length) : null;
+        ResultReply.Coverage coverage = complete ? new ResultReply.Coverage(map.number(), searched.epoch(), map.servers().length) : null;
         loop.execute(() -> {
             archive.add(tick, packed, coverage);
             unfinished.remove(tick);

@@ -241,7 +241,7 @@ final class Run {
         if (givesUp) {
             found.giveUp();
         }
-        parts.results().add(now.tick(), now.map(), found.results(), found.complete());
+        parts.results().add(now.holding(), found.results(), found.complete());
         return true;
     }
 

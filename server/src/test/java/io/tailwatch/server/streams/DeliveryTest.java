@@ -6,6 +6,7 @@ import static io.tailwatch.server.streams.SteppedGateway.START;
 import static io.tailwatch.server.streams.SteppedGateway.WALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.paths.Holding;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.server.streams.SteppedGateway.Client;
@@ -73,7 +74,7 @@ class DeliveryTest {
         Client feed = gateway.feed("a", START + 1);
         gateway.tick(START + 1, 0, 1);
         gateway.pass(400);
-        gateway.stores.get(1).add(START + 1, MAP.renumbered(2), gateway.results(2, START + 1), true);
+        gateway.stores.get(1).add(new Holding(START + 1, 0, MAP.renumbered(2)), gateway.results(2, START + 1), true);
         gateway.pass(5);
         assertThat(feed.statuses()).isEqualTo("eee");
     }
@@ -83,11 +84,21 @@ class DeliveryTest {
         begin(1);
         Client client = gateway.single(2, START + 1);
         gateway.tick(START + 1, 0, 1);
-        gateway.stores.get(2).add(START + 1, MAP, List.of(), true);
+        gateway.stores.get(2).add(new Holding(START + 1, 0, MAP), List.of(), true);
         gateway.tick(START + 2, 0, 1);
-        gateway.stores.get(2).add(START + 2, MAP.renumbered(2), List.of(), true);
+        gateway.stores.get(2).add(new Holding(START + 2, 0, MAP.renumbered(2)), List.of(), true);
         gateway.pass(1000);
         assertThat(client.statuses()).isEqualTo("ni");
+    }
+
+    @Test
+    void regionsThatSearchedUnderDifferentEpochsProveNothing() {
+        begin(1);
+        Client client = gateway.single(2, START + 1);
+        gateway.tick(START + 1, 0, 1);
+        gateway.stores.get(2).add(new Holding(START + 1, 1, MAP), List.of(), true);
+        gateway.pass(1000);
+        assertThat(client.statuses()).isEqualTo("i");
     }
 
     @Test
@@ -182,7 +193,7 @@ class DeliveryTest {
     private void giveUp(long from, long to) {
         for (long tick = from; tick <= to; tick++) {
             gateway.tick(tick, 0, 1);
-            gateway.stores.get(2).add(tick, MAP, List.of(Result.incomplete(2, tick)), true);
+            gateway.stores.get(2).add(new Holding(tick, 0, MAP), List.of(Result.incomplete(2, tick)), true);
             gateway.stores.get(2).liveRunAt(tick + 1);
             gateway.pass(5);
         }

@@ -1,6 +1,7 @@
 package io.tailwatch.server.streams;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tailwatch.paths.Holding;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
@@ -112,7 +113,7 @@ final class SteppedGateway {
 
     void publish(long tick, int... regions) {
         for (int region : regions) {
-            stores.get(region).add(tick, MAP, results(region, tick), true);
+            stores.get(region).add(new Holding(tick, 0, MAP), results(region, tick), true);
             stores.get(region).liveRunAt(Math.max(tick, WALL.lastClosedAt(now())) + 1);
         }
     }
