@@ -63,6 +63,10 @@ record Beat(
         agreedOffset.ifPresent(out::signed);
         out.unsigned(asks ? 1 : 0);
         out.unsigned(echo.run()).signed(echo.sent()).signed(echo.received()).unsigned(echo.newsCount());
-        return out.block(ages).unsigned(newsAfter).unsigned(newsCount).block(news).toArray();
+        return out.block(ages)
+                .unsigned(newsAfter)
+                .unsigned(newsCount)
+                .block(news)
+                .toArray();
     }
 }

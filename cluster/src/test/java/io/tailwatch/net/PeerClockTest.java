@@ -45,7 +45,9 @@ class PeerClockTest {
         peer.hear(news(9, 0, 5), 1, 6, 6);
         peer.hear(news(8, 0, 2), 1, 7, 7);
         peer.hear(news(9, 5, 6), 1, 8, 8);
-        assertThat(peer.echo().newsCount()).as("after a late beat of its last run").isZero();
+        assertThat(peer.echo().newsCount())
+                .as("after a late beat of its last run")
+                .isZero();
 
         peer.hear(news(9, 0, 6), 1, 9, 9);
         assertThat(peer.echo().newsCount()).isEqualTo(6);
@@ -53,6 +55,7 @@ class PeerClockTest {
 
     private static Beat news(long run, long after, long count) {
         byte[] none = {};
-        return new Beat(run, 0, none, 5, 0, OptionalLong.empty(), true, new Beat.Echo(1, 1, 2, 0), none, after, count, none);
+        return new Beat(
+                run, 0, none, 5, 0, OptionalLong.empty(), true, new Beat.Echo(1, 1, 2, 0), none, after, count, none);
     }
 }

@@ -20,7 +20,8 @@ record ResultReply(long revision, boolean overloaded, List<Coverage> completeUnd
 
     void write(ByteWriter out) {
         out.unsigned(revision).unsigned(overloaded ? 1 : 0).unsigned(completeUnder.size());
-        completeUnder.forEach(coverage -> out.unsigned(coverage.map()).signed(coverage.epoch()).unsigned(coverage.regions()));
+        completeUnder.forEach(coverage ->
+                out.unsigned(coverage.map()).signed(coverage.epoch()).unsigned(coverage.regions()));
     }
 
     static ResultReply read(ByteReader in) {

@@ -87,7 +87,8 @@ public final class ResultStore {
         RegionMap map = searched.map();
         PackedResults packed = PackedResults.of(results);
         boolean gaveUp = !complete || results.stream().anyMatch(result -> result.status() == Status.INCOMPLETE);
-        ResultReply.Coverage coverage = complete ? new ResultReply.Coverage(map.number(), searched.epoch(), map.servers().length) : null;
+        ResultReply.Coverage coverage =
+                complete ? new ResultReply.Coverage(map.number(), searched.epoch(), map.servers().length) : null;
         loop.execute(() -> {
             archive.add(tick, packed, coverage);
             unfinished.remove(tick);

@@ -55,7 +55,7 @@ final class Barrier {
 
     private void ask(int host, byte[] request, CompletableFuture<Void> released) {
         if (!released.isDone()) {
-            var _ = peers.call(host, Topic.REGION_DONE, request, Timing.CALL)
+            var _ = peers.call(host, Topic.REGION_DONE, request, Timing.HOLD.multipliedBy(2))
                     .exceptionally(_ -> ASK_AGAIN)
                     .thenAcceptAsync(
                             reply -> {

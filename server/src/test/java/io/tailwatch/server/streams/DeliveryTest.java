@@ -6,9 +6,9 @@ import static io.tailwatch.server.streams.SteppedGateway.START;
 import static io.tailwatch.server.streams.SteppedGateway.WALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tailwatch.paths.Holding;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.paths.Holding;
 import io.tailwatch.server.streams.SteppedGateway.Client;
 import java.util.List;
 import java.util.stream.LongStream;

@@ -1,7 +1,6 @@
 package io.tailwatch.server.streams;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.tailwatch.paths.Holding;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
@@ -11,6 +10,7 @@ import io.tailwatch.model.wire.FeedCodec;
 import io.tailwatch.net.Member;
 import io.tailwatch.net.Peers;
 import io.tailwatch.net.Topic;
+import io.tailwatch.paths.Holding;
 import io.tailwatch.paths.RegionMap;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.SimulatedTime;
