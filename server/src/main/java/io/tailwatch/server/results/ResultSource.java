@@ -6,6 +6,9 @@ import java.util.List;
 public interface ResultSource {
     long NEVER = Long.MAX_VALUE;
 
+    /** A stream that has moved to another server is this close to the present, and is served like a live one. */
+    int RECENT_TICKS = 5;
+
     /**
      * Fills the gathering of a fixed tick as regions finish it, and ends it once it is settled or at the cutoff. With a
      * cutoff of {@link #NEVER} it ends when no region is still at work on the tick.

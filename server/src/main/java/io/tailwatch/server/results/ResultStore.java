@@ -168,8 +168,10 @@ public final class ResultStore {
         List<Known> ticks = LongStream.range(request.fromTick(), request.fromTick() + request.ticks())
                 .mapToObj(this::known)
                 .toList();
-        boolean past = ticks.size() > 1 || !ticks.getFirst().parts().stream().allMatch(PackedResults::isOnHeap);
-        if (!past && ticks.getFirst().unfinished() == null) {
+        Known first = ticks.getFirst();
+        if (ticks.size() == 1
+                && first.unfinished() == null
+                && first.parts().stream().allMatch(PackedResults::isOnHeap)) {
             waiter.reply().complete(encode(ticks, request.ids()));
             return;
         }
@@ -178,7 +180,8 @@ public final class ResultStore {
                 .flatMap(List::stream)
                 .toList();
         read.forEach(archive::hold);
-        platform.workers(past ? Priority.CATCHING_UP : Priority.LIVE).execute(() -> {
+        boolean recent = request.fromTick() + ResultSource.RECENT_TICKS >= liveTick;
+        platform.workers(recent ? Priority.LIVE : Priority.CATCHING_UP).execute(() -> {
             try {
                 waiter.reply().complete(encode(ticks, request.ids()));
             } finally {

@@ -216,7 +216,8 @@ final class Delivery {
         }
         waiting.remove(tick, Set.of());
         catchingUp = true;
-        new Round(this, history ? Round.Kind.HISTORY : Round.Kind.CATCH_UP, tick, chosen, () -> {
+        Round.Kind real = tick > closed - ResultSource.RECENT_TICKS ? Round.Kind.RECENT : Round.Kind.CATCH_UP;
+        new Round(this, history ? Round.Kind.HISTORY : real, tick, chosen, () -> {
                     catchingUp = false;
                     historyNotBeforeNanos = parts.platform().nanos()
                             + Duration.ofMillis(Durations.HISTORY_REST_MILLIS).toNanos();

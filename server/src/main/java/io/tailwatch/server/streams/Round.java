@@ -24,7 +24,9 @@ final class Round {
     enum Kind {
         /** One tick, before its cutoff. Each subject's event leaves as soon as its own results are in. */
         LIVE(Priority.LIVE),
-        /** What the regions have kept of past ticks. It never waits for anything to be computed again. */
+        /** What the regions have kept of ticks that are only just past. It must not queue behind a backfill's work. */
+        RECENT(Priority.LIVE),
+        /** The same for older ticks. Neither waits for anything to be computed again. */
         CATCH_UP(Priority.CATCHING_UP),
         /** Ticks too old for results. */
         HISTORY(Priority.CATCHING_UP);

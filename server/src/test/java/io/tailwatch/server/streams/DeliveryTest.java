@@ -166,6 +166,15 @@ class DeliveryTest {
     }
 
     @Test
+    void aStreamThatHasJustMovedDoesNotQueueBehindABackfillsWork() {
+        begin(10);
+        gateway.catchingUpDelayMillis = 5000;
+        Client moved = gateway.feed("a", START - 2);
+        gateway.run(START + 1, START + 1);
+        assertThat(moved.statuses()).isEqualTo("lll lll eee eee");
+    }
+
+    @Test
     void aResumeHasAGivenUpQueryComputedAgain() {
         begin(1);
         giveUp(START + 1, START + 2);

@@ -11,9 +11,12 @@ import io.tailwatch.server.http.FakeCluster;
 import io.tailwatch.server.results.ResultSpace;
 import io.tailwatch.server.results.ResultStore;
 import io.tailwatch.server.streams.SteppedGateway.Client;
+import java.lang.foreign.Arena;
+import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -80,6 +83,27 @@ class KeptResultsTest {
         }
         assertThat(client.events).hasSize(73);
         assertThat(client.statuses()).matches("[le ]+");
+    }
+
+    @Test
+    void roomInAFileIsNotGivenBackWhileAWorkerIsToReadIt() {
+        AtomicInteger copies = new AtomicInteger();
+        Scratch counted = bytes -> {
+            copies.incrementAndGet();
+            return new Scratch.Copy(Arena.ofAuto().allocateFrom(ValueLayout.JAVA_BYTE, bytes), copies::decrementAndGet);
+        };
+        SteppedGateway gateway = begin(new ResultSpace(HEAP, counted, 1 << 30));
+        gateway.pass(31_000);
+        gateway.catchingUpDelayMillis = 100;
+        Client client = gateway.single(0, START - 20);
+        gateway.pass(110);
+        gateway.catchingUpDelayMillis = 0;
+        gateway.stores.getFirst().liveRunAt(START + 1000);
+        gateway.pass(10);
+        assertThat(copies).hasPositiveValue();
+        gateway.pass(100);
+        assertThat(copies).hasValue(0);
+        assertThat(client.statuses()).isEqualTo("l".repeat(21));
     }
 
     @Test

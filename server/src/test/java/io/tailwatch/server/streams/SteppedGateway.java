@@ -13,11 +13,14 @@ import io.tailwatch.net.Topic;
 import io.tailwatch.paths.Holding;
 import io.tailwatch.paths.RegionMap;
 import io.tailwatch.runtime.Loop;
+import io.tailwatch.runtime.Platform;
+import io.tailwatch.runtime.Priority;
 import io.tailwatch.runtime.SimulatedTime;
 import io.tailwatch.server.http.FakeCluster;
 import io.tailwatch.server.results.ResultCollector;
 import io.tailwatch.server.results.ResultSpace;
 import io.tailwatch.server.results.ResultStore;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
@@ -29,6 +32,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -50,6 +54,16 @@ final class SteppedGateway {
     int requests;
 
     private final Loop network = time.newLoop("network");
+
+    /** Stands for a backfill that occupies the workers of its priority. */
+    long catchingUpDelayMillis;
+
+    private final Platform platform = (Platform) Proxy.newProxyInstance(
+            Platform.class.getClassLoader(),
+            new Class<?>[] {Platform.class},
+            (_, method, arguments) -> method.getName().equals("workers") && arguments[0] == Priority.CATCHING_UP
+                    ? (Executor) task -> network.after(Duration.ofMillis(catchingUpDelayMillis), task)
+                    : method.invoke(time, arguments));
     private final Map<Integer, Peers.Handler> handlers = new HashMap<>();
 
     SteppedGateway(ResultSpace... spaces) {
@@ -66,12 +80,12 @@ final class SteppedGateway {
                 };
         for (int region = 0; region < REGIONS; region++) {
             stores.add(new ResultStore(
-                    time, peers(region), spaces.length > region ? spaces[region] : ResultSpace.HEAP_ONLY));
+                    platform, peers(region), spaces.length > region ? spaces[region] : ResultSpace.HEAP_ONLY));
         }
         Loop loop = time.newLoop("streams");
         ResultCollector collector =
                 new ResultCollector(loop, WALL, peers(0), cluster, () -> WALL.lastClosedAt(now()), recomputeAsked::add);
-        streams = new Streams(time, loop, WALL, cluster, cluster.book, collector, new SimpleMeterRegistry());
+        streams = new Streams(platform, loop, WALL, cluster, cluster.book, collector, new SimpleMeterRegistry());
         cluster.book.fix(START - 200);
     }
 
@@ -127,7 +141,7 @@ final class SteppedGateway {
 
     /** The region's process starts again, with nothing. */
     void lose(int region) {
-        stores.set(region, new ResultStore(time, peers(region), ResultSpace.HEAP_ONLY));
+        stores.set(region, new ResultStore(platform, peers(region), ResultSpace.HEAP_ONLY));
         stores.get(region).liveRunAt(WALL.lastClosedAt(now()) + 1);
     }
 
