@@ -4,6 +4,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tailwatch.consensus.DataStamp;
 import io.tailwatch.consensus.RatisGroups;
+import io.tailwatch.log.ReplayWarmUp;
 import io.tailwatch.log.ShardedLog;
 import io.tailwatch.net.ClusterConfig;
 import io.tailwatch.net.Liveness;
@@ -71,6 +72,7 @@ public final class Server implements AutoCloseable {
                 options.threads() > 0 ? options.threads() : Runtime.getRuntime().availableProcessors();
         Platform platform = own(new ThreadPlatform(threads));
         if (!config.schedule().manual()) {
+            ReplayWarmUp.start(config, roads, platform);
             FirstTouch.growHeap(platform, config, roads.graph());
         }
         Vertx vertx = Network.newVertx();
