@@ -4,21 +4,24 @@ import io.tailwatch.paths.Workers;
 import io.tailwatch.roads.distance.Plane;
 import io.tailwatch.roads.distance.RoadIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Every path of the index in one of two {@link Tree trees}, whose boxes hold for the whole window at the loaded tick.
+ * Every path of the index in one of a few {@link Tree trees}, whose boxes hold for the whole window at the loaded tick.
  *
- * <p>The <em>settled</em> tree is planted once an epoch. Its boxes for the tail and the head hold every point that its
- * members have had there, so a load only stretches them. A path that would stretch one far, and every newcomer, goes to
- * the <em>fresh</em> tree, which is planted again after each load.
+ * <p>The first tree is planted once an epoch. Its boxes for the tail and the head hold every point that its members have
+ * had there, so a load only stretches them. The paths that would stretch one far, and the newcomers, get a small tree
+ * of their own in each load. A small tree's boxes for the ends are drawn again in every load.
  *
  * <p>The forest is kept up only from when a search asks for it until none has for a whole window.
  */
 final class Forest {
     static final int TAIL = 0;
     static final int HEAD = 1;
+
+    static final int MOST_TREES = 64;
 
     private static final int SLOTS_PER_TASK = 4096;
     private static final int LEAVES_PER_TASK = 256;
@@ -31,9 +34,9 @@ final class Forest {
     private final Sketches sketches;
     private final Horizon horizon;
     private final Scale scale;
-    private final IntArrayList freshSlots = new IntArrayList();
-    private Tree settled;
-    private Tree fresh;
+    private final IntArrayList homeless = new IntArrayList();
+    private final List<Tree> trees = new ArrayList<>();
+    private long plantings;
     private long generation;
     private int gridsSeen;
     private volatile boolean awake;
@@ -46,8 +49,6 @@ final class Forest {
         this.horizon = horizon;
         sketches = index.sketches();
         scale = sketches.scale();
-        settled = new Tree(horizon);
-        fresh = new Tree(horizon);
     }
 
     /** Call before reading the trees. Thread-safe. */
@@ -66,50 +67,70 @@ final class Forest {
         }
     }
 
-    Tree tree(boolean isFresh) {
-        return isFresh ? fresh : settled;
+    List<Tree> trees() {
+        return trees;
+    }
+
+    /** Until this changes, trees are only added, and keep their shape and their boxes for the key. */
+    long plantings() {
+        return plantings;
     }
 
     /** Call after every change to the index. */
     void follow(Workers workers) {
         if (awake && Math.abs(paths.tick() - wantedTick) > Math.max(horizon.window(), Horizon.USUAL_WINDOW)) {
             awake = false;
-            settled = new Tree(horizon);
-            fresh = new Tree(horizon);
+            trees.clear();
         } else if (awake) {
             keepUp(workers);
         }
     }
 
     private void keepUp(Workers workers) {
-        if (generation != index.generation()) {
+        if (generation != index.generation() || trees.size() == MOST_TREES) {
             generation = index.generation();
-            freshSlots.clear();
+            plantings++;
             gridsSeen = 1;
-            plant(settled, index.grids().getFirst().slots(), workers);
+            Tree first = trees.isEmpty() ? new Tree(horizon) : trees.getFirst();
+            trees.clear();
+            plant(first, index.grids().getFirst().slots(), workers);
+            fitEnds(first, workers, Pass::stretchEnds);
         } else if (!paths.reloaded() || !paths.amended().isEmpty()) {
-            inPasses(settled, workers, Pass::followHeads);
-            settled.enclose(settled.ends);
+            fitEnds(trees.getFirst(), workers, Pass::stretchHeads);
+            trees.subList(1, trees.size()).forEach(tree -> drawEnds(tree, workers));
         }
         for (List<Grid> grids = index.grids(); gridsSeen < grids.size(); gridsSeen++) {
-            freshSlots.addElements(freshSlots.size(), grids.get(gridsSeen).slots());
+            homeless.addElements(homeless.size(), grids.get(gridsSeen).slots());
         }
-        freshSlots.removeIf(slot -> !paths.holds(slot));
-        // In order of slot, so that the tree does not depend on which thread ended first.
-        freshSlots.unstableSort(null);
-        plant(fresh, freshSlots.toIntArray(), workers);
+        if (!homeless.isEmpty()) {
+            // In order of slot, so that the tree does not depend on which thread ended first.
+            homeless.unstableSort(null);
+            plant(new Tree(horizon), homeless.toIntArray(), workers);
+            drawEnds(trees.getLast(), workers);
+            homeless.clear();
+        }
     }
 
-    @SuppressWarnings("ReferenceEquality")
     private void plant(Tree tree, int[] slots, Workers workers) {
+        boolean small = !trees.isEmpty();
         long[] codes = new long[slots.length];
         workers.run(Math.ceilDiv(slots.length, SLOTS_PER_TASK), task -> {
             int from = task * SLOTS_PER_TASK;
-            encode(slots, from, Math.min(slots.length, from + SLOTS_PER_TASK), tree == fresh, codes);
+            encode(slots, from, Math.min(slots.length, from + SLOTS_PER_TASK), small, codes);
         });
         tree.plant(slots, codes);
-        inPasses(tree, workers, tree == fresh ? Pass::fitFresh : Pass::fitSettled);
+        inPasses(tree, workers, Pass::fitKeys);
         tree.enclose(tree.keys);
+        trees.add(tree);
+    }
+
+    private void drawEnds(Tree tree, Workers workers) {
+        tree.ends.reset(tree.size());
+        fitEnds(tree, workers, Pass::drawEnds);
+    }
+
+    private void fitEnds(Tree tree, Workers workers, Consumer<Pass> step) {
+        inPasses(tree, workers, step);
         tree.enclose(tree.ends);
     }
 
@@ -185,7 +206,7 @@ final class Forest {
     }
 
     long bytes() {
-        return settled.bytes() + fresh.bytes();
+        return trees.stream().mapToLong(Tree::bytes).sum();
     }
 
     /** Fits a few neighbouring leaves to their members at a time, so that the cache misses overlap. */
@@ -212,20 +233,20 @@ final class Forest {
             leafCount = count;
         }
 
-        void fitSettled() {
-            fitKeys();
+        void stretchEnds() {
+            choose(false);
             stretch(TAIL, 0, index.tail());
             choose(false);
             stretch(HEAD, horizon.window() - index.head(), index.head());
         }
 
-        void followHeads() {
+        void stretchHeads() {
             choose(paths.reloaded());
             stretch(HEAD, horizon.window() - 1, 1);
         }
 
-        void fitFresh() {
-            fitKeys();
+        void drawEnds() {
+            choose(false);
             drawEnd(TAIL, 0, index.tail());
             drawEnd(HEAD, horizon.window() - index.head(), index.head());
             for (int leaf = 0; leaf < leafCount; leaf++) {
@@ -253,7 +274,7 @@ final class Forest {
             }
         }
 
-        private void fitKeys() {
+        void fitKeys() {
             choose(false);
             prefetch.keep(sketches.touch(slots, size));
             for (int leaf = 0; leaf < leafCount; leaf++) {
@@ -299,8 +320,8 @@ final class Forest {
                 for (int i = starts[leaf]; i < starts[leaf + 1]; i++) {
                     if (!tryToHold(node(leaf), end, beside, i * ticks, ticks)) {
                         tree.members[places[i]] = Tree.GONE;
-                        synchronized (freshSlots) {
-                            freshSlots.add(slots[i]);
+                        synchronized (homeless) {
+                            homeless.add(slots[i]);
                         }
                     }
                 }

@@ -68,23 +68,27 @@ final class ForestSearch {
         queue.clear();
         rankedKeys.clear();
         compared = 0;
-        boolean resumed = trail.generation == index.generation();
+        boolean resumed = trail.generation == index.generation() && trail.planting == forest.plantings();
         for (int i = 0; i < trail.best.length; i++) {
             enlist(trail.best[i], NO_LEAD, resumed ? trail.bestKeys[i] : 0, resumed ? Leads.EXACT : Leads.BOUNDED);
             if (pathCount == BATCH || i == trail.best.length - 1) {
                 score(forecast);
             }
         }
+        int tree = 0;
         if (resumed && ranking.bar() <= trail.guard) {
             guard = trail.guard;
+            tree = trail.treesSeen;
             resume(trail.leads);
         } else {
             guard = Forecast.HIGHEST;
+            trail.unguarded = resumed;
             leads.clear();
-            addNodes(false, 0, 1);
         }
-        addNodes(true, 0, 1);
-        for (int count = take(); count > 0; count = take()) {
+        for (; tree < forest.trees().size(); tree++) {
+            addNodes(tree, 0, 1);
+        }
+        for (int count = take(trail); count > 0; count = take(trail)) {
             follow(count, trail);
             score(forecast);
         }
@@ -94,6 +98,8 @@ final class ForestSearch {
 
     private void leave(Trail trail) {
         trail.generation = index.generation();
+        trail.planting = forest.plantings();
+        trail.treesSeen = forest.trees().size();
         trail.guard = guard;
         trail.leads.keep(leads, guard);
         trail.best = ranking.slots();
@@ -106,24 +112,28 @@ final class ForestSearch {
 
     private void resume(Leads kept) {
         leads.copy(kept);
-        Boxes boxes = forest.tree(false).ends;
         long bar = ranking.bar();
         long words = 0;
         for (int lead = 0; lead < leads.size(); lead++) {
-            words += leads.floor(lead) <= bar ? boxes.touch(leads.node(lead), 1) : 0;
+            words += leads.floor(lead) <= bar ? treeOf(lead).ends.touch(leads.node(lead), 1) : 0;
         }
         prefetch.keep(words);
         long endsFloor = 0;
-        for (int lead = 0, node = -1; lead < leads.size(); lead++) {
+        for (int lead = 0, node = -1, tree = -1; lead < leads.size(); lead++) {
             if (leads.floor(lead) <= bar) {
-                if (leads.node(lead) != node) {
+                if (leads.node(lead) != node || leads.tree(lead) != tree) {
+                    tree = leads.tree(lead);
                     node = leads.node(lead);
-                    endsFloor = boxes.floor(node, rider.ends, bar);
+                    endsFloor = treeOf(lead).ends.floor(node, rider.ends, bar);
                     compared++;
                 }
                 enqueue(lead, leads.floor(lead) + endsFloor);
             }
         }
+    }
+
+    private Tree treeOf(int lead) {
+        return forest.trees().get(leads.tree(lead));
     }
 
     private void enqueue(int lead, long floor) {
@@ -132,8 +142,8 @@ final class ForestSearch {
         }
     }
 
-    private int take() {
-        guard = Math.min(guard, ranking.bar() + (long) (ranking.bar() * GUARD));
+    private int take(Trail trail) {
+        guard = trail.unguarded ? guard : Math.min(guard, ranking.bar() + (long) (ranking.bar() * GUARD));
         int count = 0;
         while (count < BATCH && !queue.isEmpty() && queue.firstLong() >> Integer.SIZE <= ranking.bar()) {
             taken[count++] = (int) queue.dequeueLong();
@@ -145,9 +155,8 @@ final class ForestSearch {
         fetch(count);
         for (int i = 0; i < count; i++) {
             int lead = taken[i];
-            boolean fresh = leads.node(lead) < 0;
-            int node = fresh ? ~leads.node(lead) : leads.node(lead);
-            Tree tree = forest.tree(fresh);
+            int node = leads.node(lead);
+            Tree tree = treeOf(lead);
             if (leads.kind(lead) != Leads.NODE) {
                 int slot = tree.members[tree.first(node) + leads.seat(lead)];
                 if (slot != Tree.GONE && Arrays.binarySearch(trail.best, slot) < 0) {
@@ -157,9 +166,9 @@ final class ForestSearch {
             }
             leads.set(lead, 0, Leads.CLOSED);
             if (tree.isLeaf(node)) {
-                addMembers(fresh, node);
+                addMembers(leads.tree(lead), node);
             } else {
-                addNodes(fresh, tree.first(node), tree.end(node));
+                addNodes(leads.tree(lead), tree.first(node), tree.end(node));
             }
         }
     }
@@ -168,8 +177,7 @@ final class ForestSearch {
         long words = 0;
         for (int i = 0; i < count; i++) {
             int node = leads.node(taken[i]);
-            Tree tree = forest.tree(node < 0);
-            node = node < 0 ? ~node : node;
+            Tree tree = treeOf(taken[i]);
             int size = tree.end(node) - tree.first(node);
             words += !tree.isLeaf(node)
                     ? tree.keys.touch(tree.first(node), size) + tree.ends.touch(tree.first(node), size)
@@ -177,8 +185,7 @@ final class ForestSearch {
         }
         for (int i = 0; i < count; i++) {
             int node = leads.node(taken[i]);
-            Tree tree = forest.tree(node < 0);
-            node = node < 0 ? ~node : node;
+            Tree tree = treeOf(taken[i]);
             if (leads.kind(taken[i]) == Leads.NODE && tree.isLeaf(node)) {
                 for (int place = tree.first(node), end = tree.end(node); place < end; place++) {
                     words += sketches.touch(Math.max(0, tree.members[place]));
@@ -188,30 +195,28 @@ final class ForestSearch {
         prefetch.keep(words);
     }
 
-    private void addNodes(boolean fresh, int from, int to) {
-        Tree tree = forest.tree(fresh);
+    private void addNodes(int number, int from, int to) {
+        Tree tree = forest.trees().get(number);
         long bar = ranking.bar();
-        long kept = fresh ? bar : guard;
         for (int node = from; node < to; node++) {
-            long key = tree.keys.floor(node, rider.key, kept);
-            if (key <= kept) {
-                int lead = leads.add(key, Leads.NODE, fresh ? ~node : node, 0);
+            long key = tree.keys.floor(node, rider.key, guard);
+            if (key <= guard) {
+                int lead = leads.add(key, Leads.NODE, number, node, 0);
                 enqueue(lead, key > bar ? key : key + tree.ends.floor(node, rider.ends, bar - key));
             }
         }
         compared += 2 * (to - from);
     }
 
-    private void addMembers(boolean fresh, int leaf) {
-        Tree tree = forest.tree(fresh);
+    private void addMembers(int number, int leaf) {
+        Tree tree = forest.trees().get(number);
         long endsFloor = tree.ends.floor(leaf, rider.ends, Forecast.HIGHEST);
-        long kept = fresh ? ranking.bar() - endsFloor : guard;
         for (int first = tree.first(leaf), end = tree.end(leaf), place = first; place < end; place++) {
             int slot = tree.members[place];
             if (slot != Tree.GONE) {
-                long key = rider.key.floor(sketches.chunk(slot), sketches.start(slot), sketches.start(slot), kept);
-                if (key <= kept) {
-                    enqueue(leads.add(key, Leads.BOUNDED, fresh ? ~leaf : leaf, place - first), key + endsFloor);
+                long key = rider.key.floor(sketches.chunk(slot), sketches.start(slot), sketches.start(slot), guard);
+                if (key <= guard) {
+                    enqueue(leads.add(key, Leads.BOUNDED, number, leaf, place - first), key + endsFloor);
                 }
             }
         }

@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /**
  * Nodes and paths at which a {@link ForestSearch} has stopped, each with a floor for its key. Keys hold for the epoch, so
- * a watch keeps those of the settled tree, and its next search starts from them instead of the root.
+ * a watch keeps them, and its next search starts from them instead of the roots.
  */
 final class Leads {
     // What a lead is. A path's floor is bounded by lanes, or is its key exactly.
@@ -17,30 +17,36 @@ final class Leads {
 
     private static final int KIND_BITS = 2;
     private static final int SEAT_BITS = Integer.numberOfTrailingZeros(Tree.LEAF_SIZE);
+    private static final int TREE_BITS = Integer.numberOfTrailingZeros(Forest.MOST_TREES);
+    private static final int FLOOR_SHIFT = TREE_BITS + SEAT_BITS + KIND_BITS;
 
-    /** The floor, a path's place within its leaf, and the kind. */
+    /** The floor, the tree, a path's place within its leaf, and the kind. */
     private long[] states = {};
 
-    /** The node or the path's leaf; its complement in the fresh tree. */
+    /** The node or the path's leaf. */
     private int[] nodes = {};
 
     private int size;
 
-    int add(long floor, int kind, int node, int seat) {
+    int add(long floor, int kind, int tree, int node, int seat) {
         if (size == nodes.length) {
             resize(2 * size + 16);
         }
-        states[size] = (floor << SEAT_BITS | seat) << KIND_BITS | kind;
+        states[size] = ((floor << TREE_BITS | tree) << SEAT_BITS | seat) << KIND_BITS | kind;
         nodes[size] = node;
         return size++;
     }
 
     void set(int lead, long floor, int kind) {
-        states[lead] = (floor << SEAT_BITS | seat(lead)) << KIND_BITS | kind;
+        states[lead] = ((floor << TREE_BITS | tree(lead)) << SEAT_BITS | seat(lead)) << KIND_BITS | kind;
     }
 
     long floor(int lead) {
-        return states[lead] >>> (SEAT_BITS + KIND_BITS);
+        return states[lead] >>> FLOOR_SHIFT;
+    }
+
+    int tree(int lead) {
+        return (int) (states[lead] >>> (SEAT_BITS + KIND_BITS)) & (Forest.MOST_TREES - 1);
     }
 
     int kind(int lead) {
@@ -63,13 +69,13 @@ final class Leads {
         size = 0;
     }
 
-    /** Becomes another's open leads in the settled tree whose floor is at most the guard, and drops its others. */
+    /** Becomes another's open leads whose floor is at most the guard, and drops its others. */
     void keep(Leads other, long guard) {
         int kept = 0;
         for (int lead = 0; lead < other.size; lead++) {
             other.states[kept] = other.states[lead];
             other.nodes[kept] = other.nodes[lead];
-            kept += other.nodes[lead] >= 0 && other.kind(lead) != CLOSED && other.floor(lead) <= guard ? 1 : 0;
+            kept += other.kind(lead) != CLOSED && other.floor(lead) <= guard ? 1 : 0;
         }
         other.size = kept;
         copy(other);

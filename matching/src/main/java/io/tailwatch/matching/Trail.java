@@ -2,11 +2,17 @@ package io.tailwatch.matching;
 
 /** What a watch's searches of the forest leave for the next. */
 final class Trail {
-    /** The index's generation that the leads and keys belong to. */
+    /** The index's generation and the forest's planting that the leads and keys belong to. */
     long generation = Forecast.UNKNOWN;
 
-    /** Every path of the settled tree that is under no lead has a key above this. */
+    long planting;
+    int treesSeen;
+
+    /** Every path of those trees that is under no lead has a key above this. */
     long guard;
+
+    /** Whether the k-th score has passed a guard in this generation. It is then rising too fast to have one. */
+    boolean unguarded;
 
     final Leads leads = new Leads();
 

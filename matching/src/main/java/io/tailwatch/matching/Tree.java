@@ -124,7 +124,7 @@ final class Tree {
         return first(node) + (count < 0 ? ~count : count);
     }
 
-    private int size() {
+    int size() {
         return links.size() / 2;
     }
 

@@ -20,10 +20,16 @@ final class Home {
 
     private static final int FIRST_RANK_BITS = 19;
 
-    /** A k-th score is expected to go on rising as it did, and besides by a quarter, within these bounds. */
-    private static final long LEAST_RISE_DM = 1000;
+    /**
+     * A k-th score is expected to go on rising as it did, plus a margin. That is a quarter of it, but at least the first
+     * of these, and at most the second and twice the recent changes in its rise.
+     */
+    private static final long LEAST_MARGIN_DM = 1000;
 
-    private static final long MOST_RISE_DM = 30_000;
+    private static final long MOST_MARGIN_DM = 30_000;
+
+    /** From this limit on, a guess that fails is raised in steps: with no limit, most regions would search. */
+    private static final long WIDE_DM = 600_000;
 
     final Query query;
     final long[] leftOut;
@@ -45,6 +51,7 @@ final class Home {
     private long kthDm = Watch.NO_LIMIT;
     private long kthTick;
     private long riseDm;
+    private long swingDm;
     private long guessDm = Watch.NO_LIMIT;
     private Watches.@Nullable Entry entry;
 
@@ -94,24 +101,30 @@ final class Home {
     long guess(Watches watches, long tick) {
         if (coldAt(tick)) {
             long probedDm = entry(watches, tick).probedDm;
-            guessDm = probedDm == Watch.NO_LIMIT ? probedDm : probedDm + probedDm / 16;
+            guessDm = probedDm == Watch.NO_LIMIT ? probedDm : probedDm + probedDm / 32;
+            kthDm = Watch.NO_LIMIT;
         }
         return guessDm;
+    }
+
+    /** The limit to try after one that fewer than k were under. */
+    long raise(long failedDm) {
+        long stepDm = 3 * (failedDm - guessDm) + guessDm / 16;
+        return failedDm >= WIDE_DM && stepDm < 2 * guessDm ? failedDm + stepDm : Watch.NO_LIMIT;
     }
 
     /** Takes the tick's k-th score, or no limit if it has none. */
     void found(long tick, long scoreDm, boolean shared) {
         if (tick != kthTick) {
-            riseDm = tick == kthTick + 1 ? Math.max(0, scoreDm - kthDm) : 0;
+            boolean follows = tick == kthTick + 1 && kthDm != Watch.NO_LIMIT && scoreDm != Watch.NO_LIMIT;
+            long rise = follows ? scoreDm - kthDm : 0;
+            swingDm = follows ? Math.max(swingDm / 2, Math.abs(rise - riseDm)) : scoreDm / 64;
+            riseDm = rise;
         }
         kthDm = scoreDm;
         kthTick = tick;
-        guessDm = shared && scoreDm != Watch.NO_LIMIT
-                ? scoreDm
-                        + Math.min(scoreDm, riseDm)
-                        + LEAST_RISE_DM
-                        + Math.min(scoreDm / 4, MOST_RISE_DM + scoreDm / 64)
-                : Watch.NO_LIMIT;
+        long marginDm = LEAST_MARGIN_DM + Math.min(scoreDm / 4, MOST_MARGIN_DM + 2 * swingDm);
+        guessDm = shared && scoreDm != Watch.NO_LIMIT ? scoreDm + Math.max(0, riseDm) + marginDm : Watch.NO_LIMIT;
     }
 
     Matches search(Watches watches, long tick, long limitDm) {

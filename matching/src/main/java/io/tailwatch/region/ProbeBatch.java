@@ -21,6 +21,10 @@ public final class ProbeBatch {
         request.block(inquiry.probe);
     }
 
+    public int size() {
+        return inquiries.size();
+    }
+
     public int server() {
         return server;
     }

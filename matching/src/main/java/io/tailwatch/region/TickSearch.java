@@ -32,9 +32,6 @@ import org.jspecify.annotations.Nullable;
  * <p>One thread drives it; any may read {@link #results}.
  */
 public final class TickSearch {
-    /** From this limit on, a guess that fails is raised by a quarter: with no limit, most regions would search. */
-    private static final long WIDE_DM = 600_000;
-
     private final Engine engine;
     private final Watches watches;
     private final Cover cover;
@@ -143,15 +140,8 @@ public final class TickSearch {
             }
         }
         Queue<Inquiry> inquiries = new ConcurrentLinkedQueue<>();
-        Chunks.forEach(workers, unsettled, inquiry -> search(inquiry.index, raise(inquiry), inquiries));
+        Chunks.forEach(workers, unsettled, inquiry -> search(inquiry.index, homes.get(inquiry.index).raise(inquiry.limitDm), inquiries));
         return send(inquiries, ranks[batch.inquiries.getFirst().index]);
-    }
-
-    private long raise(Inquiry failed) {
-        long first = homes.get(failed.index).guess(watches, tick);
-        return failed.limitDm >= WIDE_DM && failed.limitDm < first + first / 2
-                ? failed.limitDm + failed.limitDm / 4
-                : Watch.NO_LIMIT;
     }
 
     /** Ends the search, when no other call is under way. The queries that have no result yet are incomplete. */

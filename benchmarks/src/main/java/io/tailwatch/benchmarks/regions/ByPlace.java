@@ -107,9 +107,10 @@ final class ByPlace implements Design {
                             .filter(batch -> batch.server() == server)
                             .forEach(batch -> {
                                 byte[] request = batch.request();
-                                byte[] reply = regions[server].answer(request, Workers.INLINE);
+                                tally.probeNanos.add(Cpu.nanos(() -> replies.put(batch, regions[server].answer(request, Workers.INLINE))));
+                                byte[] reply = Objects.requireNonNull(replies.get(batch));
+                                tally.costlyProbes.add(ProbeBatch.costOf(request) > 0 ? batch.size() : 0);
                                 tally.queryBytes.add((long) request.length + reply.length);
-                                replies.put(batch, reply);
                             }));
             Cpu.charge(tally.urgentNanos, server -> {
                 List<ProbeBatch> answered = List.copyOf(sent.get(server));

@@ -16,6 +16,11 @@ interface Design {
         final long[] leisureNanos;
 
         final LongAdder queryBytes = new LongAdder();
+
+        /** For riders that the forest searches for, or that have just started. */
+        final LongAdder costlyProbes = new LongAdder();
+
+        final LongAdder probeNanos = new LongAdder();
         final LongAdder resultDigest = new LongAdder();
         long pathBytes;
         long serveNanos;

@@ -53,7 +53,7 @@ public final class PartitionBenchmark {
         RoadIndex roads = RoadIndexes.open(Path.of(args[0]));
         int servers = Integer.parseInt(args[3]);
         Traffic traffic = new Traffic(
-                roads.graph(), Scenario.valueOf(args[1]), Integer.parseInt(args[4]), Integer.parseInt(args[5]), 1);
+                roads.graph(), Scenario.valueOf(args[1]), Integer.parseInt(args[4]), Integer.parseInt(args[5]), Long.getLong("seed", 1));
         ShardSet shards = new ShardSet(roads, WINDOW, args[2].equals("hash") ? servers : Math.max(MIN_SHARDS, servers));
         Design design = switch (args[2]) {
             case "cost" -> new ByPlace(roads, WINDOW, shards, servers, false);
@@ -114,7 +114,7 @@ public final class PartitionBenchmark {
                 .sorted()
                 .toArray();
         System.out.printf(
-                "%-7s %3d-%3d: busiest/mean worst %.2f median %.2f | a tick: match %.0f ms, serve %.0f ms, paths %.1f MB,"
+                "%-7s %3d-%3d: busiest/mean worst %.2f median %.2f | a tick: match %.0f ms (probes %.0f), %.0f costly probes, serve %.0f ms, paths %.1f MB,"
                         + " queries %.2f MB, migrated %.0f | busiest after close p99 %.0f ms | maps %d | results %016x%n",
                 name,
                 from,
@@ -127,6 +127,8 @@ public final class PartitionBenchmark {
                                         .mapToLong(tally::nanos)
                                         .sum()
                                 / 1e6),
+                mean(part, tally -> tally.probeNanos.sum() / 1e6),
+                mean(part, tally -> (double) tally.costlyProbes.sum()),
                 mean(part, tally -> tally.serveNanos / 1e6),
                 mean(part, tally -> tally.pathBytes / 1e6),
                 mean(part, tally -> tally.queryBytes.sum() / 1e6),
