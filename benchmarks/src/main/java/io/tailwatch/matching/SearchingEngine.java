@@ -139,7 +139,7 @@ public final class SearchingEngine implements Engine {
 
     @Override
     public float[] predictedCosts() {
-        return Costs.predict(paths, horizon, new Tracker[0]);
+        return Costs.predict(paths, horizon, new Tracker[0], forest);
     }
 
     @Override

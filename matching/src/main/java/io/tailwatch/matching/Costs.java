@@ -4,6 +4,7 @@ package io.tailwatch.matching;
 final class Costs {
     // Nanoseconds, from profiles of the city. Only their ratios steer the partitioning.
     private static final float PATH = 50;
+    private static final float PATH_IN_FOREST = 50;
     private static final float WATCH = 2500;
     private static final float PAIR = 120;
     private static final float EXAMINED = 90;
@@ -25,7 +26,7 @@ final class Costs {
 
     private Costs() {}
 
-    static float[] predict(PathStore paths, Horizon horizon, Tracker[] trackers) {
+    static float[] predict(PathStore paths, Horizon horizon, Tracker[] trackers, Forest forest) {
         float[] costs = new float[paths.slotCount()];
         float shared = 0;
         for (Tracker tracker : trackers) {
@@ -33,7 +34,7 @@ final class Costs {
                 shared += charge(tracker.forecast(), horizon, costs);
             }
         }
-        float each = PATH + shared / Math.max(1, paths.pathCount());
+        float each = PATH + (forest.trees().isEmpty() ? 0 : PATH_IN_FOREST) + shared / Math.max(1, paths.pathCount());
         for (int slot = 0; slot < costs.length; slot++) {
             costs[slot] = paths.holds(slot) ? costs[slot] + each : 0;
         }

@@ -60,10 +60,9 @@ final class ForestSearch {
         ends = new Tracer(roads, paths, distances, rider.ends, BATCH);
     }
 
-    /** For the rider that the outline has taken. */
     Matches run(Forecast forecast, Trail trail, long limit) {
         forest.wake();
-        rider.draw();
+        rider.take(forecast.rider);
         ranking.reset(forecast.k, limit);
         queue.clear();
         rankedKeys.clear();
@@ -234,7 +233,7 @@ final class ForestSearch {
 
     /** Ranks the enlisted paths. Each step is dearer than the one before, and is taken only for those still in. */
     private void score(Forecast forecast) {
-        ends.trace(slots, pathCount, endFloors);
+        ends.trace(slots, pathCount, endFloors, false);
         int count = 0;
         for (int i = 0; i < pathCount; i++) {
             if (kinds[i] == Leads.EXACT) {
@@ -244,11 +243,11 @@ final class ForestSearch {
                 tracedSlots[count++] = slots[i];
             }
         }
-        keys.trace(tracedSlots, count, tracedFloors);
+        keys.trace(tracedSlots, count, tracedFloors, true);
         for (int n = 0; n < count; n++) {
             int i = traced[n];
             boolean in = tracedFloors[n] + endFloors[i] <= ranking.bar();
-            keyFloors[i] = in ? keys.measure(n) : tracedFloors[n];
+            keyFloors[i] = in ? keys.measure(n) : Math.max(keyFloors[i], tracedFloors[n]);
             if (pathLeads[i] != NO_LEAD) {
                 leads.set(pathLeads[i], keyFloors[i], in ? Leads.EXACT : Leads.BOUNDED);
             }

@@ -27,6 +27,8 @@ final class Outline {
     private final Scale scale;
     private final double unitDm;
 
+    private final long[] window;
+    private final int[] summary = new int[SUMMARY];
     private final int[] sums = new int[(1 + MOST_PIECES) * LANES];
     private final int[] firstTicks = new int[1 + MOST_PIECES];
 
@@ -37,29 +39,14 @@ final class Outline {
         scale = index.sketches().scale();
         // Rounded down, so that a product with it is at most the true one rounded up, which no score is below.
         unitDm = Math.nextDown((double) (1L << scale.laneShift()) / scale.period());
+        window = new long[horizon.window()];
         key = new Part(horizon.blocks(), horizon.keyTicks());
         ends = new Part(2, horizon.endTicks());
     }
 
-    /** Starts on a rider, and says whether it leaps from any tick to the next. */
-    boolean take(Rider rider) {
+    void take(Rider rider) {
         key.take(rider, index.tail());
         ends.take(rider, (horizon.window() - index.head()) % horizon.window());
-        for (int tick = 1; tick < horizon.window(); tick++) {
-            Part before = partOf(tick - 1);
-            Part part = partOf(tick);
-            if (leaps(before.lanes, before.place(tick - 1), part.lanes, part.place(tick))) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private Part partOf(int tick) {
-        return tick >= index.tail() && tick < index.tail() + horizon.keyTicks() ? key : ends;
-    }
-
-    void draw() {
         for (int block = 0; block < horizon.blocks(); block++) {
             key.draw(horizon.ringPlace(index.epoch(), block), block * horizon.period(), horizon.period());
         }
@@ -67,10 +54,30 @@ final class Outline {
         ends.draw(Forest.TAIL, index.head(), index.tail());
     }
 
-    private boolean leaps(int[] lanes, int at, int[] others, int otherAt) {
+    /** Whether this rider leaps from any tick to the next. */
+    boolean leaps(Rider rider) {
+        rider.copy(0, window.length, window, 0);
+        for (int tick = 1; tick < window.length; tick++) {
+            landmarks.summarise(window, tick - 1, 1, 2, scale.cap(), summary);
+            if (summaryLeaps()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean summaryLeaps() {
+        int widest = 0;
+        for (int lane = LANES; lane < 2 * LANES; lane++) {
+            widest = Math.max(widest, summary[lane + LANES] - summary[lane]);
+        }
+        return widest > scale.leapDm();
+    }
+
+    private boolean apart(int[] lanes, int at, int otherAt) {
         int widest = 0;
         for (int lane = 0; lane < LANES; lane++) {
-            widest = Math.max(widest, Math.abs(lanes[at * SUMMARY + lane] - others[otherAt * SUMMARY + lane]));
+            widest = Math.max(widest, Math.abs(lanes[at * SUMMARY + lane] - lanes[otherAt * SUMMARY + lane]));
         }
         return widest > scale.leapDm();
     }
@@ -91,6 +98,7 @@ final class Outline {
         private final long[] gains;
         private int mostPieces;
         private int first;
+        private boolean lanesRead;
 
         private Part(int blocks, int length) {
             points = new long[length];
@@ -107,7 +115,15 @@ final class Outline {
         private void take(Rider rider, int from) {
             first = from;
             rider.copy(from, points.length, points, 0);
-            landmarks.summarise(points, 0, points.length, 1, scale.cap(), lanes);
+            lanesRead = false;
+        }
+
+        private int[] lanes() {
+            if (!lanesRead) {
+                landmarks.summarise(points, 0, points.length, 1, scale.cap(), lanes);
+                lanesRead = true;
+            }
+            return lanes;
         }
 
         /** Where one of its points is in the window. */
@@ -115,24 +131,39 @@ final class Outline {
             return first + place - (first + place < horizon.window() ? 0 : horizon.window());
         }
 
-        private int place(int index) {
-            return index - first + (index < first ? horizon.window() : 0);
-        }
-
         /** Sets a floor for each of a path's terms. */
         void floors(long[] path, int[] floors) {
-            landmarks.gaps(path, points.length, scale.cap(), lanes, floors);
+            landmarks.gaps(path, points.length, scale.cap(), lanes(), floors);
         }
 
         private void draw(int block, int from, int count) {
-            Arrays.fill(sums, 0);
             for (int layer = 0; layer <= MOST_PIECES; layer++) {
                 ticks[layer * blocks + block] = layer == 0 ? count : 0;
             }
+            landmarks.summarise(points, from, 1, count, scale.cap(), summary);
+            System.arraycopy(summary, 0, sums, 0, LANES);
+            int found = count > 1 && summaryLeaps() ? split(block, from, count) : 0;
+            for (int layer = 0; layer <= found && count > 0; layer++) {
+                for (int lane = 0; lane < LANES; lane++) {
+                    int mean = scale.mean(sums[layer * LANES + lane], ticks[layer * blocks + block]);
+                    layers[layer * size + lane * blocks + block] = Scale.pack(mean);
+                }
+            }
+            pieces[block] = found;
+            mostPieces = 0;
+            for (int each : pieces) {
+                mostPieces = Math.max(mostPieces, each);
+            }
+        }
+
+        /** Sums the block's pieces, and returns their number. The last takes whatever fits no other. */
+        private int split(int block, int from, int count) {
+            Arrays.fill(sums, LANES, sums.length, 0);
+            int[] own = lanes();
             int found = 0;
             for (int tick = from; tick < from + count; tick++) {
                 int piece = 1;
-                while (piece <= found && piece < MOST_PIECES && leaps(lanes, firstTicks[piece], lanes, tick)) {
+                while (piece <= found && piece < MOST_PIECES && apart(own, firstTicks[piece], tick)) {
                     piece++;
                 }
                 if (piece > found) {
@@ -140,21 +171,10 @@ final class Outline {
                 }
                 ticks[piece * blocks + block]++;
                 for (int lane = 0; lane < LANES; lane++) {
-                    sums[lane] += lanes[tick * SUMMARY + lane];
-                    sums[piece * LANES + lane] += lanes[tick * SUMMARY + lane];
+                    sums[piece * LANES + lane] += own[tick * SUMMARY + lane];
                 }
             }
-            for (int layer = 0; layer <= found && count > 0; layer++) {
-                for (int lane = 0; lane < LANES; lane++) {
-                    int mean = scale.mean(sums[layer * LANES + lane], ticks[layer * blocks + block]);
-                    layers[layer * size + lane * blocks + block] = Scale.pack(mean);
-                }
-            }
-            pieces[block] = found > 1 ? found : 0;
-            mostPieces = 0;
-            for (int each : pieces) {
-                mostPieces = Math.max(mostPieces, each);
-            }
+            return found;
         }
 
         /**

@@ -172,7 +172,7 @@ public final class PredictingEngine implements Engine {
 
     @Override
     public float[] predictedCosts() {
-        return Costs.predict(paths, horizon, trackers.all());
+        return Costs.predict(paths, horizon, trackers.all(), forest);
     }
 
     @Override

@@ -136,7 +136,6 @@ final class Search {
             trail = new Trail();
             forecast.trail = trail;
         }
-        outline.take(forecast.rider);
         Matches found = forestSearch.run(forecast, trail, limit);
         forecast.generation = Forecast.UNKNOWN;
         forecast.expected = found.bar(forecast.k, limit);
@@ -159,7 +158,7 @@ final class Search {
     private @Nullable Matches predict(Forecast forecast, long limit) {
         long guess = Math.min(limit, firstGuess(forecast));
         boolean inspected = !forecast.ordinary();
-        if (guess > farthest || (inspected && outline.take(forecast.rider))) {
+        if (guess > farthest || (inspected && outline.leaps(forecast.rider))) {
             return null;
         }
         forecaster.catchUp(forecast);
@@ -176,7 +175,7 @@ final class Search {
             guess = Math.min(bar, Math.max(unsettled, step(settled)));
             if (!inspected && bar > step(forecast.guard)) {
                 inspected = true;
-                if (outline.take(forecast.rider)) {
+                if (outline.leaps(forecast.rider)) {
                     break;
                 }
             }

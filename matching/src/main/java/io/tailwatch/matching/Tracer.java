@@ -11,6 +11,9 @@ final class Tracer {
     /** Up to this floor, the road index nearly always has a distance in its near table. */
     private static final int NEAR_DM = 6000;
 
+    /** After this many paths, lanes are given up for the search if they have ruled out under a third. */
+    private static final int TRIAL = 48;
+
     private final PathStore paths;
     private final Landmarks landmarks;
     private final Distances distances;
@@ -19,9 +22,12 @@ final class Tracer {
     private final Prefetch prefetch = new Prefetch();
     private final int ticks;
     private final long[][] points;
-    private final int[][] floors;
+    private final int[] floors;
+    private final int[] highest;
     private final long[] terms;
     private boolean centred;
+    private int traced;
+    private int measured;
     private long nanos;
     private long lookups;
 
@@ -33,12 +39,15 @@ final class Tracer {
         ticks = rider.points.length;
         field = roads.newField(ticks);
         points = new long[mostPaths][ticks];
-        floors = new int[mostPaths][ticks];
+        floors = new int[ticks];
+        highest = new int[mostPaths];
         terms = new long[ticks];
     }
 
-    /** Reads these paths' points, and sets a floor for each one's sum. */
-    void trace(int[] slots, int count, long[] sums) {
+    /** Reads these paths' points, and sets a floor for each one's sum; 0 if that is optional and does not pay. */
+    void trace(int[] slots, int count, long[] sums, boolean optional) {
+        boolean bounded = !optional || !centred || traced < TRIAL || 3 * measured < 2 * traced;
+        traced += count;
         for (int at = 0; at < ticks; at += 2 * Prefetch.LONGS_PER_LINE) {
             prefetch.keep(paths.touch(
                     slots, count, rider.index(at), rider.index(Math.min(at + Prefetch.LONGS_PER_LINE + 1, ticks - 1))));
@@ -46,17 +55,22 @@ final class Tracer {
         long words = 0;
         for (int i = 0; i < count && ticks > 0; i++) {
             paths.copy(slots[i], rider.index(0), ticks, points[i], 0);
-            for (int at = ticks - 1; at >= 0; at -= 3) {
+            for (int at = ticks - 1; bounded && at >= 0; at -= 3) {
                 words += landmarks.touch(points[i][at]);
             }
         }
         prefetch.keep(words);
         for (int i = 0; i < count; i++) {
-            rider.floors(points[i], floors[i]);
-            sums[i] = 0;
-            for (int floor : floors[i]) {
-                sums[i] += floor;
+            long sum = 0;
+            highest[i] = bounded ? 0 : Integer.MAX_VALUE;
+            if (bounded) {
+                rider.floors(points[i], floors);
+                for (int floor : floors) {
+                    sum += floor;
+                    highest[i] = Math.max(highest[i], floor);
+                }
             }
+            sums[i] = sum;
         }
         nanos += (long) count * ticks * Costs.TRACED_TICK;
     }
@@ -64,11 +78,8 @@ final class Tracer {
     /** The exact sum for one of the paths traced last. */
     long measure(int path) {
         lookups += ticks;
-        int highest = 0;
-        for (int floor : floors[path]) {
-            highest = Math.max(highest, floor);
-        }
-        if (highest <= NEAR_DM) {
+        measured++;
+        if (highest[path] <= NEAR_DM) {
             nanos += (long) ticks * Costs.NEAR_TERM;
             distances.between(rider.points, 0, points[path], 0, ticks, terms);
             return Arrays.stream(terms).sum();
@@ -84,6 +95,8 @@ final class Tracer {
     long finish() {
         long taken = nanos + (centred ? (long) field.labelsRead() * Costs.LABEL : 0);
         nanos = 0;
+        traced = 0;
+        measured = 0;
         centred = false;
         return taken;
     }

@@ -140,7 +140,10 @@ public final class TickSearch {
             }
         }
         Queue<Inquiry> inquiries = new ConcurrentLinkedQueue<>();
-        Chunks.forEach(workers, unsettled, inquiry -> search(inquiry.index, homes.get(inquiry.index).raise(inquiry.limitDm), inquiries));
+        Chunks.forEach(
+                workers,
+                unsettled,
+                inquiry -> search(inquiry.index, homes.get(inquiry.index).raise(inquiry.limitDm), inquiries));
         return send(inquiries, ranks[batch.inquiries.getFirst().index]);
     }
 

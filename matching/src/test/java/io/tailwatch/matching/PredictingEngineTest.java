@@ -130,6 +130,7 @@ class PredictingEngineTest {
         Traffic traffic = new Traffic(graph, Scenario.STEADY, 250, 4, seed);
         SplittableRandom random = new SplittableRandom(seed);
         int window = 2 + seed * 7 % 30;
+        Seats seats = new Seats(traffic.riders());
         int oneIn = 8 << seed % 4;
         variant.apply(new Trial(TOWN, window, traffic.riders(), seed, forestOnly))
                 .run(60, tick -> {
@@ -140,7 +141,7 @@ class PredictingEngineTest {
                             batch.offsetsDm()[i] = 0;
                         }
                     }
-                    return keep(batch, i -> (tick + 7L * i) % 50 >= i % 5 * 6L);
+                    return keep(batch, i -> (tick + 7L * seats.of(batch, i)) % 50 >= seats.of(batch, i) % 5 * 6L);
                 });
     }
 
@@ -148,14 +149,18 @@ class PredictingEngineTest {
     @CsvSource({"12, false, false", "24, true, false", "12, true, true"})
     void equalsTheOracleWhileAParkedCrowdDrivesOff(int window, boolean inWaves, boolean drafts) {
         Traffic traffic = new Traffic(TOWN.graph(), Scenario.STEADY, 900, 10, 3);
+        Seats seats = new Seats(traffic.riders());
         int lot = TOWN.graph().edgeId(40);
         Trial trial = new Trial(TOWN, window, traffic.riders(), 3);
         (drafts ? trial.drafting() : trial).run(120, tick -> {
             PositionBatch batch = traffic.next(tick);
-            for (int i = 4; i < 800; i++) {
+            for (int i = 0; i < batch.size(); i++) {
+                int seat = seats.of(batch, i);
                 // The lowest ids leave in waves, so that paths which were out of sight must take their places at once.
-                long leaves = i % 10 == 0 ? 20 + i / 10 : 29 + batch.vehicles()[i] / 5000 * 13;
-                if (i < 8 || tick < (inWaves ? leaves : 20 + batch.vehicles()[i] / 170)) {
+                long leaves = seat % 10 == 0 ? 20 + seat / 10 : 29 + batch.vehicles()[i] / 5000 * 13;
+                if (seat >= 4
+                        && seat < 800
+                        && (seat < 8 || tick < (inWaves ? leaves : 20 + batch.vehicles()[i] / 170))) {
                     batch.edgeIds()[i] = lot;
                     batch.offsetsDm()[i] = 0;
                 }

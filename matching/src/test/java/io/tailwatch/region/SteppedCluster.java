@@ -114,7 +114,7 @@ final class SteppedCluster {
         return search(queries, () -> true);
     }
 
-    /** The same, but each slice is searched and each batch answered only if there is time for it. */
+    /** The same, but each costly slice is searched and each costly batch answered only if there is time for it. */
     Map<Long, Result> search(QuerySet queries, BooleanSupplier timeLeft) {
         Map<Long, Result> results = new HashMap<>();
         for (int server : regions.keySet()) {
@@ -124,11 +124,11 @@ final class SteppedCluster {
                     : regions.get(server).revise(onDraft, queries, Workers.INLINE);
             boolean unanswered = false;
             ArrayDeque<ProbeBatch> pending = new ArrayDeque<>();
-            while (search.hasUnsearched() && timeLeft.getAsBoolean()) {
+            while (search.hasUnsearched() && (search.nextCost() == 0 || timeLeft.getAsBoolean())) {
                 pending.addAll(search.advance(Workers.INLINE));
             }
             for (ProbeBatch batch = pending.poll(); batch != null; batch = pending.poll()) {
-                if (!timeLeft.getAsBoolean()) {
+                if (ProbeBatch.costOf(batch.request()) > 0 && !timeLeft.getAsBoolean()) {
                     unanswered = true;
                     continue;
                 }

@@ -107,7 +107,8 @@ final class ByPlace implements Design {
                             .filter(batch -> batch.server() == server)
                             .forEach(batch -> {
                                 byte[] request = batch.request();
-                                tally.probeNanos.add(Cpu.nanos(() -> replies.put(batch, regions[server].answer(request, Workers.INLINE))));
+                                tally.probeNanos.add(Cpu.nanos(
+                                        () -> replies.put(batch, regions[server].answer(request, Workers.INLINE))));
                                 byte[] reply = Objects.requireNonNull(replies.get(batch));
                                 tally.costlyProbes.add(ProbeBatch.costOf(request) > 0 ? batch.size() : 0);
                                 tally.queryBytes.add((long) request.length + reply.length);

@@ -53,7 +53,11 @@ public final class PartitionBenchmark {
         RoadIndex roads = RoadIndexes.open(Path.of(args[0]));
         int servers = Integer.parseInt(args[3]);
         Traffic traffic = new Traffic(
-                roads.graph(), Scenario.valueOf(args[1]), Integer.parseInt(args[4]), Integer.parseInt(args[5]), Long.getLong("seed", 1));
+                roads.graph(),
+                Scenario.valueOf(args[1]),
+                Integer.parseInt(args[4]),
+                Integer.parseInt(args[5]),
+                Long.getLong("seed", 1));
         ShardSet shards = new ShardSet(roads, WINDOW, args[2].equals("hash") ? servers : Math.max(MIN_SHARDS, servers));
         Design design = switch (args[2]) {
             case "cost" -> new ByPlace(roads, WINDOW, shards, servers, false);

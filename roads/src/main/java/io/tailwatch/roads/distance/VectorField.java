@@ -156,22 +156,24 @@ final class VectorField implements Field {
         }
         findRows(other, from, to);
         long sum = 0;
-        for (int i = from; i < to; i++) {
-            long span = chains.span(Point.edge(other[i]));
-            long along = ChainTable.toFirst(span, other[i]);
-            long around =
-                    Math.min(reach(firstRow[i], i) + along, reach(lastRow[i], i) + ChainTable.length(span) - along);
-            boolean sameChain = chains.ends(Point.edge(other[i])) == ends[i];
-            sum += sameChain ? Math.min(around, Math.abs(along - toFirst[i])) : around;
+        for (int start = from, end = from; start < to; start = end) {
+            int edge = Point.edge(other[start]);
+            long span = chains.span(edge);
+            boolean sameChain = chains.ends(edge) == ends[start];
+            long length = ChainTable.length(span);
+            long firstToFirst = cells[firstRow[start] + firstColumn[start]];
+            long lastToFirst = cells[firstRow[start] + lastColumn[start]];
+            long firstToLast = cells[lastRow[start] + firstColumn[start]];
+            long lastToLast = cells[lastRow[start] + lastColumn[start]];
+            for (; end < to && Point.edge(other[end]) == edge && ends[end] == ends[start]; end++) {
+                long along = ChainTable.toFirst(span, other[end]);
+                long viaFirst = toFirst[end] + Math.min(firstToFirst + along, firstToLast + length - along);
+                long viaLast = toLast[end] + Math.min(lastToFirst + along, lastToLast + length - along);
+                long direct = sameChain ? Math.abs(along - toFirst[end]) : Long.MAX_VALUE;
+                sum += Math.min(direct, Math.min(viaFirst, viaLast));
+            }
         }
         return sum;
-    }
-
-    /** From the path's point at a tick to a row's junction. */
-    private long reach(int row, int tick) {
-        return Math.min(
-                (long) cells[row + firstColumn[tick]] + toFirst[tick],
-                (long) cells[row + lastColumn[tick]] + toLast[tick]);
     }
 
     /** Each loop takes one step towards the labels for all of them, so that their cache misses overlap. */
