@@ -37,7 +37,10 @@ record ControlState(
     }
 
     byte[] snapshot() {
-        ByteWriter out = new ByteWriter(4096).unsigned(FORMAT).unsigned(version).block(Json.write(layout));
+        ByteWriter out = new ByteWriter(4096 + 32 * (int) queries.load().held() + 10 * changes.size())
+                .unsigned(FORMAT)
+                .unsigned(version)
+                .block(Json.write(layout));
         out.unsigned(recentlyFixed.size());
         recentlyFixed.forEach(out::signed);
         changes.write(out);

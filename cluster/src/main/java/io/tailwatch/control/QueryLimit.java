@@ -10,16 +10,23 @@ package io.tailwatch.control;
 public record QueryLimit(long maxBytes, long bytesPerQuery, long bytesPerK) {
     public static final QueryLimit NONE = new QueryLimit(Long.MAX_VALUE, 0, 0);
 
-    /** A query's place in the table and among the recent changes. Part of the control log's format. */
-    static final long TABLE_BYTES = 150;
+    /** A query's 100 in the table, 40 as a recent change, and 30 in each of two checkpoints. Part of the log's format. */
+    static final long TABLE_BYTES = 200;
 
     public long bytesOf(QueryLoad load) {
-        return load.held() * TABLE_BYTES + load.standing() * bytesPerQuery + load.sumOfK() * bytesPerK;
+        return load.held() * TABLE_BYTES
+                + load.extraBytes()
+                + load.standing() * bytesPerQuery
+                + load.sumOfK() * bytesPerK;
     }
 
     /** How many more queries with this k would fit. */
     public long roomFor(int k, QueryLoad load) {
-        long byMemory = (maxBytes - bytesOf(load)) / bytesOf(new QueryLoad(1, 1, k));
+        return roomForEachOf(bytesOf(new QueryLoad(1, 1, k)), load);
+    }
+
+    long roomForEachOf(long bytesEach, QueryLoad load) {
+        long byMemory = (maxBytes - bytesOf(load)) / bytesEach;
         return Math.max(0, Math.min(byMemory, QueryTable.MAX_IDS - load.held()));
     }
 }

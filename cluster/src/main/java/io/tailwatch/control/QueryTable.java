@@ -218,7 +218,7 @@ final class QueryTable implements QuerySet.History {
         next.fixedThrough = tick;
         byEnd.forEachIn(
                 query -> placeIn(fixedThrough + 1, tick, query.lastTick()),
-                query -> next.load = next.load.plus(0, -1, -query.k()));
+                query -> next.load = next.load.plus(new QueryLoad(0, -1, -query.k())));
         return next;
     }
 
@@ -280,7 +280,11 @@ final class QueryTable implements QuerySet.History {
 
     private void count(StoredQuery query, int sign) {
         int standing = query.lastTick() > fixedThrough ? sign : 0;
-        load = load.plus(sign, standing, (long) standing * query.k());
+        load = load.plus(new QueryLoad(
+                sign,
+                standing,
+                (long) standing * query.k(),
+                sign * QueryLoad.extraBytesOf(query.feed(), query.exclude().length)));
         withAnEnd += query.hasAnEnd() ? sign : 0;
     }
 

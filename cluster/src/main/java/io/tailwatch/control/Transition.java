@@ -156,14 +156,14 @@ final class Transition {
                             .formatted(QueryTable.MAX_IDS, ENDED_KEPT_TICKS));
         }
         QueryLoad load = table.load();
-        long moreK = fresh.stream().mapToLong(Query::k).sum();
-        if (limit != null && limit.bytesOf(load.plus(fresh.size(), fresh.size(), moreK)) > limit.maxBytes()) {
-            int meanK = (int) Math.ceilDiv(moreK, fresh.size());
+        QueryLoad more = fresh.stream().map(QueryLoad::of).reduce(QueryLoad.NONE, QueryLoad::plus);
+        if (limit != null && limit.bytesOf(load.plus(more)) > limit.maxBytes()) {
+            long room = limit.roomForEachOf(Math.ceilDiv(limit.bytesOf(more), fresh.size()), load);
             throw new ChangeException(
                     Kind.TOO_MANY,
                     ("the memory for queries and their results is full: %d queries stand, whose k adds up to %d, and"
-                                    + " there is room for %d more with k = %d; end some, lower k, or add servers")
-                            .formatted(load.standing(), load.sumOfK(), limit.roomFor(meanK, load), meanK));
+                                    + " there is room for %d more like these; end some, lower k, or add servers")
+                            .formatted(load.standing(), load.sumOfK(), room));
         }
     }
 

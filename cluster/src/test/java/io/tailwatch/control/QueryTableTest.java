@@ -146,6 +146,9 @@ class QueryTableTest {
         assertThat(refused.refusal()).isEqualTo(Kind.TOO_MANY);
         assertThat(refused.message()).contains("memory for queries", "60 queries stand", "room for 40 more");
         assertThat(log.add(100, many(200, 5, 100, Query.FOREVER)).refusal()).isEqualTo(Kind.TOO_MANY);
+        Query[] excluding = many(200, 40, 10, Query.FOREVER);
+        excluding[0] = new Query(200, 1, 10, "app", List.of(9L), Query.AT_ONCE, Query.FOREVER);
+        assertThat(log.add(100, excluding).refusal()).isEqualTo(Kind.TOO_MANY);
         assertThat(log.add(100, many(200, 40, 10, Query.FOREVER)).refusal()).isNull();
         assertThat(log.add(110, many(300, 58, 10, Query.FOREVER)).refusal())
                 .as("once 60 have run out")
