@@ -12,15 +12,18 @@ Ratis's gRPC transport offers no place to refuse a vote, needs a second port and
 installs snapshots. Its pluggable RPC solves all three, so Raft travels over `Peers`. gRPC was not measured beside it:
 the choice was made for control, not speed. Ratis keeps the log, the elections' rules and changes of membership.
 
-Reading Ratis's source for this turned up five things that we now work around:
+Two readings of Ratis's source turned up these things that we work around. The second followed an acknowledgement of entries that were in no file.
 
 | In Ratis 3.3.0 | Here |
 | --- | --- |
 | The plain appender sends no heartbeat while it waits for a slow fsync, and can miss a wake-up. | `Appender` |
-| A repeated entry is acknowledged from memory, perhaps before it is on disk. | `Gate` checks the flush index. |
-| New segments and the renamed vote file are not followed by an fsync of their folder. | `ReplicaFolder.syncNames` |
+| A repeated entry is acknowledged from memory, and the flush index stays too high until a queued truncation has run. A replica elected just then would count its own disk too. | `ReplicaGate` takes one write at a time, and nobody stands for election during one. Checking the flush index was the first attempt. |
+| A loaded log counts as flushed, though a killed process or a failed fsync may have left it in the page cache only. | Opening syncs every file, and writes the open segment anew. |
+| New segments and the renamed vote file are not followed by an fsync of their folder. | `ReplicaFolder`. It first trusted the folder's modification time, which some file systems keep in whole seconds. |
+| An append drops every change of voters from its first index on, even if its entries are repeats and the log is kept. | Repeats are stripped first. |
 | A new voter cannot vote until its first ordinary append. If the leader dies just then, no election can succeed. | `Replica.wakeFor` |
 | A half-written last entry can fail the whole load. | `LogTail` |
+| The open segment stays on the heap until it is full. An idle server grew by 4.6 kB a tick, for half a day. | `OpenSegment` closes it. Padding entries would bound the growth but speed it up. |
 
 ## A replica behind the purged log
 
@@ -29,10 +32,10 @@ the third replica is down, which is when the lagging one is needed. Instead the 
 follower closes its Ratis server, replaces its files and opens a new one. No append can race with that. It keeps its
 term and vote, and a log that lacks a committed entry holds nothing committed after it, so it breaks no promise.
 
-At first the leader purged on its own schedule. With checkpoints 300 ms apart, it purged past each seed during the second
-that Ratis takes to close, and the follower was seeded again and again. The purge now waits for a live follower.
+At first the leader purged on its own schedule. With checkpoints 300 ms apart, it purged past each snapshot during the second
+that Ratis takes to close, and the follower was sent one again and again. The purge now waits for a live follower.
 
-With the seed taken out, `rebuildsAReplicaBehindThePurgedLog` fails: the group never has a working leader again.
+With the snapshot taken out, `rebuildsAReplicaBehindThePurgedLog` fails: the group never has a working leader again.
 
 A new replica is caught up by Ratis's own staging, not as a listener. Both feed it without a vote, but staging takes one
 change of membership instead of two, and checks the catch-up itself.
@@ -51,15 +54,31 @@ the file, 17% in the network thread and 5% in Ratis's metrics; much of the rest 
 every entry. The checksum was 2%. The wrong guess was that preallocation would make fdatasync cheaper: system time
 stayed at 0.8 cores. The budget is still missed by 0.4 cores, and the lever left is fewer, larger entries.
 
-Followers learn of a commit at once only for small entries, such as seals. Telling them of every one would double the
-messages.
+### Fewer wake-ups
+
+With 11 entries a second, heartbeats every 60 ms had become half of the messages, and each entry still woke a thread for each follower twice
+and one on each follower once more. Now the failure detector notices a lost leader, so heartbeats come only after 150 ms without an entry. The appenders have
+no threads, a follower takes an append that follows on from its log on the network thread, and a shard's followers hear of a commit with the next
+append. The upkeep of all groups ran 50 times a second over every group and member; it runs on events and 5 times a second.
+
+ABTABLE
+
+The goal was half. What remains is inside Ratis: five threads for each entry, an applier that polls ten times a second, a write of zeros
+before each write, a checksum in plain Java, and an fsync for each group. None can be set or replaced. One log for all of a server's groups
+would remove most of it, and means writing the log ourselves.
+
+### A restart of all servers
+
+Three servers with 1.2M vehicles and a full log, on a machine with a load average of 46, listened after 2.4 s, saved after 11 and were on time after 21.
+In one server's first 16 s, compiling took 12.4 core-seconds, applying the log 8.3, and Ratis's two readings of it 3.9. Vouching and electing are
+under a second by their timers. Replaying from our own reader while Ratis loads would save about 1.5 s, by that profile, and was not built. Only
+keeping sealed ticks across a restart would remove the replay.
 
 ## Failover
 
 Ratis's one timeout sets both how soon a leader is replaced and how soon a leader gives up, so a short one is fragile
-under load. It is set to 700–1200 ms as a backstop, and `Failover` starts elections itself. The longest gap in any
-shard was 220, 272 and 352 ms after `kill -9`, and 372 to 427 ms in six pauses. In those runs a leader whose server
-was up had 350 ms. It now has 650 ms, which leaves killed and paused leaders to the heartbeats' verdict.
+under load. It is a backstop, and `Succession` starts elections itself. It first had three timers of its own for a leader's silence,
+which needed those frequent heartbeats. It now acts on the failure detector's verdict alone.
 
 Five cold processes on two saturated cores, where a commit took 300 ms, changed leader 13 times over 13 groups in the
 25 s after their first elections, counting hand-overs. They kept committing.

@@ -40,6 +40,36 @@ of the volume keeps even those. For that the counter remains, which works if a s
 
 The price is that a cluster whose folders were all copied needs every voter of a group present once.
 
+## A snapshot beside a laggard
+
+The counter was not enough. Cut C off, snapshot B, let A and B go on for 2 s, kill both and restore B: C saw no later counter, B was taken
+at its word, and 12,407 acknowledged positions went without a word in any log. Yet B and C must resume after a power cut that A
+does not survive. B's disk is the same in both cases.
+
+| Option | Verdict |
+| --- | --- |
+| Never take a disk at its word | Exact, but every power cut with one dead machine needs an operator. |
+| A counter outside the volume, as in `/run` | Says nothing after a reboot, which is when volumes are restored. |
+| A mark for a clean stop | A power cut leaves none, and a backup of a stopped server has one. |
+| B records that it ran without C | Misses a snapshot taken just as C is cut off. |
+| **Every replica records how it last saw the group** | Built, as `IndispensableVoters`. |
+
+C's own life is the evidence that was missing: in a power cut it ends with the others', and in the double fault it goes on in
+silence. The first version made every such survivor wait for both others, which also stopped the commonest double fault, two
+killed processes of which one returns. A closed port shows that a voter is not committing, so that case resumes. Two silent machines
+cannot be told from a cut, and now wait where they used to resume.
+
+What is left cannot be closed: kill C and snapshot B in the same moment, and all the disks are those of a power cut. "The same moment" is 1 s,
+plus up to 0.6 s to notice and record it. Less would turn a ragged power cut into a wait. `RollbackTest` has each case; five of its
+eight failed before.
+
+For that remainder the loss is made loud. A group that resumes without proof leaps 1,000 terms, since B may have forgotten a vote, and
+two leaders in one term would leave logs that differ where Raft cannot see it. Every replica records where such a term began. A returning
+replica that had seen a later index committed in an earlier term has proof of the loss. Before, it truncated its log in silence.
+
+A wrong guess: that a follower can see from an append that it is behind. Ratis caps the commit index at the end of the batch, so
+every follower seemed in step. The appender now sends the real one.
+
 ## Founding
 
 "Found the cluster when nobody remembers it" has a race: A founds it, and B, asking a moment later, takes its own empty

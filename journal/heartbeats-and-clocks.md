@@ -34,8 +34,40 @@ The same benchmark with 40 servers on 8 cores, one run a row, with eight pauses 
 
 In the first attempt each answer shifted the beats so that the next echo seemed late, and pairs kept asking each other.
 
-By the rules, three things take up to 200 ms longer in a large cluster: noticing one broken link between servers that are no
-neighbours, or a deaf server, and spreading a disk's counter.
+## Six neighbours that pass things on
+
+That still cost a beat to every server three times a second, because the lease needs word of a majority and announcements must reach everyone.
+
+| Option | Verdict |
+| --- | --- |
+| Slower beats to the rest | The lease must end within 2 s, so it saves half at most, and still grows. |
+| Beats that ride on other messages | Nothing when idle, and each tick's calls use the other connection. |
+| A few hubs that hear everyone | The hubs' cost grows, and they need a failover of their own. |
+| **Neighbours 1, k and k² places away pass on a table of ages, and announcements that have changed** | Built. A hundred servers are about six hops across. |
+
+An age is converted with the bounds on the neighbour's clock, and never counts for more than the round trip with it, so neither a pause nor one-way loss can renew a
+lease. Verdicts still come only from asking directly. The same benchmark, one run each, at a load average of about 30, with no false alarm:
+
+| Milliseconds of CPU a second, each server | 20 servers | 60 servers |
+| --- | --- | --- |
+| A beat to all every 300 ms | 12.6 | 17.3 |
+| **Six neighbours** | 9.3 | 9.4 |
+
+The price: relayed word is up to 400 ms old, so in a large cluster a stall of 600 ms can cost a server its majority for a moment. A broken link between
+servers that are no neighbours is found by the first overdue call, or by a rotation that tries five links a second.
+
+## Overload is not death
+
+Five mechanisms had an opinion on a silent server. `Verdicts` now holds every transition. A fixed allowance cannot serve both a failover within the tick
+and a saturated machine, so each server announces its own: three times its longest stall in 10 s, or the most if its cores are full. A healthy cluster still gets 350 ms.
+
+`FailureDetectorTest` runs 3 to 100 detectors on simulated time, and found these:
+
+- Every server that confirmed an accusation told all the others. That was 10,000 messages, and it delayed the accusation of a second server, so the first seemed to have failed alone.
+- Of two servers that wake together, the slower one was the only suspect for a moment, and was lost.
+- A server that woke from an excused stall had no majority for one round trip, and was lost for that.
+
+On 40 machines, before full cores counted, a few servers were called down during a cold start at full load. Their logs did not say why, so a server now logs its own stalls.
 
 ## One-way beats that echo each other
 
@@ -48,7 +80,7 @@ advancing, and both ends notice.
 - **Do I have a majority?** This must err towards no. A round trip counts for one second from when *its beat was sent*, on
   the real monotonic clock, and the comparison is made at each call. A process that wakes from a long pause finds the
   second gone, and the old beats in its socket cannot renew it.
-- **Is that peer down?** This must err towards no as well, since a yes moves regions. Silence (350 ms, or 600 ms without a
+- **Is that peer down?** This must err towards no as well, since a yes moves regions. Silence (350 ms, or 700 ms without a
   new echo) is counted in time that this server was awake: a late timer step counts for at most 50 ms.
 
 The plan was to call a peer down as soon as its connection resets. That blames everyone after one's own pause, because
@@ -75,7 +107,7 @@ work and log why until a third clock is heard.
 
 ## Member lists
 
-Each beat carries the version of its sender's list, and a mismatch makes both sides exchange lists. A beat from a peer
+Each beat carries the version of its sender's list, and the list itself if the receiver may lack it. A beat from a peer
 with a newer list does not count as a round trip, so a server that starts with an old list cannot use it to reach a
 majority of too few. Servers that *all* hold the same old list and reach nobody newer cannot tell. Raft's own quorums
 still keep the data safe then.

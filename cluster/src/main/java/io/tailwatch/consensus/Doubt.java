@@ -2,7 +2,7 @@ package io.tailwatch.consensus;
 
 /** Whether a replica's files may lack something that it once acknowledged. In rising order. */
 enum Doubt {
-    NONE("it may be a volume snapshot, since the group did not stop all at once"),
+    NONE("its disk looks whole, but so would a volume snapshot"),
     UNPROVEN("its files are a copy, or the end of its log is unreadable"),
     LOST("its files are new, old or damaged");
 

@@ -134,6 +134,7 @@ final class FenceFinder {
         if (fence.isEmpty()
                 && voter
                 && !proofIsNear
+                && leeway != Fence.Leeway.NONE
                 && waited > LEADERLESS_MILLIS
                 && !keeper.gate().hasFence()) {
             complain(voters, statuses);

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -138,26 +139,23 @@ final class ReplicaGate {
         if (current && request.getEntriesCount() > 0) {
             writing = written;
         }
+        CompletableFuture<AppendEntriesReplyProto> appended;
         try {
-            return replica.server()
-                    .appendEntriesAsync(withoutRepeats(replica, request))
-                    .handle((reply, thrown) -> {
-                        if (thrown != null) {
-                            replica.machine().fail(thrown);
-                            return Messenger.REFUSED;
-                        }
-                        written.complete(null);
-                        if (whole && reply.getResult() == AppendResult.SUCCESS) {
-                            inStepAt = arrivedAt;
-                        }
-                        return new AppendReply(
-                                        caughtUp(replica) ? replica.info().getLastAppliedIndex() : -1, reply)
-                                .encode();
-                    });
-        } catch (IOException notRunning) {
-            written.complete(null);
-            throw notRunning;
+            appended = replica.server().appendEntriesAsync(withoutRepeats(replica, request));
+        } catch (IOException | RuntimeException e) {
+            appended = CompletableFuture.failedFuture(e);
         }
+        return appended.handle((reply, thrown) -> {
+            if (thrown != null) {
+                replica.machine().fail(thrown);
+                return Messenger.REFUSED;
+            }
+            written.complete(null);
+            if (whole && reply.getResult() == AppendResult.SUCCESS) {
+                inStepAt = arrivedAt;
+            }
+            return new AppendReply(caughtUp(replica) ? replica.info().getLastAppliedIndex() : -1, reply).encode();
+        });
     }
 
     /** Any entry of the leader's marks a place by which its term had begun. */

@@ -82,10 +82,7 @@ public final class HeartbeatBenchmark implements Callable<Integer> {
                 .toList();
         var millis = new ArrayList<Long>();
         for (int convinced : new int[] {1, others.size() / 2, others.size()}) {
-            while (others.stream()
-                            .filter(view -> view.verdict(server) == Liveness.Verdict.LOST)
-                            .count()
-                    < convinced) {
+            while (others.stream().filter(view -> !view.isUp(server)).count() < convinced) {
                 Thread.sleep(1);
             }
             millis.add((System.nanoTime() - pausedAt) / 1_000_000);
