@@ -1,9 +1,9 @@
 package io.tailwatch.server.http;
 
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelException;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.tailwatch.server.streams.Sink;
-import io.vertx.core.Context;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
@@ -12,24 +12,28 @@ import io.vertx.core.net.impl.ConnectionBase;
 
 /** Writes a stream to its HTTP response, on the connection's event loop. */
 final class ResponseSink implements Sink {
-    private final Context eventLoop;
+    private final WriteTurns turns;
     private final HttpServerRequest request;
     private final HttpServerResponse response;
 
-    ResponseSink(Context eventLoop, HttpServerRequest request) {
-        this.eventLoop = eventLoop;
+    ResponseSink(WriteTurns turns, HttpServerRequest request) {
+        this.turns = turns;
         this.request = request;
         response = request.response();
-        // Otherwise the kernel takes megabytes for a subscriber that reads nothing. It has no effect without epoll.
-        ((ConnectionBase) request.connection())
-                .channel()
-                .config()
-                .setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, 2L * SLICE_BYTES);
+        try {
+            // Otherwise the kernel takes megabytes for a subscriber that reads nothing. It has no effect without epoll.
+            ((ConnectionBase) request.connection())
+                    .channel()
+                    .config()
+                    .setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, 2L * SLICE_BYTES);
+        } catch (ChannelException _) {
+            // The client has gone, which the response is about to report.
+        }
     }
 
     @Override
     public void write(Write write) {
-        eventLoop.runOnContext(_ -> {
+        turns.execute(() -> {
             byte[] bytes = write.begin();
             if (bytes != null) {
                 writeFrom(0, bytes, write);
@@ -37,7 +41,7 @@ final class ResponseSink implements Sink {
         });
     }
 
-    /** Other connections get their turn between slices. */
+    /** Other streams get their turn between slices. */
     private void writeFrom(int at, byte[] bytes, Write write) {
         if (response.closed()) {
             return;
@@ -50,14 +54,14 @@ final class ResponseSink implements Sink {
                         write.finished();
                     } else {
                         write.progressed();
-                        eventLoop.runOnContext(_ -> writeFrom(at + length, bytes, write));
+                        turns.execute(() -> writeFrom(at + length, bytes, write));
                     }
                 });
     }
 
     @Override
     public void keepAlive(byte[] bytes) {
-        eventLoop.runOnContext(_ -> {
+        turns.execute(() -> {
             if (!response.closed() && !response.writeQueueFull()) {
                 response.write(Buffer.buffer(bytes));
             }
@@ -66,7 +70,7 @@ final class ResponseSink implements Sink {
 
     @Override
     public void end() {
-        eventLoop.runOnContext(_ -> {
+        turns.execute(() -> {
             if (!response.closed()) {
                 response.end();
             }
@@ -75,7 +79,7 @@ final class ResponseSink implements Sink {
 
     @Override
     public void abort() {
-        eventLoop.runOnContext(_ -> breakOff(request));
+        turns.execute(() -> breakOff(request));
     }
 
     /** An orderly close would wait for the unread bytes, for ever. */

@@ -24,14 +24,14 @@ final class StreamRoutes {
     private final QueryRoutes queries;
     private final GrantedQuery granted;
     private final int maxStreams;
-    private final Context eventLoop;
+    private final WriteTurns turns;
 
     StreamRoutes(Gateway.Parts parts, QueryRoutes queries, GrantedQuery granted, int maxStreams, Context eventLoop) {
         this.parts = parts;
         this.queries = queries;
         this.granted = granted;
         this.maxStreams = maxStreams;
-        this.eventLoop = eventLoop;
+        turns = new WriteTurns(eventLoop);
     }
 
     void ofQuery(RoutingContext request) {
@@ -57,7 +57,7 @@ final class StreamRoutes {
         long timer = request.vertx()
                 .setTimer(
                         Math.max(1, grant.millisLeftAt(parts.liveness().nowMillis())),
-                        _ -> new ResponseSink(eventLoop, request.request()).abort());
+                        _ -> ResponseSink.breakOff(request.request()));
         request.addEndHandler(_ -> request.vertx().cancelTimer(timer));
         Replies.whenDone(
                 request,
@@ -112,7 +112,7 @@ final class StreamRoutes {
             return;
         }
         parts.streams()
-                .open(subscription, new ResponseSink(eventLoop, request))
+                .open(subscription, new ResponseSink(turns, request))
                 .ifPresentOrElse(
                         stream -> response.closeHandler(_ -> stream.left())
                                 .setChunked(true)
