@@ -21,6 +21,10 @@ import org.slf4j.LoggerFactory;
 public final class DiskWatch {
     /** Free and total bytes of the disk that holds the log. */
     public record Disk(long free, long total) {
+        long reserve() {
+            return Math.min(DISK_RESERVE_BYTES, total / 10);
+        }
+
         public static Disk of(Path folder) {
             return new Disk(folder.toFile().getUsableSpace(), folder.toFile().getTotalSpace());
         }
@@ -102,7 +106,7 @@ public final class DiskWatch {
 
     private byte measure() {
         Disk space = disk.get();
-        long reserve = Math.min(DISK_RESERVE_BYTES, space.total() / 10);
+        long reserve = space.reserve();
         // Recovery needs twice the reserve, so that the state does not flap at the line.
         if (space.free() < (own == NO_DISK ? 2 * reserve : reserve)) {
             noDiskAt = nanos.getAsLong();

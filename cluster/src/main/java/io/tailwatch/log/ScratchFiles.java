@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +45,7 @@ public final class ScratchFiles implements Scratch {
         final FileChannel channel;
         final MemorySegment mapped;
         long end;
+        long written;
         int copies;
 
         File(FileChannel channel, long bytes) throws IOException {
@@ -67,22 +69,26 @@ public final class ScratchFiles implements Scratch {
     }
 
     private final Opener opener;
+    private final Supplier<DiskWatch.Disk> disk;
     private @Nullable File filling;
     private @Nullable File spare;
     private int copies;
     private boolean failing;
 
-    ScratchFiles(Opener opener) {
+    ScratchFiles(Opener opener, Supplier<DiskWatch.Disk> disk) {
         this.opener = opener;
+        this.disk = disk;
     }
 
     /** Each file has this name for a moment. */
     public ScratchFiles(Path name) {
-        this(() -> {
-            Files.createDirectories(name.toAbsolutePath().getParent());
-            Files.deleteIfExists(name);
-            return FileChannel.open(name, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
-        });
+        this(
+                () -> {
+                    Files.createDirectories(name.toAbsolutePath().getParent());
+                    Files.deleteIfExists(name);
+                    return FileChannel.open(name, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
+                },
+                () -> DiskWatch.Disk.of(name.resolveSibling(".")));
     }
 
     @Override
@@ -95,8 +101,12 @@ public final class ScratchFiles implements Scratch {
         try {
             file = fileWithRoom(length);
             long start = file.end;
+            if (start + length > file.written) {
+                requireRoom(length);
+            }
             write(file.channel, bytes, start);
             file.end += length;
+            file.written = Math.max(file.written, file.end);
             failing = false;
             File holder = file;
             return new Copy(file.mapped.asSlice(start, bytes.length), () -> release(holder));
@@ -109,6 +119,14 @@ public final class ScratchFiles implements Scratch {
                 abandon(file);
             }
             return null;
+        }
+    }
+
+    /** The Raft log comes first: it must be able to go on sealing, so that old ticks leave. */
+    private void requireRoom(long length) throws IOException {
+        DiskWatch.Disk space = disk.get();
+        if (space.free() - length < space.reserve() / 2) {
+            throw new IOException("the disk is nearly full");
         }
     }
 

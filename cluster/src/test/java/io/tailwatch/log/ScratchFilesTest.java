@@ -26,13 +26,14 @@ class ScratchFilesTest {
     private final ArrayDeque<Kept> kept = new ArrayDeque<>();
     private final List<FileChannel> opened = new ArrayList<>();
     private boolean full;
+    private long free = 1L << 40;
 
     @TempDir
     Path folder;
 
     @Test
     void usesItsFilesAgainAndFollowsTheFleetsSize() {
-        var scratch = new ScratchFiles(this::open);
+        var scratch = new ScratchFiles(this::open, this::disk);
         for (int size : new int[] {5000, 50_000, 8192}) {
             IntStream.range(0, 100).forEach(_ -> tick(scratch, size));
             int files = opened.size();
@@ -45,7 +46,7 @@ class ScratchFilesTest {
 
     @Test
     void aDiskThatFailsCostsOnlyHeapAndOnlyMeanwhile() throws IOException {
-        var scratch = new ScratchFiles(this::open);
+        var scratch = new ScratchFiles(this::open, this::disk);
         for (int round = 0; round < 30; round++) {
             for (int left = random.nextInt(1, 50); left > 0; left--) {
                 tick(scratch, random.nextInt(4096, 30_000));
@@ -60,6 +61,17 @@ class ScratchFilesTest {
             full = false;
         }
         kept.forEach(ScratchFilesTest::checkAndRelease);
+    }
+
+    @Test
+    void leavesTheLastOfTheDiskToTheLogButGoesOnInTheRoomThatItHas() {
+        var scratch = new ScratchFiles(this::open, this::disk);
+        IntStream.range(0, 100).forEach(_ -> tick(scratch, 10_000));
+        free = 100 << 20;
+        IntStream.range(0, 100).forEach(_ -> tick(scratch, 10_000));
+        assertThat(new ScratchFiles(this::open, this::disk).copy(new byte[10_000]))
+                .isNull();
+        releaseAll();
     }
 
     @Test
@@ -97,6 +109,10 @@ class ScratchFilesTest {
         }
         opened.add(FileChannel.open(folder.resolve("file-" + opened.size()), CREATE_NEW, READ, WRITE));
         return opened.getLast();
+    }
+
+    private DiskWatch.Disk disk() {
+        return new DiskWatch.Disk(free, 1L << 40);
     }
 
     private long diskBytes() {
