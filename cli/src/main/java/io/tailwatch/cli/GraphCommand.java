@@ -106,6 +106,18 @@ final class GraphCommand {
                 RoadIndexes.open(folder).graph().nodeCount());
     }
 
+    @Command(
+            name = "largest-part",
+            description = "Writes a graph's largest connected part, with the same ids.",
+            footer = "  tailwatch graph largest-part raw --out city")
+    void largestPart(
+            @Parameters(paramLabel = "DIR", description = "The graph folder.") Path folder,
+            @Option(names = "--out", paramLabel = "DIR", required = true, description = "The folder to write.")
+                    Path out)
+            throws IOException {
+        write(GraphFolder.readLargestPart(folder), out);
+    }
+
     private static void write(RoadGraph graph, Path out) throws IOException {
         GraphFolder.write(graph, out);
         announce(graph, out);

@@ -81,6 +81,7 @@ final class ReplayCommand implements Callable<Integer> {
             }
             replay(settings, positions, queries);
             check.requireLiveRider();
+            check.strayTicks().ifPresent(warning -> System.err.println("Warning: " + warning));
         }
         return 0;
     }

@@ -44,6 +44,15 @@ public final class GraphBuilder {
 
     /** The same, still open for more. Nodes are added in the graph's order. */
     public static GraphBuilder part(RoadGraph graph, IntPredicate kept) {
+        return part(graph, kept, false);
+    }
+
+    /** The graph of these nodes, whose edges keep their ids. */
+    static RoadGraph only(RoadGraph graph, IntPredicate kept) {
+        return part(graph, kept, true).build();
+    }
+
+    private static GraphBuilder part(RoadGraph graph, IntPredicate kept, boolean keepsIds) {
         GraphBuilder part = new GraphBuilder();
         int[] added = new int[graph.nodeCount()];
         Arrays.setAll(
@@ -53,7 +62,7 @@ public final class GraphBuilder {
             int from = added[graph.from(edge)];
             int to = added[graph.to(edge)];
             if (from >= 0 && to >= 0) {
-                part.addEdge(part.edgeCount(), from, to, graph.lengthDm(edge));
+                part.addEdge(keepsIds ? graph.edgeId(edge) : part.edgeCount(), from, to, graph.lengthDm(edge));
             }
         }
         return part;

@@ -20,6 +20,8 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** A road graph on disk: a folder that holds {@code nodes.csv} and {@code edges.csv}. */
 public final class GraphFolder {
@@ -30,6 +32,20 @@ public final class GraphFolder {
 
     /** Reads and checks a graph. Folders with equal fingerprints give equal node and edge indexes. */
     public static RoadGraph read(Path folder) {
+        RoadGraph graph = readRoads(folder);
+        requireConnected(folder, graph);
+        GraphCheck.requireAll(folder, graph);
+        return graph;
+    }
+
+    /** The connected part that has the most nodes, unchecked. Its edges keep their ids. */
+    public static RoadGraph readLargestPart(Path folder) {
+        RoadGraph graph = readRoads(folder);
+        return GraphBuilder.only(graph, new Components(graph)::inLargest);
+    }
+
+    /** Leaves out the nodes that no edge uses. */
+    private static RoadGraph readRoads(Path folder) {
         requireFiles(folder);
         GraphBuilder builder = new GraphBuilder();
         readEdges(folder.resolve(EDGES), readNodes(folder.resolve(NODES), builder), builder);
@@ -37,9 +53,8 @@ public final class GraphFolder {
             throw new BadInputException(folder.resolve(EDGES) + ": there are no edges");
         }
         RoadGraph graph = builder.build();
-        requireConnected(folder, graph);
-        GraphCheck.requireAll(folder, graph);
-        return graph;
+        IntPredicate used = node -> graph.firstArc(node) < graph.firstArc(node + 1);
+        return IntStream.range(0, graph.nodeCount()).allMatch(used) ? graph : GraphBuilder.only(graph, used);
     }
 
     public static boolean holdsGraph(Path folder) {
@@ -107,7 +122,7 @@ public final class GraphFolder {
         for (int node = 0; node < graph.nodeCount(); node++) {
             if (!parts.inLargest(node)) {
                 throw new BadInputException(
-                        "%s: the graph is not connected: it has %d parts, and no road joins node %d to the largest (%d of %d nodes)"
+                        "%s: the graph is not connected: it has %d parts, and no road joins node %d to the largest (%d of %d nodes). To keep that part alone, use: tailwatch graph largest-part"
                                 .formatted(
                                         folder,
                                         parts.count(),

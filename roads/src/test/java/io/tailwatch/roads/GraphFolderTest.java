@@ -24,6 +24,16 @@ class GraphFolderTest {
     }
 
     @Test
+    void anUnusedNodeIsIgnoredAndTheLargestPartKeepsItsIds() throws IOException {
+        save("1,0,0/2,0,0.001/3,0,0.002/4,0,0.003/5,0,0.004", "70,2,3,120");
+        assertThat(GraphFolder.read(folder).nodeCount()).isEqualTo(2);
+        save("1,0,0/2,0,0.001/3,0,0.002/4,0,0.003/5,0,0.004", "60,1,2,120/70,3,4,120/80,4,5,120");
+        RoadGraph part = GraphFolder.readLargestPart(folder);
+        assertThat(new int[] {part.edgeId(0), part.edgeId(1)}).containsExactlyInAnyOrder(70, 80);
+        assertThat(part.nodeCount()).isEqualTo(3);
+    }
+
+    @Test
     void keepsAGraphAndItsNumberingThroughWritingAndReading() {
         RoadGraph city = CityGenerator.generate(2000, 3);
         GraphFolder.write(city, folder);
@@ -74,7 +84,7 @@ class GraphFolderTest {
                 "1,0,0 | 2147483648,1,1,5 | line 2: id is \"2147483648\"",
                 "1,118,32 | 1,1,1,5 | nodes.csv, line 2: lat is \"118\"",
                 "1,0,0 | / | there are no edges",
-                "1,0,0/2,0,1/3,0,2 | 1,2,3,5 | not connected: it has 2 parts, and no road joins node 1 to the largest (2 of 3"
+                "1,0,0/2,0,1/3,0,2 | 1,2,3,5/2,1,1,5 | not connected: it has 2 parts, and no road joins node 1 to the largest (2 of 3"
             })
     void refusesABadGraph(String nodes, String edges, String message) throws IOException {
         save(nodes, edges);

@@ -1,5 +1,6 @@
 package io.tailwatch.harness.recording;
 
+import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.roads.RoadGraph;
 import java.io.IOException;
@@ -11,9 +12,14 @@ public interface Positions extends AutoCloseable {
     /** Leaves room to add a window to any tick, or to turn it into milliseconds. */
     long MAX_TICK = 1L << 50;
 
-    /** Opens a file, as CSV if its name ends in {@code .csv}, and checks its form from end to end. */
+    /** Opens a file, as CSV if its name ends in {@code .csv} or {@code .csv.gz}, and checks its form from end to end. */
     static Positions open(Path file, RoadGraph graph) throws IOException {
-        boolean csv = file.toString().toLowerCase(Locale.ROOT).endsWith(".csv");
+        String name = file.toString().toLowerCase(Locale.ROOT);
+        boolean csv = name.endsWith(".csv") || name.endsWith(".csv.gz");
+        if (!csv && name.endsWith(".gz")) {
+            throw new BadInputException(
+                    file + ": only a CSV file may be gzipped, as NAME.csv.gz; unpack this one with gunzip");
+        }
         return csv ? new CsvPositions(file, graph) : new BinaryPositions(file);
     }
 

@@ -25,7 +25,7 @@ public final class QueriesFile {
             int from = table.column("from_tick");
             int until = table.column("until_tick");
             while (table.next()) {
-                long fromTick = table.integer(from, 0, Positions.MAX_TICK);
+                long fromTick = table.tick(from, 0, Positions.MAX_TICK);
                 Query query = new Query(
                         table.integer(id, 0, Long.MAX_VALUE),
                         table.integer(rider, 0, Long.MAX_VALUE),
@@ -33,7 +33,7 @@ public final class QueriesFile {
                         Query.DEFAULT_FEED,
                         List.of(),
                         fromTick,
-                        table.integer(until, fromTick, Positions.MAX_TICK));
+                        table.tick(until, fromTick, Positions.MAX_TICK));
                 Query earlier = byId.putIfAbsent(query.id(), query);
                 if (earlier != null && !earlier.equals(query)) {
                     throw table.error("query " + query.id() + " is on an earlier line too, with other values");

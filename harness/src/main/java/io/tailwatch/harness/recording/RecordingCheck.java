@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -121,6 +122,18 @@ public final class RecordingCheck {
                 && tick > 100 * ticks[ticks.length - 1]
                 && Math.abs(tick / 1000 - Math.clamp(tick / 1000, ticks[0], ticks[ticks.length - 1]))
                         <= 365 * DAY_SECONDS;
+    }
+
+    /** A warning if some positions lie over a year from every query, as those of a receiver with a wrong date do. */
+    public Optional<String> strayTicks() {
+        long from = queries.stream().mapToLong(Query::fromTick).min().orElse(0);
+        long until = queries.stream().mapToLong(Query::untilTick).max().orElse(Positions.MAX_TICK);
+        return Arrays.stream(ticks)
+                .filter(tick -> Math.abs(tick - Math.clamp(tick, from, until)) > 365 * DAY_SECONDS)
+                .mapToObj(tick ->
+                        "the positions of tick %d lie %d days from every query, and so are in no result. A device's date may be wrong."
+                                .formatted(tick, Math.abs(tick - Math.clamp(tick, from, until)) / DAY_SECONDS))
+                .findFirst();
     }
 
     /** Refuses a recording whose every result is {@code no_path}, with the likely cause. */

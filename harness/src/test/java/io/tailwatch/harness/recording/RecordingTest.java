@@ -10,11 +10,13 @@ import io.tailwatch.model.wire.PositionBatchCodec;
 import io.tailwatch.roads.RoadGraph;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -39,6 +41,36 @@ class RecordingTest {
         }
         return Files.write(
                 folder.resolve("positions.bin"), Arrays.copyOf(bytes.toByteArray(), bytes.size() - bytesCut));
+    }
+
+    @Test
+    void aGzippedFileWithTimesAndABadRowIsReadWithTheRowCounted() throws IOException {
+        Path file = folder.resolve("p.csv.gz");
+        try (var out = new GZIPOutputStream(Files.newOutputStream(file))) {
+            out.write("""
+                    # tick,vehicle,edge,offset_m,lat,lon
+                    1970-01-01T01:00:08.9+01:00,2.000000e+00,9,1.5,,
+                    1970-01-01 00:00:08Z,3,,,,
+                    """.getBytes(StandardCharsets.UTF_8));
+        }
+        try (Positions positions = Positions.open(file, ROAD)) {
+            PositionBatch batch = positions.read(8);
+            assertThat(batch.vehicles()).containsExactly(2, 3);
+            assertThat(batch.edgeIds()).containsExactly(9, -1);
+            assertThat(positions.whyInvalid()).contains("1 of 2 rows", "line 3: lat is empty");
+        }
+    }
+
+    @Test
+    void positionsYearsFromEveryQueryAreNamed() throws IOException {
+        Path file = text("p.csv", "tick,vehicle,edge,offset_m\n1700000000,1,9,1\n1080684800,2,9,1\n");
+        List<Query> queries = List.of(new Query(7, 1, 10, Query.DEFAULT_FEED, List.of(), 1_700_000_000, 1_700_000_004));
+        try (Positions positions = Positions.open(file, ROAD)) {
+            assertThat(new RecordingCheck(positions, queries, ROAD, 60)
+                            .strayTicks()
+                            .orElseThrow())
+                    .contains("7168 days");
+        }
     }
 
     @Test

@@ -8,13 +8,20 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Metres;
+import io.tailwatch.model.WholeNumbers;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +53,7 @@ public final class CsvTable implements AutoCloseable {
                     .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
                     .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                     .allowUnclosedQuote(false)
-                    .ofCsvRecord(file)
+                    .ofCsvRecord(bytesOf(file))
                     .iterator();
         } catch (NoSuchFileException e) {
             throw new BadInputException(file + ": no such file", e);
@@ -62,10 +69,22 @@ public final class CsvTable implements AutoCloseable {
             throw e;
         }
         names = Objects.requireNonNull(row).getFields().stream()
-                .map(name -> name.strip().toLowerCase(Locale.ROOT))
+                .map(name -> name.replaceFirst("^#", "").strip().toLowerCase(Locale.ROOT))
                 .toList();
         headerLine = line;
         decimalMarks = new char[names.size()];
+    }
+
+    private static InputStream bytesOf(Path file) throws IOException {
+        InputStream bytes = Files.newInputStream(file);
+        try {
+            return file.toString().toLowerCase(Locale.ROOT).endsWith(".gz")
+                    ? new GZIPInputStream(bytes, 1 << 16)
+                    : bytes;
+        } catch (IOException e) {
+            bytes.close();
+            throw e;
+        }
     }
 
     /** Opens the file before its first row, with the separator that splits its header into the most names. */
@@ -156,11 +175,11 @@ public final class CsvTable implements AutoCloseable {
         return Objects.requireNonNull(row).getField(column).strip();
     }
 
-    /** A whole number from min to max. Exponents are refused: a spreadsheet that wrote one has lost digits. */
+    /** A whole number from min to max. */
     public long integer(int column, long min, long max) {
         String text = text(column);
         try {
-            long value = text.endsWith(".0") ? Long.parseLong(text, 0, text.length() - 2, 10) : Long.parseLong(text);
+            long value = WholeNumbers.parse(text);
             if (value >= min && value <= max) {
                 return value;
             }
@@ -168,6 +187,23 @@ public final class CsvTable implements AutoCloseable {
             // Reported below, like a value out of range.
         }
         throw badField(column, "a whole number from " + min + " to " + max);
+    }
+
+    /** A tick up to max, as a number or as an ISO 8601 time with its zone, which gives its Unix second. */
+    public long tick(int column, long min, long max) {
+        String text = text(column);
+        if (text.indexOf(':') < 0) {
+            return integer(column, min, max);
+        }
+        try {
+            long second = OffsetDateTime.parse(text.replace(' ', 'T')).toEpochSecond();
+            if (second >= min && second <= max) {
+                return second;
+            }
+        } catch (DateTimeParseException _) {
+            throw badField(column, "an ISO 8601 time with its zone, such as 2027-01-05T12:00:00Z");
+        }
+        throw badField(column, "no earlier than " + Instant.ofEpochSecond(min));
     }
 
     /** A number from min to max. */

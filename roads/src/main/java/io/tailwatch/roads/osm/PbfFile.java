@@ -42,6 +42,10 @@ final class PbfFile extends BinaryParser {
         if (!Files.isRegularFile(file)) {
             throw new BadInputException(file + ": no such file");
         }
+        if (file.toString().matches("(?i).*\\.(osm|xml)(\\.gz|\\.bz2)?")) {
+            throw new BadInputException(
+                    file + ": OSM XML is not read; convert it with: osmium cat FILE -o roads.osm.pbf");
+        }
         try (FileChannel channel = FileChannel.open(file)) {
             PbfFile pass = new PbfFile(file, channel, visitor);
             new BlockInputStream(Channels.newInputStream(channel), pass).process();

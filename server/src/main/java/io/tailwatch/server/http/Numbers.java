@@ -1,6 +1,7 @@
 package io.tailwatch.server.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.model.WholeNumbers;
 import org.jspecify.annotations.Nullable;
 
 /** Whole numbers in paths, parameters and JSON, where they may be numbers or strings. */
@@ -26,7 +27,7 @@ final class Numbers {
         }
         long value;
         try {
-            value = Long.parseLong(text);
+            value = WholeNumbers.parse(text);
         } catch (NumberFormatException _) {
             throw outOfRange(name, text, min, max);
         }

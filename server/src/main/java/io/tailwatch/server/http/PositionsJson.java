@@ -3,6 +3,8 @@ package io.tailwatch.server.http;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.NumberInput;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.databind.ObjectReader;
 import io.tailwatch.model.Metres;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.wire.Json;
@@ -11,6 +13,7 @@ import io.tailwatch.roads.Snapper;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * Reads the JSON body of {@code POST /v1/positions} in one pass. A fault in the envelope refuses the request; a fault
@@ -22,8 +25,12 @@ final class PositionsJson {
     private static final long ABSENT = Long.MIN_VALUE;
     private static final int USUAL_POSITION_BYTES = 48;
     private static final int MOST_HELD = 64;
+    private static final Pattern DECIMAL = Pattern.compile("-?\\d{1,20}(\\.\\d{1,30})?");
 
     private static final List<String> FIELDS = List.of("vehicle", "edge", "offset_m", "lat", "lon", "tick");
+
+    /** Python writes NaN for a missing number, most often in a field that is ignored. */
+    private static final ObjectReader READER = Json.MAPPER.reader().with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS);
 
     private final JsonParser in;
     private final Snapper snapper;
@@ -50,7 +57,7 @@ final class PositionsJson {
     }
 
     static Body read(byte[] json, EdgeEnds ends, Snapper snapper) {
-        try (JsonParser in = Json.MAPPER.createParser(json)) {
+        try (JsonParser in = READER.createParser(json)) {
             int expected = Math.min(PositionBatch.MAX_SIZE, json.length / USUAL_POSITION_BYTES);
             return new PositionsJson(in, snapper, new CheckedPositions(ends, expected)).envelope();
         } catch (IOException e) {
@@ -213,8 +220,10 @@ final class PositionsJson {
     }
 
     private String decimal(String name) throws IOException {
-        if (!in.currentToken().isNumeric()) {
-            throw new Refusal(400, name + " must be a JSON number, not " + Numbers.quote(in.getText()));
+        boolean quoted = in.hasToken(JsonToken.VALUE_STRING)
+                && DECIMAL.matcher(in.getText()).matches();
+        if (!quoted && (!in.currentToken().isNumeric() || in.isNaN())) {
+            throw new Refusal(400, name + " must be a number, not " + Numbers.quote(in.getText()));
         }
         return in.getText();
     }

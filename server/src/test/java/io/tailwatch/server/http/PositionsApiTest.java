@@ -92,7 +92,9 @@ class PositionsApiTest {
         details.put("{'vehicle':5,'edge':17,'offset_m':-0.1}", "off edge");
         details.put("{'vehicle':5,'edge':17,'offset_m':429496729.7}", "off edge");
         details.put("{'vehicle':5,'edge':17,'offset_m':1e999999999}", "out of range");
-        details.put("{'vehicle':5,'edge':17,'offset_m':{'a':[]}}", "must be a JSON number");
+        details.put("{'vehicle':5,'edge':17,'offset_m':{'a':[]}}", "must be a number");
+        details.put("{'vehicle':5,'lat':NaN,'lon':'7.5'}", "lat must be a number");
+        details.put("{'vehicle':'5.0','lat':'-80.25','lon':'7.5','speed':NaN}", "no road within 50 m of lat -80.25");
         details.put("{'vehicle':-5,'edge':17,'offset_m':1}", "vehicle must be");
         details.put("{'vehicle':9223372036854775808,'edge':17,'offset_m':1}", "vehicle must be");
         details.put("{'vehicle':5.5,'edge':17,'offset_m':1}", "vehicle must be");
