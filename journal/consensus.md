@@ -61,7 +61,12 @@ and one on each follower once more. Now the failure detector notices a lost lead
 no threads, a follower takes an append that follows on from its log on the network thread, and a shard's followers hear of a commit with the next
 append. The upkeep of all groups ran 50 times a second over every group and member; it runs on events and 5 times a second.
 
-ABTABLE
+| 11 entries a second and shard, two runs each in turn, 45 to 60 s after the start | Wake-ups a second | Cores | Compiling |
+| --- | --- | --- | --- |
+| Before | 10,100, 10,400 | 1.07, 1.20 | 0.52, 0.54 |
+| After | 6,300, 5,900 | 1.00, 1.01 | 0.28, 0.28 |
+
+The wrong guess was that CPU would fall with the wake-ups: much of the work only moved to the network thread.
 
 The goal was half. What remains is inside Ratis: five threads for each entry, an applier that polls ten times a second, a write of zeros
 before each write, a checksum in plain Java, and an fsync for each group. None can be set or replaced. One log for all of a server's groups
