@@ -15,6 +15,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Chooses servers, and takes a request to another when one fails it.
@@ -30,12 +31,19 @@ final class Router implements AutoCloseable {
     /** A cut-off server may go on saying that it is ready for this long. */
     private static final Duration PROBE_PERIOD = Duration.ofSeconds(2);
 
+    /** When every server is slow, each is silent between its replies, and copies would double the load. */
+    private static final int USUAL_REPLIES_OF_SILENCE = 2;
+
+    private static final int REPLIES_REMEMBERED = 32;
+    private static final Duration SLOWEST_USUAL_REPLY = Duration.ofSeconds(2);
+
     private record Version(long version) {}
 
     final Http http;
     final ClientOptions options;
     private final List<Endpoint> endpoints;
     private final AtomicInteger turn = new AtomicInteger();
+    private final AtomicLong usualReplyNanos = new AtomicLong();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
     Router(ClientOptions options) {
@@ -165,7 +173,7 @@ final class Router implements AutoCloseable {
                     return tried.size() > 1 ? reply.hidingOutcome() : reply;
                 }
                 Endpoint latest = tried.getLast();
-                if (latest.silentNanos(triedNanos) >= patienceNanos) {
+                if (latest.silentNanos(triedNanos) >= Math.max(patienceNanos, USUAL_REPLIES_OF_SILENCE * usualReplyNanos.get())) {
                     suspect(latest);
                 }
                 next = latest.isSuspect() ? healthy(tried) : Optional.empty();
@@ -184,17 +192,23 @@ final class Router implements AutoCloseable {
         }
         try {
             if (wanted.get()) {
+                long sentNanos = System.nanoTime();
                 Reply reply = http.send(endpoint.url, call, timeout);
                 if (reply.blamesServer()) {
                     suspect(endpoint);
                 } else {
                     endpoint.answered();
+                    noteReply(Math.min(System.nanoTime() - sentNanos, SLOWEST_USUAL_REPLY.toNanos()));
                 }
                 replies.add(reply);
             }
         } finally {
             endpoint.connections.leave();
         }
+    }
+
+    private void noteReply(long nanos) {
+        usualReplyNanos.updateAndGet(usual -> usual + (nanos - usual) / REPLIES_REMEMBERED);
     }
 
     @Override

@@ -1,23 +1,26 @@
 package io.tailwatch.log;
 
 import io.tailwatch.net.Liveness;
+import java.util.List;
 
 /**
  * Which server holds this one's positions until their round ends. On its loop only.
  *
- * <p>Every request has positions for every leader, so N gateways would send N² messages a round. Instead they all pass
- * their requests to one relay, which sends N. Shard leaders take turns at it, as a server leads only while it is up and
- * has caught up. Servers need not agree on any of this: it only saves messages.
+ * <p>Every request has positions for every leader, so N gateways would send N messages a round to each. Instead they form
+ * a few teams, and each team passes its requests to one relay. Servers with a caught-up replica take turns at it, a
+ * round each. Servers need not agree on any of this: it only saves messages.
  */
 final class Relays {
     /** Carrying this many positions over one more hop costs what one message does. */
     private static final long POSITIONS_A_MESSAGE = 1000;
 
-    /** About 50 MB/s in and out. For more, the gateways split into teams with a relay each. */
-    private static final long POSITIONS_A_RELAY_A_SECOND = 4_000_000;
+    /** About 12 MB/s in and out, which a cold server of two cores still keeps up with. */
+    private static final long POSITIONS_A_RELAY_A_SECOND = 1_000_000;
 
-    /** A relay sees only from its second round on whether senders are waiting for its replies. */
-    private static final int ROUNDS_A_TURN = 4;
+    /** A large cluster's load may start all at once, before a gateway's own share shows how large it is. */
+    private static final int LARGE_CLUSTER = 16;
+
+    private static final int LEAST_TEAMS_OF_A_LARGE_CLUSTER = 4;
 
     private static final long ROUNDS_A_SECOND = 1000 / Rounds.LONGEST.toMillis();
 
@@ -55,14 +58,25 @@ final class Relays {
             return self;
         }
         // A power of two, so that most relays stay the same for a gateway that reckons one size more or less.
-        long teams = Long.highestOneBit(2 * (rate * servers / POSITIONS_A_RELAY_A_SECOND) + 1);
-        long turn = rounds.at(millis) / ROUNDS_A_TURN + self % teams * shards.count() / teams;
+        long teams = Math.max(
+                Long.highestOneBit(2 * (rate * servers / POSITIONS_A_RELAY_A_SECOND) + 1),
+                servers < LARGE_CLUSTER ? 1 : LEAST_TEAMS_OF_A_LARGE_CLUSTER);
+        long turn = rounds.at(millis) + self % teams * shards.count() / teams;
         for (int skipped = 0; skipped < shards.count(); skipped++) {
-            int leader = shards.leader(Math.floorMod(turn + skipped, shards.count()));
-            if (leader != Shards.NOBODY) {
-                return leader;
+            List<Integer> able = ableToRelay(Math.floorMod(turn + skipped, shards.count()), servers);
+            if (!able.isEmpty()) {
+                return able.get(Math.floorMod(turn / shards.count(), able.size()));
             }
         }
         return self;
+    }
+
+    /** Where only some servers lead a shard, they have enough to do. */
+    private List<Integer> ableToRelay(int shard, int servers) {
+        int leader = shards.leader(shard);
+        if (servers > shards.count()) {
+            return shards.replicas(shard).stream().filter(server -> server != leader).toList();
+        }
+        return leader == Shards.NOBODY ? List.of() : List.of(leader);
     }
 }

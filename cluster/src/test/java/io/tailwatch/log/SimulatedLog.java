@@ -206,7 +206,7 @@ final class SimulatedLog {
 
         @Override
         public List<Integer> replicas(int group) {
-            return List.of(leaders[group - 1]);
+            return List.of((group - 1) % servers.size(), group % servers.size());
         }
 
         @Override
