@@ -7,8 +7,8 @@ import java.util.List;
  * Which server holds this one's positions until their round ends. On its loop only.
  *
  * <p>Every request has positions for every leader, so N gateways would send N messages a round to each. Instead they form
- * a few teams, and each team passes its requests to one relay. Servers with a caught-up replica take turns at it, a
- * round each. Servers need not agree on any of this: it only saves messages.
+ * a few teams, and each team passes its requests to one relay. Servers with a caught-up replica take turns at it.
+ * Servers need not agree on any of this: it only saves messages.
  */
 final class Relays {
     /** Carrying this many positions over one more hop costs what one message does. */
@@ -17,10 +17,16 @@ final class Relays {
     /** About 12 MB/s in and out, which a cold server of two cores still keeps up with. */
     private static final long POSITIONS_A_RELAY_A_SECOND = 1_000_000;
 
-    /** A large cluster's load may start all at once, before a gateway's own share shows how large it is. */
-    private static final int LARGE_CLUSTER = 16;
+    /** Teams come four at a time, and well before they are needed, since a load may start all at once. */
+    private static final long LIGHT_LOAD = 400_000;
 
-    private static final int LEAST_TEAMS_OF_A_LARGE_CLUSTER = 4;
+    private static final int LEAST_TEAMS = 4;
+
+    /**
+     * Under a light load, as a relay sees only from its second round on whether senders are waiting for its replies.
+     * Otherwise a turn is one round, so that a slow relay gathers no backlog.
+     */
+    private static final int ROUNDS_A_LONG_TURN = 4;
 
     private static final long ROUNDS_A_SECOND = 1000 / Rounds.LONGEST.toMillis();
 
@@ -57,11 +63,11 @@ final class Relays {
         if (rate >= POSITIONS_A_MESSAGE * ROUNDS_A_SECOND * Math.min(servers, shards.count())) {
             return self;
         }
+        long load = rate * servers;
         // A power of two, so that most relays stay the same for a gateway that reckons one size more or less.
-        long teams = Math.max(
-                Long.highestOneBit(2 * (rate * servers / POSITIONS_A_RELAY_A_SECOND) + 1),
-                servers < LARGE_CLUSTER ? 1 : LEAST_TEAMS_OF_A_LARGE_CLUSTER);
-        long turn = rounds.at(millis) + self % teams * shards.count() / teams;
+        long teams = Math.max(LEAST_TEAMS, Long.highestOneBit(2 * (load / POSITIONS_A_RELAY_A_SECOND)));
+        long round = rounds.at(millis);
+        long turn = load < LIGHT_LOAD ? round / ROUNDS_A_LONG_TURN : round + self % teams * shards.count() / teams;
         for (int skipped = 0; skipped < shards.count(); skipped++) {
             List<Integer> able = ableToRelay(Math.floorMod(turn + skipped, shards.count()), servers);
             if (!able.isEmpty()) {

@@ -24,16 +24,15 @@ class RoundsTest {
         var sender = new Sender(cluster, UNLIMITED);
         sender.size = 20_000 / requests;
         // Until every server has been the relay once.
-        int warmUp = 3 + servers / 10;
+        int warmUp = 3 + servers * 2 / 5;
         sender.plan(0, requests, warmUp + TICKS, () -> 0);
         cluster.advance(1000 + warmUp * 1000L);
         cluster.entries = 0;
         cluster.calls = 0;
         cluster.advance(TICKS * 1000);
 
-        System.out.println("STEADY " + servers + " " + shards + " " + requests + " entries " + cluster.entries / (double) (TICKS * shards) + " calls " + cluster.calls / (double) (TICKS * servers));
         assertThat(cluster.entries).isLessThan(15 * shards * TICKS);
-        assertThat(cluster.calls).isLessThan((50 * servers + Math.min(requests, 200 * servers)) * TICKS);
+        assertThat(cluster.calls).isLessThan((15 * servers + Math.min(requests, 200 * servers)) * TICKS);
         cluster.advance(1000);
         assertThat(sender.outcomes()).containsExactly(ACCEPTED);
         assertThat(sender.slowestMillis).isLessThan(150);
@@ -43,7 +42,7 @@ class RoundsTest {
     @ValueSource(ints = {5, 40})
     void positionsThatComeRightUpToTheCloseCostFewMoreEntries(int servers) {
         var cluster = new SimulatedLog(8, servers, servers, Schedule.WALL);
-        int warmUp = 3 + servers / 10;
+        int warmUp = 3 + servers * 2 / 5;
         new Sender(cluster, UNLIMITED).plan(0, 1000, warmUp + TICKS, () ->
                 (int) (200 * Math.exp(0.69 * cluster.random.nextGaussian())));
         cluster.advance(1000 + warmUp * 1000L);
@@ -121,6 +120,23 @@ class RoundsTest {
         assertThat(early.outcomes()).containsExactly(ACCEPTED);
         assertThat(justInTime.outcomes()).containsExactly(ACCEPTED);
         assertThat(late.outcomes()).containsExactly(LATE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {80, UNLIMITED})
+    void aHeavyLoadIsSharedAmongSeveralRelaysThatLeadNoShard(int connections) {
+        var cluster = new SimulatedLog(10, 24, 8, Schedule.WALL);
+        var sender = new Sender(cluster, connections);
+        sender.size = 700;
+        sender.plan(0, 1000, 5, () -> 0);
+        cluster.advance(4000);
+        cluster.entries = 0;
+        cluster.servers.forEach(server -> server.relayed = 0);
+        cluster.advance(100);
+        assertThat(cluster.servers).allSatisfy(server -> assertThat(server.relayed).isLessThan(50));
+        cluster.advance(2900);
+        assertThat(cluster.servers.getFirst().relayed).isZero();
+        assertThat(sender.sent).allMatch(sent -> Verdict.decided(sent.outcomes().resultNow(), sender.size).isAllAccepted());
     }
 
     @Test

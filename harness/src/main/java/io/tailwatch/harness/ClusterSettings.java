@@ -59,8 +59,9 @@ public record ClusterSettings(
         return new ClusterSettings(servers, port, clock, few, window, tickMillis, closeDelayMillis, partition);
     }
 
+    /** Every region reads every shard in every tick, so there are only enough for each server to hold a replica. */
     private static int defaultShards(int servers) {
-        return Math.max(MIN_DEFAULT_SHARDS, servers);
+        return Math.max(MIN_DEFAULT_SHARDS, servers / 3);
     }
 
     public static void requireRange(String option, @Nullable Number value, long min, long max) {
