@@ -173,7 +173,8 @@ final class Router implements AutoCloseable {
                     return tried.size() > 1 ? reply.hidingOutcome() : reply;
                 }
                 Endpoint latest = tried.getLast();
-                if (latest.silentNanos(triedNanos) >= Math.max(patienceNanos, USUAL_REPLIES_OF_SILENCE * usualReplyNanos.get())) {
+                if (latest.silentNanos(triedNanos)
+                        >= Math.max(patienceNanos, USUAL_REPLIES_OF_SILENCE * usualReplyNanos.get())) {
                     suspect(latest);
                 }
                 next = latest.isSuspect() ? healthy(tried) : Optional.empty();

@@ -91,6 +91,27 @@ class SendingTest {
         }
     }
 
+    /** Each is silent for longer than the client's patience, as long as one reply takes. */
+    @Test
+    void serversThatAreAllSlowAreSentNoCopies() throws IOException {
+        FakeServer.Script slow = (_, exchange) -> {
+            Thread.sleep(Duration.ofMillis(500));
+            reply(exchange, 200, ALL_ACCEPTED);
+        };
+        try (FakeServer one = new FakeServer(slow);
+                FakeServer other = new FakeServer(slow);
+                TailwatchClient client = new TailwatchClient(options(one, other))) {
+            IntStream.range(0, Outbox.LANES)
+                    .mapToObj(tick -> client.send(new PositionBatch(tick, new long[1], new int[1], new int[1])))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+            int before = one.requests() + other.requests();
+            client.send(FOUR).join();
+            client.send(FOUR).join();
+            assertThat(one.requests() + other.requests() - before).isEqualTo(2);
+        }
+    }
+
     @Test
     void leavesAServerWithoutAMajority() throws IOException {
         try (FakeServer cutOff = new FakeServer((_, exchange) -> reply(exchange, 503, "{}"));

@@ -81,7 +81,9 @@ final class Relays {
     private List<Integer> ableToRelay(int shard, int servers) {
         int leader = shards.leader(shard);
         if (servers > shards.count()) {
-            return shards.replicas(shard).stream().filter(server -> server != leader).toList();
+            return shards.replicas(shard).stream()
+                    .filter(server -> server != leader)
+                    .toList();
         }
         return leader == Shards.NOBODY ? List.of() : List.of(leader);
     }

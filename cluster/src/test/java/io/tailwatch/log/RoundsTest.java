@@ -17,7 +17,15 @@ class RoundsTest {
     private static final int UNLIMITED = Integer.MAX_VALUE;
 
     @ParameterizedTest
-    @CsvSource({"5, 12, 1000", "12, 12, 1000", "40, 40, 1000", "100, 100, 400", "40, 40, 100", "40, 12, 1000", "5, 12, 10000"})
+    @CsvSource({
+        "5, 12, 1000",
+        "12, 12, 1000",
+        "40, 40, 1000",
+        "100, 100, 400",
+        "40, 40, 100",
+        "40, 12, 1000",
+        "5, 12, 10000"
+    })
     void aShardsEntriesAndAServersCallsDoNotGrowWithTheClusterOrTheLoad(int servers, int shards, int requests) {
         var cluster = new SimulatedLog(1, servers, shards, Schedule.WALL);
         cluster.servers.forEach(server -> server.clockError = cluster.random.nextInt(-2, 3));
@@ -133,10 +141,13 @@ class RoundsTest {
         cluster.entries = 0;
         cluster.servers.forEach(server -> server.relayed = 0);
         cluster.advance(100);
-        assertThat(cluster.servers).allSatisfy(server -> assertThat(server.relayed).isLessThan(50));
+        assertThat(cluster.servers)
+                .allSatisfy(server -> assertThat(server.relayed).isLessThan(50));
         cluster.advance(2900);
         assertThat(cluster.servers.getFirst().relayed).isZero();
-        assertThat(sender.sent).allMatch(sent -> Verdict.decided(sent.outcomes().resultNow(), sender.size).isAllAccepted());
+        assertThat(sender.sent)
+                .allMatch(sent -> Verdict.decided(sent.outcomes().resultNow(), sender.size)
+                        .isAllAccepted());
     }
 
     @Test

@@ -4,7 +4,7 @@ package io.tailwatch.server.memory;
  * The heap that a load takes on the fullest server, after another has been lost and while results are being computed
  * again. The figures are measured, and journal/memory-account.md has the method.
  */
-record Footprint(int servers, int window, int edges) {
+record Footprint(int servers, int shards, int window, int edges) {
     /** A region may hold this many times its even share of the paths. {@code PathRent} keeps it to that. */
     private static final double UNEVEN = 1.25;
 
@@ -29,7 +29,8 @@ record Footprint(int servers, int window, int edges) {
     }
 
     long bytesPerVehicle() {
-        return (long) Math.ceil(REPLICA_BYTES * share(REPLICAS) + REGIONS * SERVING_BYTES * share(1))
+        return (long) Math.ceil(REPLICA_BYTES * inWholeShards(share(REPLICAS))
+                        + REGIONS * SERVING_BYTES * inWholeShards(share(1)))
                 + inRegions(270 + Long.BYTES * window);
     }
 
@@ -44,6 +45,10 @@ record Footprint(int servers, int window, int edges) {
     /** The part of all paths that one region may hold. */
     double regionShare() {
         return share(UNEVEN);
+    }
+
+    private double inWholeShards(double share) {
+        return Math.ceil(share * shards) / shards;
     }
 
     private long inRegions(int bytes) {

@@ -80,7 +80,7 @@ public final class MemoryAccount {
                 fullestShard = Math.max(fullestShard, liveness.isUp(member.id()) ? theirs : 0);
             }
         }
-        Footprint footprint = new Footprint(Math.max(1, servers), config.window(), edges);
+        Footprint footprint = new Footprint(Math.max(1, servers), config.shards(), config.window(), edges);
         // A heap that is too small even for the buffers' bounds can still serve a small fleet, which never fills them.
         double pool = Math.max(USABLE_SHARE * (double) heap - (double) footprint.fixedBytes(), (double) heap / 4);
         long vehicles = fullestShard * config.shards();
