@@ -66,11 +66,4 @@ A column gives the edge as many bits as the widest edge seen needs, and the offs
 to a side list and costs 12 bytes. The city fits; a graph with ten times the edges leaves only about 25 m for offsets, so
 most of its points would spill. That is exact but larger than plain 8-byte points, and has not been measured.
 
-## Still open
-
-- Storing costs 0.4 core-seconds a tick over three replicas, and serving 0.2. About a quarter of the storing was the
-  benchmark's own input arriving from another core. Fleets that send in a stable order would allow guessing each slot from
-  the last, but the guess decays as trips turn over, so it was not built.
-- A replica that takes over has no keys. Its readers now work out one period each, and one shard's recovery answers took
-  172 ms on four threads. Keeping keys warm on all replicas would triple their cost.
-- In a trip's first 50 ticks its path is keyed from the whole window. That doubles the serving in a cluster's first minute.
+The store has since left the heap, and steps are sent as they are stored: see [store.md](store.md). `StoreBenchmark` took the place of `HandoffBenchmark`.
