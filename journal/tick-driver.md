@@ -28,11 +28,15 @@ three predicates. No thread waits for a probe any more.
 A region that skips a tick never calls, so the host also reads the progress that heartbeats carry. Using only that would cost no
 message, but it can be half a second old, and an epoch's handover and plan need that time.
 
-**Planning runs at matching's priority.** It has the region to itself, and an unprivileged thread cannot be raised again. At nice 19 behind a
+**Planning runs at matching's priority.** It has the region to itself, and an unprivileged thread cannot be raised again. At the lowest priority, behind a
 backfill, it would keep the next tick waiting for as long as it starved. It is cancelled at the next close instead.
 
 **Matching has its own threads.** In one pool with path reads and delivery, those would queue behind a plan of 300 ms. All threads are
 started at once, since one that a niced thread starts inherits its level.
+
+**The nice levels were first 2, 7, 14 and 19,** for a clear order. But a nice thread yields to other processes too. On a host with five runnable
+threads to a core, a backfill of 54 tiny ticks took 33 s and failed a fault run, and matching got 30 ms of a tick. They are now 2, 4, 8
+and 12, so a level has about 2.5 times the weight of the next below matching. Readiness no longer waits for a warm-up that is starved.
 
 ## Overload
 
@@ -42,11 +46,15 @@ first idea. It finishes whole queries too, but lets one region's costly riders s
 Runs on one shared machine: three servers with one matching thread each, and a tenth of the riders jumping in tick 90. The jump stays in
 their windows for 60 ticks, and the shares are of those ticks.
 
-| Version | Exact |
-| --- | --- |
-| Slices that end by the clock, 120,000 queries with k = 20 | 55% |
+| Version | Load | Host's load average | Exact | Late | Refused |
+| --- | --- | --- | --- | --- | --- |
+| Slices that end by the clock | 50,000 queries, ticks of 400 ms | about 15 | 80% | 0 | 0 |
+| No moves, whole handovers | 120,000 queries, k = 20 | 25 to 35 | 58% | 0 | 0 |
+| With the last slice, nice 7 | 80,000 queries, all on 3 shared cores | up to 175 | 37% | 0.4% | 0 once warm |
+| The same | 50,000 queries, ticks of 400 ms | about 140 | 33% | 3.8% | 0.02% |
 
-No result was late in any of them, no position was refused, and all were exact in the tick after the jump left the window.
+In the first two, all results were exact in the tick after the jump left the window. The rows do not compare: in the last two the host starved
+matching before the jump as well.
 
 - **Slices were first sized by last tick's cost.** In the tick of the jump one slice ran 200 ms past the stop, with its probes unsent. They
   now end by the clock.

@@ -94,6 +94,7 @@ public final class Server implements AutoCloseable {
                 ResultSpace.in(data),
                 registry));
         core = parts;
+        long warmByNanos = platform.nanos() + WarmUp.LONGEST.toNanos();
         CompletableFuture<?> warm = config.schedule().manual()
                 ? CompletableFuture.completedFuture(null)
                 : WarmUp.start(
@@ -113,7 +114,7 @@ public final class Server implements AutoCloseable {
                 parts.log(),
                 parts.queries(),
                 parts.streams(),
-                () -> warm.isDone() && parts.ready(),
+                () -> (warm.isDone() || platform.nanos() - warmByNanos > 0) && parts.ready(),
                 status::get,
                 parts,
                 registry,

@@ -28,7 +28,8 @@ import java.util.stream.LongStream;
  * It shares nothing with the real run but the read-only index.
  */
 public final class WarmUp {
-    private static final Duration LONGEST = Duration.ofSeconds(5);
+    /** On a busy machine it may be far from a place to stop by then, so nothing should wait for it longer. */
+    public static final Duration LONGEST = Duration.ofSeconds(5);
 
     /** A small graph carries little traffic, and its server should start at once. */
     private static final int NODES_PER_VEHICLE = 25;
