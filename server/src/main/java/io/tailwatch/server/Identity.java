@@ -27,7 +27,7 @@ record Identity(
                     configFile + " has format " + config.format() + "; this release reads " + ClusterConfig.FORMAT);
         }
         Path caCert = configFile.resolveSibling("ca.pem");
-        Path tokens = configFile.resolveSibling("tokens.json");
+        Path tokens = tokensFile(configFile);
         String name = "server-" + id;
         Member self = config.members().stream()
                 .filter(member -> member.id() == id)
@@ -50,6 +50,10 @@ record Identity(
                                 existing(configFile.resolveSibling(name + ".key")))
                         : null,
                 Files.exists(tokens) ? Tokens.read(tokens) : null);
+    }
+
+    static Path tokensFile(Path configFile) {
+        return configFile.resolveSibling("tokens.json");
     }
 
     String urlOf(Member member) {

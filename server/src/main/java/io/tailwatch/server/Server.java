@@ -18,6 +18,7 @@ import io.tailwatch.roads.distance.RoadIndexes;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.ThreadPlatform;
 import io.tailwatch.server.http.Gateway;
+import io.tailwatch.server.http.TokenFile;
 import io.tailwatch.server.memory.FirstTouch;
 import io.tailwatch.server.results.ResultSpace;
 import io.tailwatch.server.tick.WarmUp;
@@ -119,7 +120,12 @@ public final class Server implements AutoCloseable {
                 parts,
                 registry,
                 identity.keys(),
-                identity.tokens(),
+                identity.tokens() == null
+                        ? null
+                        : new TokenFile(
+                                Identity.tokensFile(options.configFile()),
+                                identity.tokens(),
+                                platform.newLoop("tokens")),
                 data.resolve("audit"))));
 
         parts.start();

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -29,14 +30,10 @@ final class Access {
 
     private final Gateway.Parts parts;
     private final AuditLog audit;
-    private final @Nullable QueryTokens queryTokens;
 
     Access(Gateway.Parts parts, AuditLog audit) {
         this.parts = parts;
         this.audit = audit;
-        queryTokens = parts.tokens() == null
-                ? null
-                : new QueryTokens(parts.tokens(), parts.config().clusterId());
     }
 
     static @Nullable Caller callerOf(RoutingContext request) {
@@ -70,12 +67,12 @@ final class Access {
     }
 
     private Handler<RoutingContext> guarded(List<Right> needed, boolean takesGrant, Handler<RoutingContext> handler) {
-        Tokens tokens = parts.tokens();
+        Supplier<Tokens> tokens = parts.tokens();
         if (tokens == null) {
             return handler;
         }
         return request -> {
-            Caller caller = identify(request.request(), tokens);
+            Caller caller = identify(request.request(), tokens.get());
             request.put(CALLER, caller);
             Grant grant = caller.grant();
             if (grant != null) {
@@ -100,7 +97,7 @@ final class Access {
         return tokens.find(text)
                 .filter(_ -> inHeader)
                 .map(token -> new Caller(token, null))
-                .or(() -> Objects.requireNonNull(queryTokens)
+                .or(() -> new QueryTokens(tokens, parts.config().clusterId())
                         .verify(text)
                         .map(signed -> new Caller(signed.issuer(), signed.grant())))
                 .orElseThrow(() -> new Refusal(
@@ -144,14 +141,19 @@ final class Access {
             throw new Refusal(400, "origin must be like https://app.example, in lower case and with no path");
         }
         Caller caller = callerOf(request);
-        if (caller == null || queryTokens == null) {
+        Supplier<Tokens> tokens = parts.tokens();
+        if (caller == null || tokens == null) {
             throw new Refusal(400, "this cluster has no tokens, so it can give out none");
         }
         return queries.sync().thenApply(_ -> {
             StandingQuery query = queries.find(id);
             AuditLog.concerns(request, List.of(query.query()));
             Grant grant = Grant.of(query, Math.ceilDiv(parts.liveness().nowMillis(), 1000) + seconds, origin);
-            return Map.of("token", queryTokens.issue(caller.token(), grant), "expires_ms", grant.exp() * 1000);
+            return Map.of(
+                    "token",
+                    new QueryTokens(tokens.get(), parts.config().clusterId()).issue(caller.token(), grant),
+                    "expires_ms",
+                    grant.exp() * 1000);
         });
     }
 }

@@ -56,7 +56,7 @@ public final class Gateway implements AutoCloseable {
             Admin admin,
             PrometheusMeterRegistry registry,
             @Nullable Keys keys,
-            @Nullable Tokens tokens,
+            @Nullable Supplier<Tokens> tokens,
             Path auditFolder) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);

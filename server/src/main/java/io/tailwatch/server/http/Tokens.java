@@ -79,7 +79,11 @@ public record Tokens(int format, List<Token> tokens) {
         } catch (IOException e) {
             throw new BadInputException("cannot read tokens from " + file + ": " + e.getMessage(), e);
         }
-        if (read == null || read.format < 1 || read.format > FORMAT || read.tokens == null) {
+        if (read == null
+                || read.format < 1
+                || read.format > FORMAT
+                || read.tokens == null
+                || read.tokens.contains(null)) {
             throw new BadInputException(file + " is not a tokens file of format 1 to " + FORMAT);
         }
         for (Token token : read.tokens) {

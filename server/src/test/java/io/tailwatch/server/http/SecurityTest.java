@@ -11,6 +11,7 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.net.CertificateAuthority;
 import io.tailwatch.net.Keys;
 import io.tailwatch.net.Member;
+import io.tailwatch.runtime.SimulatedTime;
 import io.vertx.core.net.PemTrustOptions;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -20,6 +21,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import javax.net.ssl.SSLContext;
@@ -175,6 +178,26 @@ class SecurityTest {
 
         Files.writeString(file, "{\"format\":1,\"tokens\":[{\"name\":\"weak\",\"secret\":\"abc\",\"rights\":[]}]}");
         assertThatThrownBy(() -> Tokens.read(file)).hasMessageContaining("token 'weak' needs");
+    }
+
+    @Test
+    void anEditedTokensFileTakesEffectAndABrokenOneDoesNot() throws IOException {
+        Path file = folder.resolve("tokens.json");
+        Tokens first = Tokens.create(file);
+        SimulatedTime time = new SimulatedTime(1, Instant.EPOCH);
+        TokenFile tokens = new TokenFile(file, first, time.newLoop("tokens"));
+        for (String broken : List.of("", "{\"format\":2,\"tok", "{\"format\":2,\"tokens\":[null]}")) {
+            Files.writeString(file, broken);
+            time.advance(Duration.ofSeconds(2));
+            assertThat(tokens.get()).isEqualTo(first);
+        }
+        Files.delete(file);
+        time.advance(Duration.ofSeconds(2));
+        assertThat(tokens.get()).isEqualTo(first);
+
+        Tokens second = Tokens.create(file);
+        time.advance(Duration.ofSeconds(2));
+        assertThat(tokens.get()).isEqualTo(second).isNotEqualTo(first);
     }
 
     @Test

@@ -100,7 +100,7 @@ final class TestGateway implements AutoCloseable {
                 cluster,
                 registry,
                 keys,
-                tokens,
+                tokens == null ? null : () -> tokens,
                 scratch.resolve("audit"));
     }
 
