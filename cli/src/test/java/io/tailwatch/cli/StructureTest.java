@@ -1,11 +1,29 @@
 package io.tailwatch.cli;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.AccessTarget.CodeUnitAccessTarget;
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.time.Clock;
+import java.util.List;
+import java.util.Timer;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 class StructureTest {
@@ -13,9 +31,61 @@ class StructureTest {
             .withImportOption(new ImportOption.DoNotIncludeTests())
             .importPackages("io.tailwatch");
 
+    /** What the simulation runs. It must know the world only by its {@code Platform}, {@code Peers} and groups. */
+    private static final DescribedPredicate<JavaClass> COORDINATION = resideInAnyPackage(
+                    "io.tailwatch.log..",
+                    "io.tailwatch.control..",
+                    "io.tailwatch.server.tick..",
+                    "io.tailwatch.server.steering..",
+                    "io.tailwatch.server.results..",
+                    "io.tailwatch.server.streams..")
+            .or(nameMatching("io\\.tailwatch\\.(server\\.Core|net\\.(FailureDetector|Verdicts|PeerWatch|PeerClock"
+                    + "|MajorityClock|Announcements))(\\$.*)?"));
+
+    private static final DescribedPredicate<JavaAccess<?>> UNSIMULATED =
+            DescribedPredicate.describe("the simulation cannot replace it", StructureTest::isUnsimulated);
+
     @Test
     void packagesHaveNoCycles() {
         slices().matching("io.tailwatch.(**)").should().beFreeOfCycles().check(PRODUCT);
+    }
+
+    @Test
+    void coordinationHasNoThreadsOfItsOwnAndNoVertx() {
+        noClasses()
+                .that(COORDINATION)
+                .should()
+                .dependOnClassesThat(resideInAnyPackage("io.vertx..", "io.netty..")
+                        .or(belongToAnyOf(
+                                Thread.class,
+                                Timer.class,
+                                Executors.class,
+                                ForkJoinPool.class,
+                                LockSupport.class,
+                                ThreadLocalRandom.class,
+                                Clock.class))
+                        .or(assignableTo(ExecutorService.class))
+                        .or(assignableTo(BlockingQueue.class)))
+                .check(PRODUCT);
+    }
+
+    @Test
+    void coordinationReadsNoClockAndNeverWaits() {
+        noClasses().that(COORDINATION).should().accessTargetWhere(UNSIMULATED).check(PRODUCT);
+    }
+
+    /** An {@code Async} method without an executor uses the common pool, and a generator without a seed the clock. */
+    private static boolean isUnsimulated(JavaAccess<?> access) {
+        String name = access.getTargetOwner().getSimpleName() + "." + access.getName();
+        List<JavaClass> parameters = access.getTarget() instanceof CodeUnitAccessTarget code
+                ? code.getRawParameterTypes()
+                : List.of();
+        return access.getTargetOwner().getPackageName().startsWith("java.")
+                && (name.matches("System\\.(nanoTime|currentTimeMillis)|InstantSource\\.system|Math\\.random"
+                                + "|.*\\.(now|sleep|wait|await|randomUUID|parallel|parallelStream)"
+                                + "|CompletableFuture\\.(get|orTimeout|completeOnTimeout|delayedExecutor)")
+                        || (name.endsWith("Random.<init>") && parameters.isEmpty())
+                        || (name.endsWith("Async") && parameters.stream().noneMatch(type -> type.isEquivalentTo(Executor.class))));
     }
 
     @Test

@@ -6,6 +6,7 @@ import io.tailwatch.simulation.world.Wires;
 import io.tailwatch.simulation.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -145,6 +146,7 @@ public final class SimulatedPeers implements Peers, NoteLinks {
 
     private void send(Line line, Topic topic, byte[] request, CompletableFuture<byte[]> reply) {
         SimulatedPeers peer = line.peer;
+        world.addToDigest(Arrays.hashCode(request));
         if (wires.loses()) {
             thread.later(world.spread(1, 500), () -> close(line));
             return;
@@ -171,6 +173,7 @@ public final class SimulatedPeers implements Peers, NoteLinks {
     }
 
     private void receive(Line line, CompletableFuture<byte[]> reply, byte[] answer, Throwable failure) {
+        world.addToDigest(Arrays.hashCode(answer));
         if (line.equals(lines.get(line.peer.self()))) {
             detector.answered(line.peer.self());
             var _ = failure == null ? reply.complete(answer) : reply.completeExceptionally(failure);

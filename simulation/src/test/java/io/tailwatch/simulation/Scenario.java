@@ -2,28 +2,38 @@ package io.tailwatch.simulation;
 
 import io.tailwatch.model.Schedule;
 import io.tailwatch.net.ClusterConfig;
+import io.tailwatch.simulation.clients.Crew;
 import io.tailwatch.simulation.cluster.SimulatedCluster;
 import io.tailwatch.simulation.faults.Fault;
+import io.tailwatch.simulation.faults.Injector;
+import io.tailwatch.simulation.world.World;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
-/**
- * The shape of one run.
- *
- * @param kinds the faults that it draws from. Few kinds, each met often, get further than a little of everything
- * @param faultSeconds how long faults go on for
- */
-record Scenario(
-        long seed,
-        int servers,
-        int shards,
-        int window,
-        boolean manual,
-        List<Fault> kinds,
-        int faults,
-        int faultSeconds) {
+/** The cluster and the fleet of one run, and what is done to them. The seed decides all else. */
+record Scenario(long seed, int servers, int shards, int window, boolean manual, int vehicles, Script script) {
+    /** Runs the world for as long as faults are to go on. The servers and the clients are just starting. */
+    interface Script {
+        void play(Crew crew, Injector injector);
+    }
+
+    /** So many faults at random times. A few kinds, each met often, get further than a little of everything. */
+    record RandomFaults(List<Fault> kinds, int count, int seconds) implements Script {
+        @Override
+        public void play(Crew crew, Injector injector) {
+            World world = crew.world;
+            // Now and then faults begin before the cluster has formed.
+            world.run(world.chance(0.1) ? 1000 : 4000);
+            double span = 1000.0 * seconds;
+            for (int fault = 0; fault < count; fault++) {
+                double lasts = world.spread(200, Math.min(40_000, 2 * span));
+                world.after(world.between(0, span - 1000), () -> injector.inject(world.any(kinds), lasts));
+            }
+            world.run(span);
+        }
+    }
 
     /** A run's cost grows with the square of its servers, so most are small. */
     static Scenario of(long seed) {
@@ -42,9 +52,11 @@ record Scenario(
                 random.nextInt(1, Math.max(5, servers / 2)),
                 List.of(1, 2, 3, 4, 6, 6, 12).get(random.nextInt(7)),
                 random.nextInt(5) == 0,
-                kinds.isEmpty() ? List.of(Fault.OVERLOAD) : kinds,
-                random.nextInt(1, lasting ? 40 : 9),
-                lasting ? random.nextInt(120, 200) : random.nextInt(4, 15));
+                random.nextInt(8, 40),
+                new RandomFaults(
+                        kinds.isEmpty() ? List.of(Fault.values()) : kinds,
+                        random.nextInt(1, lasting ? 60 : 13),
+                        lasting ? random.nextInt(120, 200) : random.nextInt(4, 15)));
     }
 
     ClusterConfig config() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailwatch.simulation.cluster.Seams;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -12,7 +13,22 @@ import org.junit.jupiter.api.Test;
 class SeedsTest {
     @Test
     void noSeedBreaksAPromise() {
-        assertThat(sweep(System.getProperty("seeds", "0-199"))).isEmpty();
+        assertThat(sweep(System.getProperty("seeds", "0-199"))).as("failed seeds").isEmpty();
+    }
+
+    /** The other seeds run in between and beside it, so that nothing can be shared or left over unnoticed. */
+    @Test
+    void aSeedReplaysIdentically() {
+        List<Long> first = digests(null);
+        assertThat(first).doesNotHaveDuplicates();
+        assertThat(digests(_ -> {})).as("with a trace").isEqualTo(first);
+    }
+
+    private static List<Long> digests(Consumer<String> trace) {
+        return LongStream.range(0, 12)
+                .parallel()
+                .mapToObj(seed -> Simulation.run(Scenario.of(seed), Seams.PLAIN, trace).digest())
+                .toList();
     }
 
     public static void main(String[] arguments) {
@@ -20,10 +36,9 @@ class SeedsTest {
     }
 
     private static List<Long> sweep(String seeds) {
-        boolean traced = System.getProperty("trace") != null;
         return Arrays.stream(parse(seeds))
                 .parallel()
-                .mapToObj(seed -> Simulation.run(Scenario.of(seed), Seams.PLAIN, traced ? System.out::println : null))
+                .mapToObj(seed -> Simulation.run(Scenario.of(seed)))
                 .filter(outcome -> !outcome.broken().isEmpty())
                 .peek(System.out::println)
                 .map(outcome -> outcome.scenario().seed())

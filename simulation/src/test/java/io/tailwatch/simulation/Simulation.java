@@ -1,5 +1,7 @@
 package io.tailwatch.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tailwatch.harness.faults.check.Checker;
 import io.tailwatch.harness.faults.check.Evidence;
 import io.tailwatch.harness.faults.check.Findings;
@@ -15,17 +17,22 @@ import io.tailwatch.simulation.faults.Injector;
 import io.tailwatch.simulation.world.World;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
 /** One run: starts a cluster under load, injects faults, heals them all, demands recovery, and checks the history. */
 final class Simulation {
     /** @param digest equal for two runs only if the same things happened at the same times */
-    record Outcome(Scenario scenario, Set<Rule> broken, String report, long digest) {
+    record Outcome(Scenario scenario, Set<Rule> broken, String report, List<Event> history, long digest) {
         @Override
         public String toString() {
-            return "Seed %d broke %s. Replay it with -Dseeds=%d -Dtrace\n%s\n%s"
-                    .formatted(scenario.seed(), broken, scenario.seed(), scenario, report);
+            return "Seed %d broke %s\n%s\n%s".formatted(scenario.seed(), broken, scenario, report);
+        }
+
+        <T extends Event> List<T> all(Class<T> kind) {
+            return history.stream().filter(kind::isInstance).map(kind::cast).toList();
         }
     }
 
@@ -36,6 +43,7 @@ final class Simulation {
     private final SimulatedCluster cluster;
     private final Crew crew;
     private final Evidence evidence = new Evidence();
+    private final List<Event> history = new ArrayList<>();
     private final Health health = new Health();
 
     private Simulation(Scenario scenario, Seams seams, Consumer<String> trace) {
@@ -46,7 +54,14 @@ final class Simulation {
     }
 
     static Outcome run(Scenario scenario) {
-        return run(scenario, Seams.PLAIN, null);
+        return run(scenario, Seams.PLAIN, System.getProperty("trace") == null ? null : System.out::println);
+    }
+
+    /** Fails the test if a promise is broken. */
+    static Outcome pass(Scenario scenario) {
+        Outcome outcome = run(scenario);
+        assertThat(outcome.broken()).withFailMessage(outcome::toString).isEmpty();
+        return outcome;
     }
 
     /** @param trace is told every fault, request, event and line of a server's log, unless it is null */
@@ -55,29 +70,20 @@ final class Simulation {
         try {
             simulation.play();
             Findings findings = Checker.check(simulation.evidence, SimulatedCluster.ROADS.graph());
-            return new Outcome(scenario, findings.broken(), findings.report(), simulation.world.digest());
+            return new Outcome(scenario, findings.broken(), findings.report(), simulation.history, simulation.world.digest());
         } catch (World.Broken | RuntimeException failure) {
             StringWriter report = new StringWriter();
             failure.printStackTrace(new PrintWriter(report));
-            return new Outcome(scenario, Set.of(Rule.UNEXPECTED), report.toString(), simulation.world.digest());
+            return new Outcome(scenario, Set.of(Rule.UNEXPECTED), report.toString(), simulation.history, simulation.world.digest());
         }
     }
 
     private void play() {
         record(new Event.Setup(History.FORMAT, cluster.config.schedule(), scenario.window(), true));
-        Clients clients = new Clients(crew);
+        Clients clients = new Clients(crew, scenario.vehicles());
         Injector injector = new Injector(crew);
         clients.start();
-        // Now and then faults begin before the cluster has formed.
-        world.run(world.chance(0.1) ? 1000 : 4000);
-
-        long faultsFrom = world.millis();
-        double span = 1000.0 * scenario.faultSeconds();
-        for (int fault = 0; fault < scenario.faults(); fault++) {
-            double lasts = world.spread(200, Math.min(40_000, 2 * span));
-            world.after(world.between(0, span - 1000), () -> injector.inject(world.any(scenario.kinds()), lasts));
-        }
-        world.run(span);
+        scenario.script().play(crew, injector);
         injector.heal();
         if (!world.runUntil(injector::isIdle, 2 * RECOVERY_MILLIS)) {
             complain("a server was never added or retired");
@@ -89,7 +95,7 @@ final class Simulation {
                 () -> health.firstWell(Math.max(healed, crew.tick() - 10), crew.tick(), cluster.ids())
                         .isPresent(),
                 RECOVERY_MILLIS + 10_000);
-        record(new Event.Fault("all", faultsFrom, healedMillis, cluster.ids()));
+        record(new Event.Fault("all", World.START_MILLIS, healedMillis, cluster.ids()));
         world.runUntil(() -> cluster.unsettled().isEmpty(), 2 * RECOVERY_MILLIS);
         cluster.unsettled().ifPresent(this::complain);
 
@@ -105,6 +111,7 @@ final class Simulation {
 
     private void record(Event event) {
         world.trace(event);
+        history.add(event);
         evidence.accept(event);
         health.accept(event);
     }

@@ -25,11 +25,11 @@ public final class Clients {
     /** The first tick that feeds are read from. */
     private long feedsFrom = Long.MAX_VALUE;
 
-    public Clients(Crew crew) {
+    public Clients(Crew crew, int vehicles) {
         this.crew = crew;
         world = crew.world;
         Fleet fleet =
-                new Fleet(world, SimulatedCluster.ROADS.graph(), world.random().nextInt(8, 40));
+                new Fleet(world, SimulatedCluster.ROADS.graph(), vehicles);
         senders = new Senders(crew, fleet);
         askers = new Askers(crew, fleet);
     }

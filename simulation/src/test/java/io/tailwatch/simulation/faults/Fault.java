@@ -3,6 +3,8 @@ package io.tailwatch.simulation.faults;
 /** What can go wrong. Any number may overlap. */
 public enum Fault {
     CRASH,
+    /** In a drawn phase of the next tick, however short that is. */
+    CRASH_AT_WORK,
     /** The server's connections fall silent instead of breaking. */
     POWER_CUT,
     /** Of most of the servers, or all. */
@@ -21,6 +23,8 @@ public enum Fault {
     LAGGING_REPLICAS,
     /** Matching takes far longer than a tick allows, on one server or on all. */
     OVERLOAD,
+    /** Every path changes owner, as often as maps can follow each other. */
+    FORCED_MAPS,
     ADD_SERVER,
     RETIRE_SERVER
 }

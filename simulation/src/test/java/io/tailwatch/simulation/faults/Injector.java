@@ -1,5 +1,6 @@
 package io.tailwatch.simulation.faults;
 
+import io.tailwatch.server.tick.Phase;
 import io.tailwatch.simulation.clients.Crew;
 import io.tailwatch.simulation.cluster.SimulatedCluster;
 import io.tailwatch.simulation.cluster.SimulatedServer;
@@ -10,16 +11,24 @@ import io.tailwatch.simulation.world.World;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /** Starts faults, and ends each after a drawn time or when told to heal. */
 public final class Injector {
+    /** Only one clock may be wrong, and one that has been set right counts as wrong until all have heard of that. */
+    private static final long CLOCK_NEWS_MILLIS = 2000;
+
     private final SimulatedCluster cluster;
     private final World world;
     private final Wires wires;
     private final Operator operator;
     private final Witness witness;
+    private final Handoffs handoffs;
     private final List<Runnable> cures = new ArrayList<>();
+    private boolean healed;
+    private int wrongClock = -1;
+    private long otherClocksFromMillis;
 
     public Injector(Crew crew) {
         cluster = crew.cluster;
@@ -27,10 +36,17 @@ public final class Injector {
         wires = cluster.wires;
         operator = new Operator(crew);
         witness = new Witness(crew);
+        handoffs = new Handoffs(crew);
     }
 
     public void inject(Fault fault, double millis) {
-        SimulatedServer target = target();
+        inject(fault, target(), millis);
+    }
+
+    public void inject(Fault fault, SimulatedServer target, double millis) {
+        if (healed) {
+            return;
+        }
         world.trace("FAULT %s at server %d for %.0f ms".formatted(fault, target.host.id, millis));
         Runnable undo = begin(fault, target);
         Runnable cure = () -> {
@@ -48,6 +64,7 @@ public final class Injector {
     }
 
     public void heal() {
+        healed = true;
         cures.forEach(Runnable::run);
         cures.clear();
     }
@@ -69,6 +86,15 @@ public final class Injector {
         int servers = cluster.ids().size();
         return switch (fault) {
             case CRASH -> stop(List.of(target), false);
+            case CRASH_AT_WORK -> {
+                Fault stop = world.any(List.of(Fault.CRASH, Fault.POWER_CUT));
+                handoffs.whenIn(
+                        target,
+                        world.any(List.of(Phase.values())),
+                        world.millis() + 1000,
+                        () -> inject(stop, target, world.spread(200, 5000)));
+                yield () -> {};
+            }
             case POWER_CUT -> stop(List.of(target), true);
             case BLACKOUT -> stop(withOthers(target, world.chance(0.5) ? servers : servers / 2 + 1), world.chance(0.5));
             case EMPTY_DISK -> {
@@ -97,10 +123,19 @@ public final class Injector {
                 yield () -> wires.lostShare = 0;
             }
             case WRONG_CLOCK -> {
-                // Only one clock may be wrong.
-                cluster.servers().forEach(server -> server.host.clockErrorMillis = 0);
+                if (host.id != wrongClock && world.millis() < otherClocksFromMillis) {
+                    yield () -> {};
+                }
+                wrongClock = host.id;
+                otherClocksFromMillis = Long.MAX_VALUE;
                 double error = world.spread(300, 100_000) * (world.chance(0.5) ? 1 : -1);
-                yield set(List.of(target), h -> h.clockErrorMillis = error, h -> h.clockErrorMillis = 0);
+                host.clockErrorMillis = error;
+                yield () -> {
+                    host.clockErrorMillis = 0;
+                    if (host.id == wrongClock) {
+                        otherClocksFromMillis = world.millis() + CLOCK_NEWS_MILLIS;
+                    }
+                };
             }
             case SLOW_SERVER ->
                 set(List.of(target), h -> h.slownessMillis = world.spread(2, 60), h -> h.slownessMillis = 0);
@@ -112,6 +147,15 @@ public final class Injector {
                         withOthers(target, world.chance(0.5) ? 1 : servers),
                         h -> h.overload = factor,
                         h -> h.overload = 1);
+            }
+            case FORCED_MAPS -> {
+                AtomicBoolean forcing = new AtomicBoolean(true);
+                world.every(world.between(300, 3000), () -> {
+                    if (forcing.get()) {
+                        handoffs.rotate();
+                    }
+                });
+                yield () -> forcing.set(false);
             }
             case ADD_SERVER -> {
                 operator.addServer();

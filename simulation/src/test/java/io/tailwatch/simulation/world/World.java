@@ -127,7 +127,11 @@ public final class World {
         }
     }
 
-    /** Differs between two runs unless the same number of things happened, each at the same time. */
+    public void addToDigest(int value) {
+        digest = 31 * digest + value;
+    }
+
+    /** Differs between two runs unless things happened at the same times, and servers sent the same bytes. */
     public long digest() {
         return digest;
     }

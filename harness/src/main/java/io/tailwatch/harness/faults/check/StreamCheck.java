@@ -166,7 +166,8 @@ final class StreamCheck {
     private void checkResume(Connection connection, Delivery delivery) {
         Exchange head = connection.head();
         long age = schedule.tickAt(head.repliedMs()) - delivery.id();
-        if (schedule.deadlineMillis(delivery.id()) >= head.sentMs() || age > RESUME_TICKS) {
+        boolean live = !schedule.manual() && schedule.deadlineMillis(delivery.id()) >= head.sentMs();
+        if (live || age > RESUME_TICKS) {
             return;
         }
         findings.count("events read on a reconnect, up to 60 ticks back", 1);

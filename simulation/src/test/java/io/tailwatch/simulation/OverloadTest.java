@@ -1,0 +1,61 @@
+package io.tailwatch.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.harness.faults.history.Event;
+import io.tailwatch.harness.faults.history.Replies;
+import io.tailwatch.model.Outcome;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.simulation.clients.Crew;
+import io.tailwatch.simulation.cluster.SimulatedServer;
+import io.tailwatch.simulation.world.World;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Too much matching costs only results, and only while it lasts. */
+class OverloadTest {
+    private static final long FROM = Schedule.WALL.tickAt(World.START_MILLIS) + 10;
+    private static final long UNTIL = FROM + 15;
+
+    @ParameterizedTest
+    @CsvSource({"1, 3, 100", "2, 5, 100", "3, 5, 300", "4, 5, 1000", "5, 20, 200"})
+    void overloadNeverSpreads(long seed, int servers, int factor) {
+        Simulation.Outcome outcome = Simulation.pass(
+                new Scenario(seed, servers, 4, 6, false, 40, (crew, _) -> overload(crew, factor)));
+
+        assertThat(outcome.all(Event.Sent.class))
+                .filteredOn(sent -> sent.purpose() == Event.Purpose.PROBE
+                        && Schedule.WALL.tickAt(sent.exchange().sentMs()) >= FROM)
+                .isNotEmpty()
+                .allMatch(sent -> Replies.outcomes(sent.exchange(), 1)[0] == Outcome.ACCEPTED);
+        Set<Long> sinceBefore = outcome.all(Event.Opened.class).stream()
+                .filter(opened -> Schedule.WALL.tickAt(opened.exchange().repliedMs()) < FROM
+                        && opened.topic().equals(Event.Topic.ofFeed("watched")))
+                .map(Event.Opened::stream)
+                .collect(Collectors.toSet());
+        List<Event.Received> events = outcome.all(Event.Received.class).stream()
+                .filter(event -> sinceBefore.contains(event.stream()) && event.id() >= FROM)
+                .toList();
+        assertThat(events).allMatch(event -> event.atMs() <= Schedule.WALL.deadlineMillis(event.id()));
+        assertThat(events).anyMatch(event -> event.data().contains("incomplete"));
+        assertThat(events)
+                .filteredOn(event -> event.id() == UNTIL + 3)
+                .hasSize(servers)
+                .noneMatch(event -> event.data().contains("stale"));
+    }
+
+    private static void overload(Crew crew, int factor) {
+        List<SimulatedServer> servers = crew.cluster.servers();
+        crew.world.run(1000.0 * (FROM - crew.tick()));
+        for (SimulatedServer server : servers) {
+            server.host.overload = factor;
+            server.running().liveness().onVerdict(() -> crew.world.fail("a verdict changed", null));
+        }
+        crew.world.run(1000.0 * (UNTIL - FROM));
+        servers.forEach(server -> server.host.overload = 1);
+        crew.world.run(5000);
+    }
+}

@@ -1,0 +1,135 @@
+package io.tailwatch.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.consensus.Groups;
+import io.tailwatch.consensus.HostedGroups;
+import io.tailwatch.consensus.Machine;
+import io.tailwatch.control.QueryBook;
+import io.tailwatch.harness.faults.check.Rule;
+import io.tailwatch.log.PositionLog;
+import io.tailwatch.model.Outcome;
+import io.tailwatch.net.Liveness;
+import io.tailwatch.net.Peers;
+import io.tailwatch.net.Topic;
+import io.tailwatch.simulation.cluster.Seams;
+import io.tailwatch.simulation.world.Jvm;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Each bug shows only under a fault or a race, and the ordinary seeds must find it. */
+class PlantedBugsTest {
+    private static final int SEEDS = 200;
+
+    /** What one method does instead. {@code real} calls it, with the arguments as they are by then. */
+    private interface Bug<T> {
+        Object call(Jvm jvm, T part, Object[] arguments, Supplier<Object> real);
+    }
+
+    @Test
+    void aCheckpointThatClaimsTooMuchOfTheLog() {
+        Seams bug = plant(HostedGroups.class, "start", (jvm, _, arguments, real) -> {
+            IntFunction<?> newMachine = (IntFunction<?>) arguments[0];
+            arguments[0] = (IntFunction<Machine>) group -> {
+                Machine machine = (Machine) newMachine.apply(group);
+                return group == Groups.CONTROL ? machine : checkpointingAtItsEnd(jvm, machine);
+            };
+            return real.get();
+        });
+        assertCaught(bug, Rule.WRONG_RESULT, Rule.LOST_POSITION);
+    }
+
+    @Test
+    void aHiddenOutcomeThatIsTakenForASuccess() {
+        Seams bug = plant(PositionLog.class, "save", (_, _, _, real) -> ((CompletableFuture<?>) real.get())
+                .thenApply(reply -> {
+                    byte[] outcomes = (byte[]) reply;
+                    for (int i = 0; i < outcomes.length; i++) {
+                        outcomes[i] = outcomes[i] == Outcome.UNKNOWN.code() ? Outcome.ACCEPTED.code() : outcomes[i];
+                    }
+                    return outcomes;
+                }));
+        assertCaught(bug, Rule.LOST_POSITION);
+    }
+
+    @Test
+    void aDeletionThatIgnoresItsVersion() {
+        Seams bug = plant(
+                QueryBook.class,
+                "end",
+                (_, book, arguments, _) -> book.version().thenCompose(newest -> book.end((Long) arguments[0], newest)));
+        assertCaught(bug, Rule.UNDONE_CHANGE);
+    }
+
+    @Test
+    void lostResultsThatAreNeverComputedAgain() {
+        Seams bug = plant(
+                Peers.class,
+                "call",
+                (_, _, arguments, real) -> arguments[1] == Topic.BACKFILL ? new CompletableFuture<>() : real.get());
+        assertCaught(bug, Rule.INCOMPLETE_RESUME, Rule.STARVED);
+    }
+
+    @Test
+    void aServerThatTrustsItsOwnClock() {
+        assertCaught(
+                plant(Liveness.class, "nowMillis", (jvm, _, _, _) -> jvm.wall().millis()),
+                Rule.WRONG_TIME,
+                Rule.LATE_AS_EXACT);
+    }
+
+    @Test
+    void aMajorityThatIsCountedWithoutTheServersWhosePortsAreClosed() {
+        Seams bug = plant(
+                Liveness.class,
+                "hasMajority",
+                (_, liveness, _, real) -> (Boolean) real.get()
+                        || liveness.members().stream().anyMatch(member -> liveness.hasEnded(member.id())));
+        assertCaught(bug, Rule.MINORITY_STREAM, Rule.MINORITY_ANSWERED);
+    }
+
+    private static Machine checkpointingAtItsEnd(Jvm jvm, Machine machine) {
+        AtomicLong applied = new AtomicLong();
+        Machine counting = replace(jvm, Machine.class, machine, "apply", (_, _, arguments, real) -> {
+            applied.set((Long) arguments[0]);
+            return real.get();
+        });
+        return replace(jvm, Machine.class, counting, "checkpoint", (_, _, _, _) -> machine.checkpoint()
+                .map(real -> new Machine.Checkpoint(applied.get(), real.state())));
+    }
+
+    private static void assertCaught(Seams bug, Rule... anyOf) {
+        assertThat(LongStream.range(0, SEEDS)
+                        .mapToObj(Scenario::of)
+                        .filter(scenario -> scenario.servers() <= 5)
+                        .map(scenario -> Simulation.run(scenario, bug, null))
+                        .filter(outcome -> outcome.broken().stream().anyMatch(List.of(anyOf)::contains))
+                        .peek(outcome -> System.out.println("Seed " + outcome.scenario().seed() + ": " + outcome.broken()))
+                        .findFirst())
+                .isPresent();
+    }
+
+    private static <T> Seams plant(Class<T> kind, String method, Bug<T> bug) {
+        return (jvm, offered, part) -> offered == kind ? replace(jvm, kind, kind.cast(part), method, bug) : part;
+    }
+
+    private static <T> T replace(Jvm jvm, Class<T> kind, T part, String name, Bug<T> bug) {
+        return kind.cast(Proxy.newProxyInstance(kind.getClassLoader(), new Class<?>[] {kind}, (_, method, arguments) -> {
+            Supplier<Object> real = () -> {
+                try {
+                    return method.invoke(part, arguments);
+                } catch (InvocationTargetException | IllegalAccessException e) {
+                    throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+                }
+            };
+            return method.getName().equals(name) ? bug.call(jvm, part, arguments, real) : real.get();
+        }));
+    }
+}
