@@ -27,9 +27,15 @@ record Scenario(long seed, int servers, int shards, int window, boolean manual, 
             // Now and then faults begin before the cluster has formed.
             world.run(world.chance(0.1) ? 1000 : 4000);
             double span = 1000.0 * seconds;
+            double at = 0;
+            double lasted = 0;
             for (int fault = 0; fault < count; fault++) {
-                double lasts = world.spread(200, Math.min(40_000, 2 * span));
-                world.after(world.between(0, span - 1000), () -> injector.inject(world.any(kinds), lasts));
+                // Half of them strike while the cluster is dealing with the start or the end of the last.
+                double soon = at + (world.chance(0.5) ? lasted : 0) + world.spread(10, 3000);
+                at = fault > 0 && soon < span && world.chance(0.5) ? soon : world.between(0, span - 1000);
+                double lasts = world.spread(100, Math.min(40_000, 2 * span));
+                world.after(at, () -> injector.inject(world.any(kinds), lasts));
+                lasted = lasts;
             }
             world.run(span);
         }
