@@ -77,15 +77,15 @@ class StructureTest {
     /** An {@code Async} method without an executor uses the common pool, and a generator without a seed the clock. */
     private static boolean isUnsimulated(JavaAccess<?> access) {
         String name = access.getTargetOwner().getSimpleName() + "." + access.getName();
-        List<JavaClass> parameters = access.getTarget() instanceof CodeUnitAccessTarget code
-                ? code.getRawParameterTypes()
-                : List.of();
+        List<JavaClass> parameters =
+                access.getTarget() instanceof CodeUnitAccessTarget code ? code.getRawParameterTypes() : List.of();
         return access.getTargetOwner().getPackageName().startsWith("java.")
                 && (name.matches("System\\.(nanoTime|currentTimeMillis)|InstantSource\\.system|Math\\.random"
                                 + "|.*\\.(now|sleep|wait|await|randomUUID|parallel|parallelStream)"
                                 + "|CompletableFuture\\.(get|orTimeout|completeOnTimeout|delayedExecutor)")
                         || (name.endsWith("Random.<init>") && parameters.isEmpty())
-                        || (name.endsWith("Async") && parameters.stream().noneMatch(type -> type.isEquivalentTo(Executor.class))));
+                        || (name.endsWith("Async")
+                                && parameters.stream().noneMatch(type -> type.isEquivalentTo(Executor.class))));
     }
 
     @Test

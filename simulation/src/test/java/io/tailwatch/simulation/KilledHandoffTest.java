@@ -26,7 +26,8 @@ class KilledHandoffTest {
     @ParameterizedTest
     @CsvSource({"1, 4, 60, 2000", "2, 3, 12, 100", "3, 5, 6, 100", "4, 12, 12, 200"})
     void noPromiseIsBroken(long seed, int servers, int window, int vehicles) {
-        Simulation.Outcome outcome = Simulation.pass(new Scenario(seed, servers, servers, window, false, vehicles, this::play));
+        Simulation.Outcome outcome =
+                Simulation.pass(new Scenario(seed, servers, servers, window, false, vehicles, this::play));
         assertThat(outcome.report()).contains("answers of the oracle");
     }
 
@@ -47,13 +48,15 @@ class KilledHandoffTest {
         SimulatedServer victim = crew.cluster.server(id);
         for (int tries = 0; victim.host.isRunning(); tries++) {
             assertThat(tries).as("tries to catch a handoff").isLessThan(MOST_TRIES);
-            assertThat(crew.world.runUntil(() -> crew.cluster.unsettled().isEmpty(), 120_000)).isTrue();
+            assertThat(crew.world.runUntil(() -> crew.cluster.unsettled().isEmpty(), 120_000))
+                    .isTrue();
             force(handoffs::rotate);
             long first = force(order);
             long until = Schedule.WALL.closeMillis(first);
             crew.world.at((double) Schedule.WALL.closeMillis(first - 1), () -> {
                 if (ownsOtherRanges(victim, first)) {
-                    handoffs.whenIn(victim, Phase.HANDING_OVER, until, () -> injector.inject(Fault.CRASH, victim, 4000));
+                    handoffs.whenIn(
+                            victim, Phase.HANDING_OVER, until, () -> injector.inject(Fault.CRASH, victim, 4000));
                 }
             });
             crew.world.run((double) (until - crew.world.millis()));

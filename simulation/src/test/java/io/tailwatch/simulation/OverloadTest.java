@@ -23,8 +23,8 @@ class OverloadTest {
     @ParameterizedTest
     @CsvSource({"1, 3, 100", "2, 5, 100", "3, 5, 300", "4, 5, 1000", "5, 20, 200"})
     void overloadNeverSpreads(long seed, int servers, int factor) {
-        Simulation.Outcome outcome = Simulation.pass(
-                new Scenario(seed, servers, 4, 6, false, 40, (crew, _) -> overload(crew, factor)));
+        Simulation.Outcome outcome =
+                Simulation.pass(new Scenario(seed, servers, 4, 6, false, 40, (crew, _) -> overload(crew, factor)));
 
         assertThat(outcome.all(Event.Sent.class))
                 .filteredOn(sent -> sent.purpose() == Event.Purpose.PROBE

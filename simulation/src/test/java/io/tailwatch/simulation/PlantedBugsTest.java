@@ -48,8 +48,10 @@ class PlantedBugsTest {
 
     @Test
     void aHiddenOutcomeThatIsTakenForASuccess() {
-        Seams bug = plant(PositionLog.class, "save", (_, _, _, real) -> ((CompletableFuture<?>) real.get())
-                .thenApply(reply -> {
+        Seams bug = plant(
+                PositionLog.class,
+                "save",
+                (_, _, _, real) -> ((CompletableFuture<?>) real.get()).thenApply(reply -> {
                     byte[] outcomes = (byte[]) reply;
                     for (int i = 0; i < outcomes.length; i++) {
                         outcomes[i] = outcomes[i] == Outcome.UNKNOWN.code() ? Outcome.ACCEPTED.code() : outcomes[i];
@@ -101,8 +103,12 @@ class PlantedBugsTest {
             applied.set((Long) arguments[0]);
             return real.get();
         });
-        return replace(jvm, Machine.class, counting, "checkpoint", (_, _, _, _) -> machine.checkpoint()
-                .map(real -> new Machine.Checkpoint(applied.get(), real.state())));
+        return replace(
+                jvm,
+                Machine.class,
+                counting,
+                "checkpoint",
+                (_, _, _, _) -> machine.checkpoint().map(real -> new Machine.Checkpoint(applied.get(), real.state())));
     }
 
     private static void assertCaught(Seams bug, Rule... anyOf) {
@@ -111,7 +117,8 @@ class PlantedBugsTest {
                         .filter(scenario -> scenario.servers() <= 5)
                         .map(scenario -> Simulation.run(scenario, bug, null))
                         .filter(outcome -> outcome.broken().stream().anyMatch(List.of(anyOf)::contains))
-                        .peek(outcome -> System.out.println("Seed " + outcome.scenario().seed() + ": " + outcome.broken()))
+                        .peek(outcome ->
+                                System.out.println("Seed " + outcome.scenario().seed() + ": " + outcome.broken()))
                         .findFirst())
                 .isPresent();
     }
@@ -121,15 +128,16 @@ class PlantedBugsTest {
     }
 
     private static <T> T replace(Jvm jvm, Class<T> kind, T part, String name, Bug<T> bug) {
-        return kind.cast(Proxy.newProxyInstance(kind.getClassLoader(), new Class<?>[] {kind}, (_, method, arguments) -> {
-            Supplier<Object> real = () -> {
-                try {
-                    return method.invoke(part, arguments);
-                } catch (InvocationTargetException | IllegalAccessException e) {
-                    throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
-                }
-            };
-            return method.getName().equals(name) ? bug.call(jvm, part, arguments, real) : real.get();
-        }));
+        return kind.cast(Proxy.newProxyInstance(
+                kind.getClassLoader(), new Class<?>[] {kind}, (_, method, arguments) -> {
+                    Supplier<Object> real = () -> {
+                        try {
+                            return method.invoke(part, arguments);
+                        } catch (InvocationTargetException | IllegalAccessException e) {
+                            throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+                        }
+                    };
+                    return method.getName().equals(name) ? bug.call(jvm, part, arguments, real) : real.get();
+                }));
     }
 }

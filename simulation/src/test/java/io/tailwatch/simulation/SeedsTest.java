@@ -13,7 +13,9 @@ import org.junit.jupiter.api.Test;
 class SeedsTest {
     @Test
     void noSeedBreaksAPromise() {
-        assertThat(sweep(System.getProperty("seeds", "0-199"))).as("failed seeds").isEmpty();
+        assertThat(sweep(System.getProperty("seeds", "0-199")))
+                .as("failed seeds")
+                .isEmpty();
     }
 
     /** The other seeds run in between and beside it, so that nothing can be shared or left over unnoticed. */
@@ -27,7 +29,8 @@ class SeedsTest {
     private static List<Long> digests(Consumer<String> trace) {
         return LongStream.range(0, 12)
                 .parallel()
-                .mapToObj(seed -> Simulation.run(Scenario.of(seed), Seams.PLAIN, trace).digest())
+                .mapToObj(seed ->
+                        Simulation.run(Scenario.of(seed), Seams.PLAIN, trace).digest())
                 .toList();
     }
 

@@ -70,11 +70,17 @@ final class Simulation {
         try {
             simulation.play();
             Findings findings = Checker.check(simulation.evidence, SimulatedCluster.ROADS.graph());
-            return new Outcome(scenario, findings.broken(), findings.report(), simulation.history, simulation.world.digest());
+            return new Outcome(
+                    scenario, findings.broken(), findings.report(), simulation.history, simulation.world.digest());
         } catch (World.Broken | RuntimeException failure) {
             StringWriter report = new StringWriter();
             failure.printStackTrace(new PrintWriter(report));
-            return new Outcome(scenario, Set.of(Rule.UNEXPECTED), report.toString(), simulation.history, simulation.world.digest());
+            return new Outcome(
+                    scenario,
+                    Set.of(Rule.UNEXPECTED),
+                    report.toString(),
+                    simulation.history,
+                    simulation.world.digest());
         }
     }
 

@@ -93,7 +93,7 @@ final class LiveCourse implements Course {
         return now != null
                 && now.map().number() == task.map().number()
                 && now.rehearsal() == task.rehearsal()
-                && source.skipFrom(task.tick()) == task.tick();
+                && (tick > task.tick() || source.skipFrom(task.tick()) == task.tick());
     }
 
     @Override

@@ -35,8 +35,10 @@ final class ManualSource implements TickSource {
         return Math.max(parts.control().published() + 1, silentUntil);
     }
 
+    /** A server that starts with an old view sets out from a published tick, whose regions may be gone for good. */
     @Override
-    public long skipFrom(long tick) {
+    public long skipFrom(long wanted) {
+        long tick = Math.max(wanted, parts.control().published() + 1);
         long next = skipUnqueried(silentFrom <= tick && tick < silentUntil ? silentUntil : tick);
         long closed = parts.control().closed();
         if (closed - next >= LEAST_SILENT_TICKS && next >= nextSurvey) {

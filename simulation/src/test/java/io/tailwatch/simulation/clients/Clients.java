@@ -28,8 +28,7 @@ public final class Clients {
     public Clients(Crew crew, int vehicles) {
         this.crew = crew;
         world = crew.world;
-        Fleet fleet =
-                new Fleet(world, SimulatedCluster.ROADS.graph(), vehicles);
+        Fleet fleet = new Fleet(world, SimulatedCluster.ROADS.graph(), vehicles);
         senders = new Senders(crew, fleet);
         askers = new Askers(crew, fleet);
     }

@@ -52,8 +52,8 @@ public final class Handoffs {
             return OptionalLong.empty();
         }
         Control control = through.running().core().control();
-        long closed = Math.min(
-                control.view().closed(), crew.cluster.config.schedule().lastClosedAt(crew.world.millis()));
+        long closed =
+                Math.min(control.view().closed(), crew.cluster.config.schedule().lastClosedAt(crew.world.millis()));
         MapPlan latest = control.view().layout().latestPlan().orElse(null);
         if (latest == null || latest.fromTick() > closed) {
             return OptionalLong.empty();
