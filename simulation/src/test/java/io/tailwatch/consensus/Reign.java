@@ -17,6 +17,11 @@ final class Reign {
     final long startMillis;
     LeaderDirectory.Claim claim;
 
+    /** The server that is being fed to become a voter, if any, and when it will have caught up. */
+    List<Integer> joining = List.of();
+
+    double fedMillis;
+
     /** When it last heard from most of the voters, and when its server last had a majority of the cluster. */
     long quorumMillis;
 

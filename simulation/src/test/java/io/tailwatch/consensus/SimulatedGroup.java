@@ -201,7 +201,7 @@ final class SimulatedGroup {
             }
         });
         reign.claim = new LeaderDirectory.Claim(
-                number, reign.term, reign.server.id(), List.copyOf(voters.keySet()), ready, List.of());
+                number, reign.term, reign.server.id(), List.copyOf(voters.keySet()), ready, reign.joining);
         return ready;
     }
 
@@ -244,15 +244,27 @@ final class SimulatedGroup {
             voters.remove(surplus.get()).wipe();
             changeVoters();
         } else {
-            wanted.stream()
-                    .filter(server -> !voters.containsKey(server)
-                            && leader.liveness.isUp(server)
-                            && consensus.areInTouch(leader.id(), server))
-                    .findFirst()
-                    .ifPresent(server -> {
-                        voters.put(server, new SimulatedReplica(this, world, SimulatedReplica.EMPTY));
-                        changeVoters();
-                    });
+            feed(
+                    wanted.stream()
+                            .filter(server -> !voters.containsKey(server)
+                                    && leader.liveness.isUp(server)
+                                    && consensus.areInTouch(leader.id(), server))
+                            .limit(1)
+                            .toList(),
+                    now);
+        }
+    }
+
+    /** A joiner is announced at once, and votes only when it has caught up. */
+    private void feed(List<Integer> joining, long now) {
+        if (!joining.equals(reign.joining)) {
+            reign.joining = joining;
+            reign.fedMillis = now + world.spread(300, 2000);
+            claim(now);
+        } else if (!joining.isEmpty() && now >= reign.fedMillis) {
+            voters.put(joining.getFirst(), new SimulatedReplica(this, world, SimulatedReplica.EMPTY));
+            reign.joining = List.of();
+            changeVoters();
         }
     }
 

@@ -25,6 +25,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Each bug shows only under a fault or a race, and the ordinary seeds must find it. */
+@SuppressWarnings("FutureReturnValueIgnored") // A bug hands its futures to the caller as objects.
 class PlantedBugsTest {
     private static final int SEEDS = 200;
 
