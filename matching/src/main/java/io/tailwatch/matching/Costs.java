@@ -4,7 +4,7 @@ package io.tailwatch.matching;
 final class Costs {
     // Nanoseconds, from profiles of the city. Only their ratios steer the partitioning.
     private static final float PATH = 50;
-    private static final float PATH_IN_FOREST = 50;
+    private static final float PATH_IN_FOREST = 90;
     private static final float WATCH = 2500;
     private static final float PAIR = 120;
     private static final float EXAMINED = 90;
@@ -13,11 +13,11 @@ final class Costs {
     private static final float PROBE = 2500;
 
     // In the forest: a search, a box or a sketch compared, one tick of a path bounded, or measured, and a label read.
-    static final int FOREST_SEARCH = 5000;
-    static final int BOX = 30;
+    static final int FOREST_SEARCH = 10_000;
+    static final int BOX = 70;
     static final int TRACED_TICK = 15;
     static final int NEAR_TERM = 30;
-    static final int LABEL = 500;
+    static final int LABEL = 900;
 
     /** Besides its points and its sketch: its id twice, its newest point, its silence, and its entries. */
     private static final int SLOT_BYTES = 58;
