@@ -1,5 +1,7 @@
 # One costly query among 50,000
 
+Budgets and tiers have since given way to [the forest](forest.md).
+
 ## The problem
 
 A search could not be interrupted, and one for a rider that had jumped took half a second or more

@@ -1,5 +1,7 @@
 # A thousand riders far from everyone
 
+Bundles and the frontier have since given way to [the forest](forest.md).
+
 ## The problem
 
 The goal was 2% of riders whose tenth neighbour is tens of kilometres away, at no more than twice the steady city's matching. The

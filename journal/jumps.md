@@ -1,5 +1,7 @@
 # Jumps, ties and lonely riders
 
+Strays and bundles have since given way to [the forest](forest.md).
+
 Prediction leans on two things: a k-th score that changes slowly, and a key that holds most of each contender's score.
 Each case here breaks one of them. Figures are CPU milliseconds a tick on the city from `MatchingBenchmark`, on a busy
 machine, each beside a steady run made at the same time.

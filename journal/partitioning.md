@@ -157,3 +157,16 @@ against 12.1 and 142 for equal cost on the same code. A repeat was lost when I s
 - On 40 processes a crowd is still at 1.40 in the 10 ticks after it has arrived. The map for those ticks is made from a report
   that has seen only 70% of it.
 - Servers report time per thread, so that one with more cores gets more. No cluster of mixed sizes has been measured.
+
+## Forty processes on one machine
+
+1M vehicles and 25,000 queries, with nothing else running. Every result was exact and on time.
+
+| Traffic | Ticks | Busiest, matching | Goal | Busiest, whole process (goal 1.25) | p99 |
+| --- | --- | --- | --- | --- | --- |
+| Steady | 80–139 | **1.16** (1.14) | 1.15 | **1.39** (1.17) | 50 ms |
+| Rush hour, shifting from tick 90 | 70–179 | 1.27 (1.15) | 1.3 | **1.47** (1.19) | 96 ms |
+| A crowd arrives in ticks 90–99 | 70–121 | 3.05 as it arrives, **1.40** in the next 10 ticks, then 1.27 | 1.3 | **1.55** (1.30) | 51 ms |
+
+No role stands out: over a whole steady or rush-hour run, every process is within 1.08 times the mean. On 16 servers, where
+threads were sampled, the peaks were bursts of compilation.

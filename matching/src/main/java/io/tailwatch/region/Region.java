@@ -193,7 +193,7 @@ public final class Region {
         return engine.pathCount();
     }
 
-    /** The heap that its paths, index and predictions take, by its own estimate. */
+    /** The heap that its paths, index and predictions take, by its own estimate. Not during a load or a plan. */
     public long bytes() {
         return engine.bytes();
     }
