@@ -34,7 +34,7 @@ final class Forwarder {
 
     private final Shards shards;
     private final Liveness liveness;
-    private final Closings closings;
+    private final CloseSource closes;
     private final int self;
     private final Loop loop;
     private final LongSupplier nanos;
@@ -45,14 +45,14 @@ final class Forwarder {
     private final Lane current;
     private final Lane old;
 
-    Forwarder(Shards shards, Closings closings, Peers peers, Loop loop, LongSupplier nanos) {
+    Forwarder(Shards shards, CloseSource closes, Peers peers, Loop loop, LongSupplier nanos) {
         this.shards = shards;
-        this.closings = closings;
+        this.closes = closes;
         this.loop = loop;
         this.nanos = nanos;
         liveness = shards.liveness();
         self = peers.self();
-        rounds = new Rounds(closings);
+        rounds = new Rounds(closes);
         relays = new Relays(shards, rounds, self);
         calls = new SaveCalls(peers, liveness, loop);
         splitter = new Splitter(shards);
@@ -62,7 +62,7 @@ final class Forwarder {
 
     /** From any thread. */
     CompletableFuture<Verdict> save(Save save) {
-        if (closings.isEarly(save.tick())) {
+        if (closes.isEarly(save.tick())) {
             return CompletableFuture.completedFuture(Verdict.all(Outcome.EARLY.code()));
         }
         long giveUpAt = giveUpAt();
@@ -78,7 +78,7 @@ final class Forwarder {
     /** Takes another gateway's requests to the leaders. From any thread. */
     CompletableFuture<byte[]> relay(byte[] message) {
         SaveRequest request = SaveRequest.read(message);
-        closings.hearOfClose(request.toldClosed());
+        closes.hearOfClose(request.toldClosed());
         return Futures.on(
                         loop,
                         () -> Futures.all(request.items().stream()
@@ -89,7 +89,7 @@ final class Forwarder {
 
     /** Requests share their messages' fate, so those for long-closed ticks travel apart. A mobile network's do not. */
     private Lane laneOf(long tick) {
-        return tick < closings.closed() ? old : current;
+        return tick < closes.closed() ? old : current;
     }
 
     private CompletableFuture<?> deliver(List<Part> parts, long giveUpAt) {
@@ -103,7 +103,7 @@ final class Forwarder {
 
     private CompletableFuture<Object> attempt(int leader, List<Part> parts, long giveUpAt) {
         var request = new SaveRequest(
-                closings.toldClosed(),
+                closes.toldClosed(),
                 liveness.nowMillis(),
                 parts.stream().map(part -> part.item).toList());
         return calls.call(leader, Topic.SAVE_POSITIONS, request).thenCompose(verdicts -> {
@@ -128,7 +128,7 @@ final class Forwarder {
     }
 
     private final class Lane {
-        private final SenderLag lag = new SenderLag(closings.schedule());
+        private final SenderLag lag = new SenderLag(closes.schedule());
         private final Batcher<Save, Verdict> toRelay = new Batcher<>(loop, nanos, this::sendToRelay);
         private final Batcher<Save, Verdict> toLeaders = new Batcher<>(loop, nanos, this::sendToLeaders);
         private int positionsHeld;
@@ -155,7 +155,7 @@ final class Forwarder {
                 items.add(new SaveRequest.Item(SaveRequest.ANY_SHARD, save.pack()));
             }
             return calls.call(
-                    relays.at(now), Topic.RELAY_POSITIONS, new SaveRequest(closings.toldClosed(), sendBy, items));
+                    relays.at(now), Topic.RELAY_POSITIONS, new SaveRequest(closes.toldClosed(), sendBy, items));
         }
 
         /** What has missed its round waits for the next, since going alone would cost an entry in every shard. */

@@ -25,7 +25,7 @@ final class LogReads {
 
     LogReads(
             Shards shards,
-            Closings closings,
+            CloseSource closes,
             LocalReplicas replicas,
             VehicleReads.Barrier barrier,
             Peers peers,
@@ -36,8 +36,8 @@ final class LogReads {
         this.platform = platform;
         this.loop = loop;
         reader = new PathReader(shards, peers, loop);
-        service = new PathService(replicas, closings, platform, loop);
-        vehicles = new VehicleReads(shards, closings, replicas, barrier, peers, platform, loop, window);
+        service = new PathService(replicas, closes, platform, loop);
+        vehicles = new VehicleReads(shards, closes, replicas, barrier, peers, platform, loop, window);
     }
 
     void start() {

@@ -76,7 +76,7 @@ final class PathService {
     }
 
     private final LocalReplicas replicas;
-    private final Closings closings;
+    private final CloseSource closes;
     private final Platform platform;
     private final Loop loop;
 
@@ -88,9 +88,9 @@ final class PathService {
     private final List<Read> held = new ArrayList<>();
     private final Map<LaneKey, Lane> lanes = new HashMap<>();
 
-    PathService(LocalReplicas replicas, Closings closings, Platform platform, Loop loop) {
+    PathService(LocalReplicas replicas, CloseSource closes, Platform platform, Loop loop) {
         this.replicas = replicas;
-        this.closings = closings;
+        this.closes = closes;
         this.platform = platform;
         this.loop = loop;
         for (Priority priority : Priority.values()) {
@@ -134,7 +134,7 @@ final class PathService {
             return;
         }
         long now = platform.nanos();
-        long closed = closings.closed();
+        long closed = closes.closed();
         var filled = new ArrayList<Lane>();
         held.removeIf(read -> {
             read.lastSeenOpenAt = read.question.tick() > closed ? now : read.lastSeenOpenAt;
@@ -170,7 +170,7 @@ final class PathService {
         PositionTable table = read.machine.table();
         long tick = read.question.tick();
         return read.question.kind() == PathQuestion.Kind.PATHS_OR_DRAFT
-                && closings.isTimeForDraft(tick)
+                && closes.isTimeForDraft(tick)
                 && table.canDraft(tick)
                 && seemsWhole(table.positionCount(tick), table.positionCount(tick - 1));
     }

@@ -18,22 +18,22 @@ final class Proposer {
 
     private final List<ShardLeader> shards;
     private final Liveness liveness;
-    private final Closings closings;
+    private final CloseSource closes;
     private final Loop loop;
     private final Batcher<Arrival, List<Verdict>> arrivals;
     private Loop.Timer nextLook = () -> {};
     private volatile boolean stopped;
 
-    Proposer(List<ShardLeader> shards, Liveness liveness, Closings closings, Loop loop, LongSupplier nanos) {
+    Proposer(List<ShardLeader> shards, Liveness liveness, CloseSource closes, Loop loop, LongSupplier nanos) {
         this.shards = shards;
         this.liveness = liveness;
-        this.closings = closings;
+        this.closes = closes;
         this.loop = loop;
         arrivals = new Batcher<>(loop, nanos, this::propose);
     }
 
     void start() {
-        closings.onUnscheduledClose(() -> loop.execute(this::watchCloses));
+        closes.onUnscheduledClose(() -> loop.execute(this::watchCloses));
         loop.execute(this::watchCloses);
     }
 
@@ -44,9 +44,9 @@ final class Proposer {
     /** From any thread. */
     CompletableFuture<byte[]> serve(byte[] message) {
         SaveRequest request = SaveRequest.read(message);
-        closings.hearOfClose(request.toldClosed());
+        closes.hearOfClose(request.toldClosed());
         // The time is read first: if the majority holds after that, the reading was the majority's.
-        var arrival = new Arrival(request.items(), closings.closed());
+        var arrival = new Arrival(request.items(), closes.closed());
         if (!liveness.hasMajority()) {
             return CompletableFuture.completedFuture(
                     Verdict.writeAll(Collections.nCopies(request.items().size(), Verdict.NOT_PROPOSED)));
@@ -59,10 +59,10 @@ final class Proposer {
 
     /** Commits an entry, after which this replica holds every position acknowledged before the call. From any thread. */
     CompletableFuture<byte[]> barrier(int shard, long toldClosed) {
-        closings.hearOfClose(toldClosed);
+        closes.hearOfClose(toldClosed);
         return Futures.on(loop, () -> {
             arrivals.flush();
-            return shards.get(shard).commit(closings.closed(), List.of());
+            return shards.get(shard).commit(closes.closed(), List.of());
         });
     }
 
@@ -71,12 +71,12 @@ final class Proposer {
         if (stopped) {
             return;
         }
-        long closed = closings.closed();
+        long closed = closes.closed();
         boolean waiting = shards.stream().anyMatch(shard -> shard.awaitsSeal(closed));
         long pause = (waiting ? Rounds.POLL : Rounds.IDLE_POLL).toMillis();
         nextLook.cancel();
         nextLook = loop.after(
-                Duration.ofMillis(Math.clamp(closings.millisUntilCloseOf(closed + 1), 0, pause)), this::watchCloses);
+                Duration.ofMillis(Math.clamp(closes.millisUntilCloseOf(closed + 1), 0, pause)), this::watchCloses);
         // Queued behind the messages that came before the close.
         loop.execute(() -> seal(closed));
     }

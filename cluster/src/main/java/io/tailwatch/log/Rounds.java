@@ -6,7 +6,7 @@ import java.time.Duration;
  * When held positions must go to their leaders, and every other duration on the way of a position. Rounds end at the
  * same moments of the majority's time on all servers, so a shard makes one entry a round however many hold positions.
  */
-record Rounds(Closings closings) {
+record Rounds(CloseSource closes) {
     /** Messages, entries and syncs are paid by the round, and an acknowledgement waits for one. */
     static final Duration LONGEST = Duration.ofMillis(100);
 
@@ -49,15 +49,15 @@ record Rounds(Closings closings) {
 
     /** When a position that comes at this time must leave whoever holds it. */
     long sendByMillis(long tick, long millis) {
-        return Math.min((at(millis) + 1) * lengthMillis() + offsetMillis(), closings.lastCallMillis(tick, millis));
+        return Math.min((at(millis) + 1) * lengthMillis() + offsetMillis(), closes.lastCallMillis(tick, millis));
     }
 
     private long lengthMillis() {
-        return Math.clamp(closings.schedule().tickMillis() / PER_TICK, HOP_MILLIS, LONGEST.toMillis());
+        return Math.clamp(closes.schedule().tickMillis() / PER_TICK, HOP_MILLIS, LONGEST.toMillis());
     }
 
     /** A close falls midway between two ends, where no entry is in the way of its seal. */
     private long offsetMillis() {
-        return closings.schedule().closeDelayMillis() + lengthMillis() / 2;
+        return closes.schedule().closeDelayMillis() + lengthMillis() / 2;
     }
 }

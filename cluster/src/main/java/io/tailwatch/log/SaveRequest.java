@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * A message to a relay or to a leader. Its reply is a {@link Verdict} for each item.
  *
- * @param toldClosed see {@link Closings#toldClosed}
+ * @param toldClosed see {@link CloseSource#toldClosed}
  * @param sendByMillis until when a relay may hold it
  */
 record SaveRequest(long toldClosed, long sendByMillis, List<Item> items) {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardLeader {
     /** What the leaders of one server share. */
     record Parts(
-            Shards shards, Closings closings, LocalReplicas replicas, DiskWatch disks, Loop loop, Executor lookups) {}
+            Shards shards, CloseSource closes, LocalReplicas replicas, DiskWatch disks, Loop loop, Executor lookups) {}
 
     /** An entry that is being filled. */
     private static final class Draft {
@@ -92,7 +92,7 @@ final class ShardLeader {
 
     boolean owesEntry(long closed) {
         return ((awaitsSeal(closed) && sealed < closed)
-                        || parts.closings().published(closed) - RELEASE_TICKS >= published)
+                        || parts.closes().published(closed) - RELEASE_TICKS >= published)
                 && mayPropose();
     }
 
@@ -144,7 +144,7 @@ final class ShardLeader {
     CompletableFuture<byte[]> commit(long closed, List<PackedPositions> batches) {
         long sealedBefore = sealed;
         CompletableFuture<byte[]> reply = CompletableFuture.completedFuture(batches)
-                .thenCompose(_ -> propose(new Entry(closed, parts.closings().published(closed), batches)))
+                .thenCompose(_ -> propose(new Entry(closed, parts.closes().published(closed), batches)))
                 .whenCompleteAsync(
                         (_, failure) -> {
                             if (failure != null) {

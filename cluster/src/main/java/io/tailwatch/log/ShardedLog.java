@@ -52,7 +52,7 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
 
     private final LocalReplicas replicas = new LocalReplicas();
     private final Shards shards;
-    private final Closings closings;
+    private final CloseSource closes;
     private final DiskWatch disks;
     private final Forwarder forwarder;
     private final Proposer proposer;
@@ -79,15 +79,15 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
         refusals = platform.newLoop("log-refusals");
         plane = roads.plane();
         shards = new Shards(config.shards(), groups, liveness);
-        closings = Closings.of(config.schedule(), liveness, manual);
+        closes = CloseSource.of(config.schedule(), liveness, manual);
         disks = new DiskWatch(shards, replicas, storage.disk(), platform::nanos);
-        forwarder = new Forwarder(shards, closings, peers, loop, platform::nanos);
-        var parts = new ShardLeader.Parts(shards, closings, replicas, disks, loop, refusals);
+        forwarder = new Forwarder(shards, closes, peers, loop, platform::nanos);
+        var parts = new ShardLeader.Parts(shards, closes, replicas, disks, loop, refusals);
         List<ShardLeader> leaders = IntStream.range(0, config.shards())
                 .mapToObj(shard -> new ShardLeader(shard, parts, new ShardAdmission(shardVehicles, platform::nanos)))
                 .toList();
-        proposer = new Proposer(leaders, liveness, closings, loop, platform::nanos);
-        reads = new LogReads(shards, closings, replicas, proposer::barrier, peers, platform, loop, config.window());
+        proposer = new Proposer(leaders, liveness, closes, loop, platform::nanos);
+        reads = new LogReads(shards, closes, replicas, proposer::barrier, peers, platform, loop, config.window());
     }
 
     /** A fresh replica of the shard, which is group {@code shard + 1}. It takes the place of any earlier one. */
@@ -173,7 +173,7 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
 
     /** Whether a replica here has yet to apply ticks that closed a while ago. */
     public boolean isBehind() {
-        long recent = closings.closed() - BEHIND_TICKS;
+        long recent = closes.closed() - BEHIND_TICKS;
         return IntStream.range(0, shards.count())
                 .anyMatch(shard -> shards.replicas(shard).contains(peers.self()) && sealedThrough(shard) < recent);
     }

@@ -5,8 +5,8 @@ import io.tailwatch.net.Liveness;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The source of closes, and all that saving knows of the difference between the two clocks. Thread-safe. */
-sealed interface Closings {
-    static Closings of(Schedule schedule, Liveness liveness, ManualTicks manual) {
+sealed interface CloseSource {
+    static CloseSource of(Schedule schedule, Liveness liveness, ManualTicks manual) {
         return schedule.manual() ? new ByClient(schedule, manual, new AtomicLong(-1)) : new ByTime(schedule, liveness);
     }
 
@@ -40,7 +40,7 @@ sealed interface Closings {
     }
 
     /** Only a leader's own time closes a tick, so servers tell each other nothing. */
-    record ByTime(Schedule schedule, Liveness liveness) implements Closings {
+    record ByTime(Schedule schedule, Liveness liveness) implements CloseSource {
         /** Time to split positions and get them to their leaders. */
         private static final long LAST_CALL_MILLIS = 25;
 
@@ -85,7 +85,7 @@ sealed interface Closings {
         }
     }
 
-    record ByClient(Schedule schedule, ManualTicks ticks, AtomicLong heard) implements Closings {
+    record ByClient(Schedule schedule, ManualTicks ticks, AtomicLong heard) implements CloseSource {
         /** The client may be waiting for the reply in order to close the tick. */
         private static final long LONGEST_HOLD_MILLIS = 4;
 
