@@ -2,6 +2,7 @@ package io.tailwatch.server.http;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.tailwatch.server.streams.Sink;
 import io.vertx.core.buffer.Buffer;
@@ -82,8 +83,11 @@ final class ResponseSink implements Sink {
         turns.execute(() -> breakOff(request));
     }
 
-    /** An orderly close would wait for the unread bytes, for ever. */
+    /** An orderly close would wait for the unread bytes, so this one goes past every handler, that of TLS too. */
     static void breakOff(HttpServerRequest request) {
-        var _ = ((ConnectionBase) request.connection()).channelHandlerContext().close();
+        ChannelHandlerContext first = ((ConnectionBase) request.connection()).channel().pipeline().firstContext();
+        if (first != null) {
+            var _ = first.close();
+        }
     }
 }
