@@ -4,7 +4,9 @@ Unless it says otherwise, a figure is from one gateway over in-memory fakes of t
 clients in the same JVM on loopback. CPU is thread time of the gateway's own threads. The machine (AMD EPYC, 32 cores) had a load
 average of 28 to 82 from other work, so wall times are pessimistic and cache misses dear.
 
-## One mechanism for live streams and for catching up
+## The first design: claims and a pump
+
+[delivery.md](delivery.md) says what replaced it, and why.
 
 A collect asks every region, so its count matters more than its size. The first plan had two parts: a pump for live streams, and a
 loop for each stream that is behind, with a hand-over between them. The hand-over is just where a tick would be skipped or sent

@@ -89,8 +89,12 @@ public final class Core implements Admin, AutoCloseable {
         ticks = new TickDriver(
                 new TickParts(platform, config, roads, peers, liveness, log, view, results), this::report);
         queries = new ReplicatedQueryBook(platform, config.schedule(), liveness, control, memory::queryLimit);
-Gauge.builder("tailwatch.kept.results.bytes", results::heapBytes).tag("in", "heap").register(registry);
-Gauge.builder("tailwatch.kept.results.bytes", results::fileBytes).tag("in", "files").register(registry);
+        Gauge.builder("tailwatch.kept.results.bytes", results::heapBytes)
+                .tag("in", "heap")
+                .register(registry);
+        Gauge.builder("tailwatch.kept.results.bytes", results::fileBytes)
+                .tag("in", "files")
+                .register(registry);
         Loop delivery = platform.newLoop("streams");
         ResultCollector collector = new ResultCollector(
                 delivery, config.schedule(), peers, liveness, steering::newestTick, steering::requestBackfill);

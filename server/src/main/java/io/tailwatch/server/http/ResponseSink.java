@@ -85,7 +85,8 @@ final class ResponseSink implements Sink {
 
     /** An orderly close would wait for the unread bytes, so this one goes past every handler, that of TLS too. */
     static void breakOff(HttpServerRequest request) {
-        ChannelHandlerContext first = ((ConnectionBase) request.connection()).channel().pipeline().firstContext();
+        ChannelHandlerContext first =
+                ((ConnectionBase) request.connection()).channel().pipeline().firstContext();
         if (first != null) {
             var _ = first.close();
         }
