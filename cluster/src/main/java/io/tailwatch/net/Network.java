@@ -178,7 +178,8 @@ public final class Network implements AutoCloseable {
         long now = System.nanoTime();
         if (now - cpuReadAt >= DetectorTimes.LEASE) {
             long used = SYSTEM.getProcessCpuTime();
-            if (used - cpuNanos > SATURATED * Runtime.getRuntime().availableProcessors() * (now - cpuReadAt)) {
+            double own = (double) (used - cpuNanos) / Runtime.getRuntime().availableProcessors() / (now - cpuReadAt);
+            if (Math.max(own, SYSTEM.getCpuLoad()) > SATURATED) {
                 detector.saturated();
             }
             cpuNanos = used;
