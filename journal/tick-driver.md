@@ -16,7 +16,7 @@ it fixed the next tick, and backfills were ordered for ticks that had left the l
 | Option | Verdict |
 | --- | --- |
 | Keep the blocking code, on virtual threads with a seeded scheduler | Reads best. But the JDK has no supported way to replace that scheduler, and the polling would stay. |
-| A handler for each pair of phase and event | Ten phases and seven events, and most cells say "a new map ends this". Not built. |
+| A handler for each pair of phase and event | Ten phases and half a dozen events, and most cells say "a new map ends this". Not built. |
 | **One step that reads the state** | A lost, repeated or early event does no harm, so a timer can stand in for the events that heartbeats do not send. |
 
 The live run and a backfill are the same class with another `Course` and priority. The manual clock is a `TickSource`.
@@ -37,6 +37,8 @@ started at once, since one that a niced thread starts inherits its level.
 **The nice levels were first 2, 7, 14 and 19,** for a clear order. But a nice thread yields to other processes too. On a host with five runnable
 threads to a core, a backfill of 54 tiny ticks took 33 s and failed a fault run, and matching got 30 ms of a tick. They are now 2, 4, 8
 and 12, so a level has about 2.5 times the weight of the next below matching. Readiness no longer waits for a warm-up that is starved.
+That this is enough is not shown. The one run since had twelve busy loops on its four cores and a load average of 100; even the failure detector stood still
+for up to 2.4 s, and it failed too.
 
 ## Overload
 
@@ -63,6 +65,8 @@ matching before the jump as well.
 - **A handover was cancelled at the next close,** and the next load then asked for the same paths again. It is now always finished.
 - **Stopping at three quarters was too late** when the cores were full. Storing took 30 to 100 ms and delivering as long, so a region's results
   missed the cutoff together. And with no time to plan, two thirds of the cheap queries failed in an epoch's first tick.
+- **Ticks that came too late to begin were stored as given up.** After an outage they looked like a long overload, so streams that resumed got
+  172,000 incomplete results and no backfill. Nothing is stored for them now.
 - **What is left:** in the tick of a jump its riders still rank as cheap, and take the time of those behind them.
 
 ## Where the time goes on 40 servers
@@ -77,18 +81,19 @@ The city with mobile delay, on 40 machines of 2 cores, at `8c152d1`: p50 88 ms, 
 | The slowest region, beyond that | 15 to 50 |
 | Delivery | 15 to 25 |
 
-The ticks over 150 ms had one late shard or one late region, a different one each time.
+The ticks over 150 ms had a late shard or one late region. Whether the collector or the host stopped it is not known.
 
 **Drafts stay.** I expected mobile delay to leave shards short of the 96% that a draft needs. They reach it about 105 ms before the close.
 On 40 servers a draft then saves only about 8 ms, judged by the ticks that got none. On five, with positions in time, it takes the median from 69
 to 20 ms ([drafts.md](drafts.md)). One rule serves both, and a second scheme for large clusters would save 40 calls a server.
 
 **Messages.** The barrier and the cost reports are constant for a server on average, and probes go to the regions that a score reaches.
-Reads are one call for each region and shard, twice with a draft, so they are constant only if the shards are. Gathering them through hubs
+Reads are one call for each region and shard, twice with a draft, so they are constant only if the shards are. The default is now a third of the servers, so they still grow, a third as fast. Gathering them through hubs
 would make them grow as √N, for two more hops after every close. It was not built.
 
 **An epoch's last tick** set the p99 on five servers of 4 cores: 60 to 135 ms, against about 48 for the others. Its handover began as the barrier
-opened, and the shards' keying shared threads with the results on their way out. The handover now waits a sixteenth of a tick.
+opened, and the shards' keying shared threads with the results on their way out. The handover now waits a sixteenth of a tick. The cause is inferred from
+which ticks were slow, and the change has not been timed.
 
 ## Starting
 
@@ -106,7 +111,7 @@ ends when real positions come, and holds back only readiness. Rehearsal stays, a
 
 | Tick and steering | Before | After |
 | --- | --- | --- |
-| Lines | 2,502 | 2,950 |
+| Lines | 2,502 | 3,011 |
 | Threads and pools of their own | 7, and one for each probe | none: two loops |
 | Named durations | 24 | 18 |
 | Ways to end or extend a search | the costly lane, the hold, patience, the grace, skipping | a last slice and a stop |
