@@ -64,6 +64,10 @@ all its cores. With the city on three servers of two threads and one killed, on 
 keys and windows, 1.6 on matching and 1.1 compiling, and two ticks were stale against a goal of one. Keys kept ready would save about a tenth of that work,
 for 56 ns a position always. Sending the leader's keys to its followers once an epoch would be far cheaper, and is untried.
 
+On 40 machines with 13 shards, losing a shard's leader just before a close made one tick incomplete in each of two trials. Saving was slow to return too,
+which keys do not explain, but they are part of it: taking over such a shard took 150 ms of CPU after a warm-up, and 400 in code that had never run.
+Warming up on mapped columns instead of the heap's made no clear difference.
+
 ## Replay
 
 After a restart all of a server's replicas replay at once, in code that has never run. With 400,000 vehicles and 100 ticks, a server's replicas
