@@ -110,11 +110,6 @@ final class ShardMachine implements Machine {
                         .sum();
     }
 
-    /** On disk and in the page cache. Takes no lock. */
-    long scratchBytes() {
-        return table.scratchBytes();
-    }
-
     @Override
     public byte[] apply(long index, ByteBuffer bytes) {
         // An entry after the seal, when the tick's reads no longer need the cores.
