@@ -84,7 +84,8 @@ Now a closed tick never makes an entry, and open ticks go first on both sides.
 - **Three servers of 2 cores**, one of them slow, refused 3M to 11M positions at a cold start, and results were stale for a minute or more. The
   compiler at nice 5 gave the two best runs. A plain sender that goes oldest first never caught up there: refusing a position as late
   takes twice the bytes of accepting it.
-- **With 13 shards on 40 servers**, killing a leader and pausing one, each just before a close, refused nothing but made one tick stale. The
-  cause was not found. A follower there has never led, so its code for that is cold.
+- **With 13 shards on 40 servers**, killing a leader and pausing one, each just before a close, refused nothing but made one tick stale. With 9 servers and
+  shards of that size on one busy machine, the election took 0.25 s and the new leader's first path read 1 s more. It keys the whole shard from nothing,
+  in code that a follower has never run. Keeping one follower's keys ready is untried.
 - **Processes are uneven there**, at 2 to 3 times the mean over 10 ticks. Leaders use about 40% more than the rest, and machines differ.
 - Servers do not rehearse saving before they report ready, and 100 servers were only counted, in `RoundsTest`.

@@ -6,6 +6,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The source of closes, and all that saving knows of the difference between the two clocks. Thread-safe. */
 sealed interface CloseSource {
+    long LEAST_MILLIS_FOR_A_DRAFT = 50;
+
     static CloseSource of(Schedule schedule, Liveness liveness, ManualTicks manual) {
         return schedule.manual() ? new ByClient(schedule, manual, new AtomicLong(-1)) : new ByTime(schedule, liveness);
     }
@@ -36,7 +38,7 @@ sealed interface CloseSource {
     /** From halfway through the close delay, when most positions are in, until too little time is left to gain. */
     default boolean isTimeForDraft(long tick) {
         long left = millisUntilCloseOf(tick);
-        return left >= 50 && left <= schedule().closeDelayMillis() / 2;
+        return left >= LEAST_MILLIS_FOR_A_DRAFT && left <= schedule().closeDelayMillis() / 2;
     }
 
     /** Only a leader's own time closes a tick, so servers tell each other nothing. */

@@ -92,16 +92,16 @@ final class Forwarder {
         return tick < closes.closed() ? old : current;
     }
 
-    private CompletableFuture<?> deliver(List<Part> parts, long giveUpAt) {
+    private CompletableFuture<Void> deliver(List<Part> parts, long giveUpAt) {
         var byLeader = new TreeMap<Integer, List<Part>>();
         parts.forEach(part -> byLeader.computeIfAbsent(shards.leader(part.item.shard()), _ -> new ArrayList<>())
                 .add(part));
-        return Futures.all(byLeader.entrySet().stream()
+        return CompletableFuture.allOf(byLeader.entrySet().stream()
                 .map(leader -> attempt(leader.getKey(), leader.getValue(), giveUpAt))
-                .toList());
+                .toArray(CompletableFuture<?>[]::new));
     }
 
-    private CompletableFuture<Object> attempt(int leader, List<Part> parts, long giveUpAt) {
+    private CompletableFuture<Void> attempt(int leader, List<Part> parts, long giveUpAt) {
         var request = new SaveRequest(
                 closes.toldClosed(),
                 liveness.nowMillis(),
@@ -116,10 +116,10 @@ final class Forwarder {
                 }
             }
             if (again.isEmpty()) {
-                return CompletableFuture.completedFuture(verdicts);
+                return CompletableFuture.allOf();
             }
             Duration pause = verdicts.stream().anyMatch(Verdict::isBusy) ? Rounds.LONGEST : Rounds.POLL;
-            return Futures.after(loop, pause, () -> deliver(again, giveUpAt).thenApply(done -> done));
+            return Futures.after(loop, pause, () -> deliver(again, giveUpAt));
         });
     }
 

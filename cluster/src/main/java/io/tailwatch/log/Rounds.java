@@ -3,7 +3,7 @@ package io.tailwatch.log;
 import java.time.Duration;
 
 /**
- * When held positions must go to their leaders, and every other duration on the way of a position. Rounds end at the
+ * When held positions must go to their leaders, and the other durations on the way of a position. Rounds end at the
  * same moments of the majority's time on all servers, so a shard makes one entry a round however many hold positions.
  */
 record Rounds(CloseSource closes) {
