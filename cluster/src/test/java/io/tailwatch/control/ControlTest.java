@@ -80,6 +80,14 @@ class ControlTest {
     }
 
     @Test
+    void aLeaderThatCannotCommitGivesNoVersion() {
+        cluster.await(add(follower, Query.of(1, 5, 10)));
+        cluster.deposed = true;
+
+        assertFails(follower.book.version(), Kind.UNAVAILABLE);
+    }
+
+    @Test
     void aChangeThatWasNeverSentIsUnavailableAndOneThatWasIsUnknown() {
         long since = cluster.await(follower.book.version());
         follower.heldProposals = new ArrayList<>();

@@ -32,6 +32,10 @@ final class SimulatedControl {
     private final List<Machine> voters = new ArrayList<>();
     final List<Server> servers = IntStream.range(0, 4).mapToObj(Server::new).toList();
     int leader;
+
+    /** Whether the leader has lost its voters, and does not know it yet. */
+    boolean deposed;
+
     private long index;
 
     SimulatedControl() {
@@ -116,6 +120,9 @@ final class SimulatedControl {
         public CompletableFuture<byte[]> propose(int group, byte[] entry) {
             if (!leads(group)) {
                 return CompletableFuture.failedFuture(new NotProposedException("not the leader"));
+            }
+            if (deposed) {
+                return new CompletableFuture<>();
             }
             index++;
             List<byte[]> replies = voters.stream()

@@ -72,7 +72,7 @@ final class Simulation {
             Findings findings = Checker.check(simulation.evidence, SimulatedCluster.ROADS.graph());
             return new Outcome(
                     scenario, findings.broken(), findings.report(), simulation.history, simulation.world.digest());
-        } catch (World.Broken | RuntimeException failure) {
+        } catch (World.Broken | RuntimeException | AssertionError failure) {
             StringWriter report = new StringWriter();
             failure.printStackTrace(new PrintWriter(report));
             return new Outcome(

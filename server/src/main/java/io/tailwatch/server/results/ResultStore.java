@@ -1,7 +1,6 @@
 package io.tailwatch.server.results;
 
 import io.tailwatch.model.Result;
-import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.net.Peers;
 import io.tailwatch.net.Topic;
@@ -81,19 +80,19 @@ public final class ResultStore {
      * Packs a search's results, on the caller's thread, and keeps them.
      *
      * @param complete whether every query whose rider the region owns is in this list, if only as incomplete
+     * @param overloaded whether it ended with work of its own left over, which a wait for other regions is not
      */
-    public void add(Holding searched, List<Result> results, boolean complete) {
+    public void add(Holding searched, List<Result> results, boolean complete, boolean overloaded) {
         long tick = searched.tick();
         RegionMap map = searched.map();
         PackedResults packed = PackedResults.of(results);
-        boolean gaveUp = !complete || results.stream().anyMatch(result -> result.status() == Status.INCOMPLETE);
         ResultReply.Coverage coverage =
                 complete ? new ResultReply.Coverage(map.number(), searched.epoch(), map.servers().length) : null;
         loop.execute(() -> {
             archive.add(tick, packed, coverage);
             unfinished.remove(tick);
             if (tick >= newestAdded) {
-                ticksGivenUp = gaveUp ? ticksGivenUp + (tick > newestAdded ? 1 : 0) : 0;
+                ticksGivenUp = overloaded ? ticksGivenUp + (tick > newestAdded ? 1 : 0) : 0;
                 newestAdded = tick;
             }
             answerWaiters();

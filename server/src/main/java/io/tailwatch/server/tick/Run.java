@@ -226,22 +226,23 @@ final class Run {
      */
     private Phase finish(Task now, Search own) {
         boolean givesUp = own.hasUnsearched() || !own.ended();
-        course.searched(now, own.hasUnsearched() || (givesUp && !jobs.idle()));
+        boolean overloaded = own.hasUnsearched() || (givesUp && !jobs.idle());
+        course.searched(now, overloaded);
         own.close();
         TickSearch found = own.begun();
         if (found != null) {
-            jobs.start(_ -> store(now, found, givesUp), _ -> {});
+            jobs.start(_ -> store(now, found, givesUp, overloaded), _ -> {});
         }
         released = barrier.arrive(id, now);
         var _ = released.thenRun(this::step);
         return Phase.FINISHED;
     }
 
-    private boolean store(Task now, TickSearch found, boolean givesUp) {
+    private boolean store(Task now, TickSearch found, boolean givesUp, boolean overloaded) {
         if (givesUp) {
             found.giveUp();
         }
-        parts.results().add(now.holding(), found.results(), found.complete());
+        parts.results().add(now.holding(), found.results(), found.complete(), overloaded);
         return true;
     }
 

@@ -74,7 +74,9 @@ class DeliveryTest {
         Client feed = gateway.feed("a", START + 1);
         gateway.tick(START + 1, 0, 1);
         gateway.pass(400);
-        gateway.stores.get(1).add(new Holding(START + 1, 0, MAP.renumbered(2)), gateway.results(2, START + 1), true);
+        gateway.stores
+                .get(1)
+                .add(new Holding(START + 1, 0, MAP.renumbered(2)), gateway.results(2, START + 1), true, false);
         gateway.pass(5);
         assertThat(feed.statuses()).isEqualTo("eee");
     }
@@ -84,9 +86,9 @@ class DeliveryTest {
         begin(1);
         Client client = gateway.single(2, START + 1);
         gateway.tick(START + 1, 0, 1);
-        gateway.stores.get(2).add(new Holding(START + 1, 0, MAP), List.of(), true);
+        gateway.stores.get(2).add(new Holding(START + 1, 0, MAP), List.of(), true, false);
         gateway.tick(START + 2, 0, 1);
-        gateway.stores.get(2).add(new Holding(START + 2, 0, MAP.renumbered(2)), List.of(), true);
+        gateway.stores.get(2).add(new Holding(START + 2, 0, MAP.renumbered(2)), List.of(), true, false);
         gateway.pass(1000);
         assertThat(client.statuses()).isEqualTo("ni");
     }
@@ -96,7 +98,7 @@ class DeliveryTest {
         begin(1);
         Client client = gateway.single(2, START + 1);
         gateway.tick(START + 1, 0, 1);
-        gateway.stores.get(2).add(new Holding(START + 1, 1, MAP), List.of(), true);
+        gateway.stores.get(2).add(new Holding(START + 1, 1, MAP), List.of(), true, false);
         gateway.pass(1000);
         assertThat(client.statuses()).isEqualTo("i");
     }
@@ -199,10 +201,24 @@ class DeliveryTest {
         assertThat(gateway.recomputeAsked).isEmpty();
     }
 
+    @Test
+    void aLastingFaultIsNotTakenForOverload() {
+        begin(1);
+        giveUp(START + 1, START + 12, false);
+        Client resumed = gateway.single(2, START + 10);
+        gateway.pass(600);
+        assertThat(resumed.events).isEmpty();
+        assertThat(gateway.recomputeAsked).containsExactly(START + 10);
+    }
+
     private void giveUp(long from, long to) {
+        giveUp(from, to, true);
+    }
+
+    private void giveUp(long from, long to, boolean overloaded) {
         for (long tick = from; tick <= to; tick++) {
             gateway.tick(tick, 0, 1);
-            gateway.stores.get(2).add(new Holding(tick, 0, MAP), List.of(Result.incomplete(2, tick)), true);
+            gateway.stores.get(2).add(new Holding(tick, 0, MAP), List.of(Result.incomplete(2, tick)), true, overloaded);
             gateway.stores.get(2).liveRunAt(tick + 1);
             gateway.pass(5);
         }

@@ -1,0 +1,59 @@
+package io.tailwatch.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.control.Backfill;
+import io.tailwatch.control.Command;
+import io.tailwatch.control.Control;
+import io.tailwatch.simulation.Scenario.RandomFaults;
+import io.tailwatch.simulation.Scenario.Script;
+import io.tailwatch.simulation.faults.Fault;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Any change of the code changes what a seed does. So a bug's seed is kept as the faults that mattered in it, under
+ * enough seeds that several fail without the fix.
+ */
+class FoundBugsTest {
+    @Test
+    void aRestartedServerHearsOfEveryLeader() {
+        pass(20, false, new RandomFaults(List.of(Fault.POWER_CUT, Fault.CUT_LINK, Fault.CRASH), 2, 6));
+    }
+
+    @Test
+    void aBackfillEndsThoughRepliesOfItsBarrierAreLost() {
+        pass(8, false, (crew, _) -> {
+            crew.world.run(15_000);
+            Control control = crew.cluster.server(0).running().core().control();
+            var map = control.view().layout().latestPlan().orElseThrow().map();
+            var _ = control.submit(new Command.SetBackfill(new Backfill(7, crew.tick() - 13, crew.tick() - 3, map)));
+            crew.world.run(20);
+            crew.cluster.wires.lostShare = 0.05;
+            crew.world.run(1000);
+            crew.cluster.wires.lostShare = 0;
+            assertThat(crew.world.runUntil(() -> control.view().layout().backfill() == null, 20_000))
+                    .as("the backfill has ended")
+                    .isTrue();
+        });
+    }
+
+    @Test
+    void serversThatStartFromAnOldViewDoNotWaitForOneThatHasRetired() {
+        pass(12, true, (crew, injector) -> {
+            crew.world.run(8000);
+            injector.inject(Fault.RETIRE_SERVER, crew.cluster.server(4), 0);
+            assertThat(crew.world.runUntil(injector::isIdle, 60_000)).isTrue();
+            for (var server : crew.cluster.servers()) {
+                injector.inject(Fault.LAGGING_REPLICAS, server, 3000);
+                injector.inject(Fault.CRASH, server, 100);
+            }
+            crew.world.run(3000);
+        });
+    }
+
+    private static void pass(int seeds, boolean manual, Script script) {
+        LongStream.range(0, seeds).forEach(seed -> Simulation.pass(new Scenario(seed, 5, 3, 3, manual, 20, script)));
+    }
+}
