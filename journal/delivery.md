@@ -32,8 +32,8 @@ towards the ten, and resumes after a restart of all servers got incomplete resul
 ## What 50,000 resumes really cost
 
 Five servers with TLS, each told that it has two cores, carried 200,000 vehicles and 5,000 queries from `bench`. Then 50,000 JSON streams, one a query,
-each resumed 58 ticks back, as fast as five client processes could connect: about 30 s for all. Everything shared one 32-core machine with other work, at the
-load average shown. One run each, so the order of the rows is weak evidence.
+each resumed 58 ticks back, as fast as five client processes could connect: 18 to 33 s for all, and over 55 s at loads above 100. Everything shared one 32-core machine with other work, at the
+load average shown. One run each, at different loads, so they do not show how much of the last row is the design's and how much the quiet machine's.
 
 | Connections accepted | Stream writes | Load | Positions late, of about 20M | Stale results of `bench` |
 | --- | --- | --- | --- | --- |
@@ -41,9 +41,11 @@ load average shown. One run each, so the order of the rows is weak evidence.
 | 16 for each turn of the event loops | all at once | 41 | 148,000 | 0 |
 | 128 a turn | all at once | 31 | 8,000 | 0 |
 | 128 a turn | in turns with reading | 166 | 52,439 | 8% |
+| The same | | 137 | 26,000 | 1.4% |
+| The same | | 18 | 0 | 0 |
 
-Except at a load of 166, where whole servers stood still, every stream got every tick in order and none incomplete, and caught up about half a second
-after it opened (two without pacing). The catching up was the small part: its workers took 8% of a server's CPU. The event loops took 36%, mostly for
+At loads under 50 every stream got every tick in order and none incomplete, and the median one caught up within 0.6 s
+of opening (2 s without pacing). Above 100 the clients did not finish, and some of their live results were stale. The catching up was the small part: its workers took 8% of a server's CPU. The event loops took 36%, mostly for
 handshakes and for a write to each stream in each tick.
 
 We expected that accepting fewer connections at a time would protect senders. At 16 it tripled the harm: a sender that opens one more connection
@@ -60,6 +62,8 @@ megabytes for it. An upload keeps its share of the request budget only until a n
 
 On the same cluster, 1,500 JSON feeds of 1,000 queries resumed 30 ticks back on one server and read nothing, and then 1,700 uploads stalled on another. At a load
 average of 150, `bench` had every position accepted and every result on time. After 15 s, 1,286 of the streams had been closed and the rest held 46 MB.
+A second run was alike. The first showed that closing through the TLS handler waits 3 s and logs a warning for each stream, so a stalled one is now closed beneath it.
+The earlier release, at a load of 93, lost its majority on that server and ended 1,236 of the streams for that, but its `bench` was unharmed after its warm-up too.
 
 Answering a 429 slowly was to go too. Charging a refused request to the budget for a second instead would have shut out large batches from good senders, so the
 delay stayed, as one rule for every route.
