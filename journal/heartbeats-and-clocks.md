@@ -59,7 +59,9 @@ servers that are no neighbours is found by the first overdue call, or by a rotat
 ## Overload is not death
 
 Five mechanisms had an opinion on a silent server. `Verdicts` now holds every transition. A fixed allowance cannot serve both a failover within the tick
-and a saturated machine, so each server announces its own: three times its longest stall in 10 s, or the most if its cores are full. A healthy cluster still gets 350 ms.
+and a saturated machine, so each server announces its own: three times its longest stall in 10 s, or 0.8 s if its machine's cores stay full. A healthy cluster still gets 350 ms.
+On a machine with five times more work than cores, stalls of 350 to 450 ms had got healthy servers called down. The first remedy gave 1.5 s after one full second, and two of three
+failovers on a merely busy machine then took that long.
 
 `FailureDetectorTest` runs 3 to 100 detectors on simulated time, and found these:
 

@@ -49,6 +49,11 @@ final class ReplicaGate {
         return now != null && now.reachedBy(replica.last());
     }
 
+    /** During a write its own flush index may be wrong, and an election that it cannot go on with costs a second. */
+    boolean mayStand(Replica replica) {
+        return caughtUp(replica) && writing.isDone();
+    }
+
     /** Whether all that the fence asks for is on disk. */
     boolean secured(Replica replica) {
         Fence now = fence;
@@ -103,9 +108,7 @@ final class ReplicaGate {
 
     byte[] campaign(Replica replica, byte[] bytes) throws IOException {
         var request = Messenger.parse(StartLeaderElectionRequestProto.parser(), bytes, Messenger.HEADER);
-        return caughtUp(replica) && writing.isDone()
-                ? replica.server().startLeaderElection(request).toByteArray()
-                : Messenger.REFUSED;
+        return mayStand(replica) ? replica.server().startLeaderElection(request).toByteArray() : Messenger.REFUSED;
     }
 
     /**

@@ -107,7 +107,7 @@ final class ReplicaKeeper {
                         ? !local.liveness().isUp(leader.getAsInt())
                         : gate.silentMillis() >= ELECTION_MILLIS)
                 && local.liveness().hasMajority()
-                && gate.caughtUp(open);
+                && gate.mayStand(open);
     }
 
     /** Opens the replica if it is due, closes it if it has failed, and notes its progress in the disk record. */

@@ -171,7 +171,7 @@ public final class FailureDetector implements Liveness {
 
     /** This server has no core to spare. Its first stall may then be a long one, so it asks for patience beforehand. */
     public void saturated() {
-        expectStall(PATIENCE / 3);
+        expectStall(2 * SILENCE / 3 + STEP);
     }
 
     public void receive(int sender, byte[] note) {

@@ -45,6 +45,7 @@ public final class Network implements AutoCloseable {
     private final Peers peers = new TcpPeers();
     private final Deadlines deadlines = new Deadlines();
     private long stepTimer = -1;
+    private long fullSeconds;
     private long cpuReadAt = System.nanoTime();
     private long cpuNanos = SYSTEM.getProcessCpuTime();
     private volatile boolean closed;
@@ -179,7 +180,9 @@ public final class Network implements AutoCloseable {
         if (now - cpuReadAt >= DetectorTimes.LEASE) {
             long used = SYSTEM.getProcessCpuTime();
             double own = (double) (used - cpuNanos) / Runtime.getRuntime().availableProcessors() / (now - cpuReadAt);
-            if (Math.max(own, SYSTEM.getCpuLoad()) > SATURATED) {
+            fullSeconds = Math.max(own, SYSTEM.getCpuLoad()) > SATURATED ? fullSeconds + 1 : 0;
+            // A burst of compiling must not slow the next failover.
+            if (fullSeconds >= 3) {
                 detector.saturated();
             }
             cpuNanos = used;

@@ -62,13 +62,12 @@ final class Verdicts {
     }
 
     /**
-     * Several silent servers, or one soon after another, are more likely overloaded than dead, and heaping their work on
+     * A strained server, several silent ones, or one soon after another, are more likely overloaded than dead, and heaping their work on
      * the rest would silence those too. One that nobody else misses is more likely behind a stalled link.
      */
     private boolean failedAlone(PeerWatch peer, List<PeerWatch> peers, long awake) {
-        boolean justWoke = !peer.isSilent(awake) && peer.report.allowedSilence() > SILENCE;
         return peer.wasUp
-                && !justWoke
+                && peer.report.allowedSilence() < 2 * SILENCE
                 && awake - troubleAwake >= MEMORY
                 && peers.stream()
                         .noneMatch(

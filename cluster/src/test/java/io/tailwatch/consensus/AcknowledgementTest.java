@@ -82,6 +82,8 @@ class AcknowledgementTest {
                 .setCandidateLastEntry(replica().last().toProto());
         assertThat(keeper.gate().mayAskForVote(candidacy.build())).as("leading").isFalse();
 
+        assertThat(keeper.gate().mayStand(replica())).isFalse();
+
         diskWakes.complete(true);
         assertThat(succeeds(first)).isTrue();
         assertThat(succeeds(append(3, common, entries(3, 5, 6)))).isTrue();

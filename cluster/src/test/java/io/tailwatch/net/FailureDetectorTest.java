@@ -109,15 +109,15 @@ class FailureDetectorTest {
     void aSaturatedServerMayStallForASecondButIsStillFoundLost() {
         cluster.all.get(1).saturated();
         cluster.time.advance(Duration.ofSeconds(1));
-        cluster.pause(1, 700);
+        cluster.pause(1, 500);
         cluster.time.advance(Duration.ofSeconds(2));
         assertThat(cluster.suspected).isEmpty();
-        cluster.pause(1, 1_300);
+        cluster.pause(1, 2_000);
         cluster.time.advance(Duration.ofSeconds(3));
         assertThat(cluster.lost).isEmpty();
         cluster.pause(1, 10_000);
         assertThat(cluster.millisUntil(() -> cluster.othersSay(Verdict.LOST, 1)))
-                .isLessThan(1_700);
+                .isLessThan(3_200);
     }
 
     @Test
