@@ -26,8 +26,8 @@ Three choices that were reasoned, not measured:
   just as the next tick's cutoff passes, so under a lasting gap it would have been late for ever.
 
 A resume that finds results which were given up is caught between two promises: real results for 60 ticks back, and every event by its deadline
-under overload. It waits, unless the region has given some up in each of its last ten ticks. At first ticks that an outage had skipped counted
-towards the ten, and resumes after a restart of all servers got incomplete results.
+under overload. We first let it go on if the region had given some up in each of its last ten ticks. That took an outage for overload, then a
+slow network, and in the simulation true overloads of 12 and 36 s still broke the first promise. The rule went: a resume waits, up to 45 s after its last event.
 
 ## What 50,000 resumes really cost
 

@@ -30,7 +30,6 @@ public final class Gathering {
     private final Map<ResultReply.Coverage, Set<Integer>> completeRegions = new HashMap<>();
     private int missing;
     private boolean everyRegionComplete;
-    private boolean overloaded;
     private boolean ended;
     private Prospect prospect = Prospect.NONE;
 
@@ -55,7 +54,6 @@ public final class Gathering {
         for (byte[] record = in.block(); record.length > 0; record = in.block()) {
             add(record);
         }
-        overloaded |= reply.overloaded();
         for (ResultReply.Coverage coverage : reply.completeUnder()) {
             Set<Integer> regions = completeRegions.computeIfAbsent(coverage, _ -> new HashSet<>());
             regions.add(server);
@@ -101,9 +99,8 @@ public final class Gathering {
         return ended || records[place] != null;
     }
 
-    /** While live results do not fit nothing is computed again, so what was given up for that stays so. */
     public Prospect prospect(int place) {
-        boolean open = records[place] == null ? !everyRegionComplete : givenUp.get(place) && !overloaded;
+        boolean open = records[place] == null ? !everyRegionComplete : givenUp.get(place);
         return open ? prospect : Prospect.NONE;
     }
 

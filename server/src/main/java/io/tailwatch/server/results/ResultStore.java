@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class ResultStore {
     private static final int KEPT_SILENCES = 4096;
 
-    /** A fault makes a region give up queries for a few ticks. So many in a row mean that the load is too great. */
-    private static final int OVERLOADED_TICKS = 10;
-
     /** A silence says of all regions together that they have no result. */
     private static final List<ResultReply.Coverage> EVERYWHERE = List.of(new ResultReply.Coverage(0, 0, 1));
 
@@ -51,8 +48,6 @@ public final class ResultStore {
     private final TreeMap<Long, Supplier<List<Result>>> unfinished = new TreeMap<>();
 
     private long liveTick = Long.MIN_VALUE;
-    private long newestAdded = Long.MIN_VALUE;
-    private int ticksGivenUp;
 
     public ResultStore(Platform platform, Peers peers, ResultSpace space) {
         this.platform = platform;
@@ -80,9 +75,8 @@ public final class ResultStore {
      * Packs a search's results, on the caller's thread, and keeps them.
      *
      * @param complete whether every query whose rider the region owns is in this list, if only as incomplete
-     * @param overloaded whether it ended with work of its own left over, which a wait for other regions is not
      */
-    public void add(Holding searched, List<Result> results, boolean complete, boolean overloaded) {
+    public void add(Holding searched, List<Result> results, boolean complete) {
         long tick = searched.tick();
         RegionMap map = searched.map();
         PackedResults packed = PackedResults.of(results);
@@ -91,10 +85,6 @@ public final class ResultStore {
         loop.execute(() -> {
             archive.add(tick, packed, coverage);
             unfinished.remove(tick);
-            if (tick >= newestAdded) {
-                ticksGivenUp = overloaded ? ticksGivenUp + (tick > newestAdded ? 1 : 0) : 0;
-                newestAdded = tick;
-            }
             answerWaiters();
         });
     }
@@ -198,7 +188,7 @@ public final class ResultStore {
                         .flatMap(part -> Stream.ofNullable(part.complete))
                         .toList();
         return new Known(
-                new ResultReply(revision(tick), ticksGivenUp >= OVERLOADED_TICKS, complete),
+                new ResultReply(revision(tick), complete),
                 parts.stream().map(part -> part.results).toList(),
                 unfinished.get(tick));
     }

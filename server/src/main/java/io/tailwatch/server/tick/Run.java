@@ -231,18 +231,18 @@ final class Run {
         own.close();
         TickSearch found = own.begun();
         if (found != null) {
-            jobs.start(_ -> store(now, found, givesUp, overloaded), _ -> {});
+            jobs.start(_ -> store(now, found, givesUp), _ -> {});
         }
         released = barrier.arrive(id, now);
         var _ = released.thenRun(this::step);
         return Phase.FINISHED;
     }
 
-    private boolean store(Task now, TickSearch found, boolean givesUp, boolean overloaded) {
+    private boolean store(Task now, TickSearch found, boolean givesUp) {
         if (givesUp) {
             found.giveUp();
         }
-        parts.results().add(now.holding(), found.results(), found.complete(), overloaded);
+        parts.results().add(now.holding(), found.results(), found.complete());
         return true;
     }
 

@@ -74,9 +74,7 @@ class DeliveryTest {
         Client feed = gateway.feed("a", START + 1);
         gateway.tick(START + 1, 0, 1);
         gateway.pass(400);
-        gateway.stores
-                .get(1)
-                .add(new Holding(START + 1, 0, MAP.renumbered(2)), gateway.results(2, START + 1), true, false);
+        gateway.stores.get(1).add(new Holding(START + 1, 0, MAP.renumbered(2)), gateway.results(2, START + 1), true);
         gateway.pass(5);
         assertThat(feed.statuses()).isEqualTo("eee");
     }
@@ -86,9 +84,9 @@ class DeliveryTest {
         begin(1);
         Client client = gateway.single(2, START + 1);
         gateway.tick(START + 1, 0, 1);
-        gateway.stores.get(2).add(new Holding(START + 1, 0, MAP), List.of(), true, false);
+        gateway.stores.get(2).add(new Holding(START + 1, 0, MAP), List.of(), true);
         gateway.tick(START + 2, 0, 1);
-        gateway.stores.get(2).add(new Holding(START + 2, 0, MAP.renumbered(2)), List.of(), true, false);
+        gateway.stores.get(2).add(new Holding(START + 2, 0, MAP.renumbered(2)), List.of(), true);
         gateway.pass(1000);
         assertThat(client.statuses()).isEqualTo("ni");
     }
@@ -98,7 +96,7 @@ class DeliveryTest {
         begin(1);
         Client client = gateway.single(2, START + 1);
         gateway.tick(START + 1, 0, 1);
-        gateway.stores.get(2).add(new Holding(START + 1, 1, MAP), List.of(), true, false);
+        gateway.stores.get(2).add(new Holding(START + 1, 1, MAP), List.of(), true);
         gateway.pass(1000);
         assertThat(client.statuses()).isEqualTo("i");
     }
@@ -190,35 +188,25 @@ class DeliveryTest {
     }
 
     @Test
-    void underLastingOverloadAResumeGetsWhatOthersGotAndIsLiveAtOnce() {
+    void underLastingOverloadLiveStreamsStayOnTimeAndAResumeStillGetsRealResults() {
         begin(1);
         Client steady = gateway.feed("a", START + 1);
         giveUp(START + 1, START + 12);
-        Client resumed = gateway.feed("a", START + 10);
+        Client resumed = gateway.single(2, START + 10);
         giveUp(START + 13, START + 13);
         assertThat(steady.statuses()).isEqualTo("eei ".repeat(13).strip());
-        assertThat(resumed.statuses()).isEqualTo("lli lli eei eei");
-        assertThat(gateway.recomputeAsked).isEmpty();
-    }
-
-    @Test
-    void aLastingFaultIsNotTakenForOverload() {
-        begin(1);
-        giveUp(START + 1, START + 12, false);
-        Client resumed = gateway.single(2, START + 10);
-        gateway.pass(600);
         assertThat(resumed.events).isEmpty();
         assertThat(gateway.recomputeAsked).containsExactly(START + 10);
+
+        LongStream.rangeClosed(START + 10, START + 12).forEach(tick -> gateway.publish(tick, 2));
+        gateway.pass(300);
+        assertThat(resumed.statuses()).isEqualTo("llli");
     }
 
     private void giveUp(long from, long to) {
-        giveUp(from, to, true);
-    }
-
-    private void giveUp(long from, long to, boolean overloaded) {
         for (long tick = from; tick <= to; tick++) {
             gateway.tick(tick, 0, 1);
-            gateway.stores.get(2).add(new Holding(tick, 0, MAP), List.of(Result.incomplete(2, tick)), true, overloaded);
+            gateway.stores.get(2).add(new Holding(tick, 0, MAP), List.of(Result.incomplete(2, tick)), true);
             gateway.stores.get(2).liveRunAt(tick + 1);
             gateway.pass(5);
         }

@@ -127,7 +127,7 @@ final class SteppedGateway {
 
     void publish(long tick, int... regions) {
         for (int region : regions) {
-            stores.get(region).add(new Holding(tick, 0, MAP), results(region, tick), true, false);
+            stores.get(region).add(new Holding(tick, 0, MAP), results(region, tick), true);
             stores.get(region).liveRunAt(Math.max(tick, WALL.lastClosedAt(now())) + 1);
         }
     }
