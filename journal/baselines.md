@@ -101,3 +101,31 @@ Wrong results under the `dirty` scenario, where 1 position in 1,000 is anywhere:
 The share was still rising. The engine cannot mark these results stale, because it does not look at the vehicles it has lost.
 `BaselinesTest` has the smallest case: a follower whose first position is wild. We expected reports every 2 to 5 ticks to
 break it too, as they also exceed the limit, but none of 24,000 town results was wrong: the bounds are loose enough to hide it.
+
+## Against the forest
+
+The runs in `docs/baselines.md` were seed 4711 (ticks 80 to 99), 4712 (70 to 99) and, for the town, 4713 (70 to 89). Seed 4711 ran first in its
+process, and its ticks 70 to 79, at 886 ms and a ratio of 4.0, were left out because they include compilation.
+
+## Due times from a speed limit: each run
+
+CPU in milliseconds a tick, before the forest was built.
+
+| Load, 40 ticks | Seed | Tailwatch | Baseline | Ratio | Lookups, Tailwatch and baseline |
+| --- | --- | --- | --- | --- | --- |
+| Town of 20,000 intersections: 80,000 vehicles, 2,000 queries | 31 | 26 | 759 | 29 | 159,000, 79,000 |
+| | 32 | 23 | 748 | 33 | 156,000, 79,000 |
+| | 33 | 23 | 764 | 33 | 155,000, 78,000 |
+| Nanjing: 600,000 vehicles, only 500 queries | 31 | 53 | 340 | 6.4 | 40,000, 17,000 |
+| | 32 | 43 | 290 | 6.8 | 39,000, 17,000 |
+| | 33 | 41 | 291 | 7.1 | 37,000, 17,000 |
+
+Those answers were all equal. **When positions jump, it is wrong and does not know.** One wild position puts a vehicle to
+sleep for minutes, though it is back behind the rider a second later. In the `dirty` scenario 1 position in 100 is on a
+wrong street nearby and 1 in 1,000 is anywhere:
+
+| Nanjing, 200 queries, 120 ticks | Wrong results | Results without the true first match |
+| --- | --- | --- |
+| Seed 21 | 612 of 24,000 (2.6%) | 92 |
+| Seed 22 | 508 (2.1%) | 42 |
+| Seed 23 | 821 (3.4%) | 59 |

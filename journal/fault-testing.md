@@ -145,3 +145,22 @@ had come first, so the older ticks could lose their turn. The leader now listens
 none of 5,302 resumed events was incomplete. That host was less busy, which may account for some of it.
 
 Left as they are: a new control leader forgets whose turn it is, and while a server of the map is down, orders are made and withdrawn many times a second.
+
+## The whole matrix
+
+These batches cover every fault, take four to ten minutes each, and can run three at a time.
+
+```sh
+roles() { for kind; do printf '%s:control,%s:shard,%s:gateway,' $kind $kind $kind; done | sed 's/,$//'; }
+./tailwatch faults --out a --seed 1 --faults none,$(roles restart pause-300ms pause-5s),two-down:control,majority-down,all-down,rolling-restart
+./tailwatch faults --out b --seed 2 --faults isolate:control,isolate:gateway,cut-replicas:shard,mute:control,deaf:shard,cut-link:control,add-server,even-split:control,add-server,cut-voters,retire-server:control
+./tailwatch faults --out c --seed 3 --faults $(roles empty-disk old-disk damaged-disk),rolled-back-disk:shard,forgetful-majority:shard
+./tailwatch faults --out d --seed 4 --faults clock-ahead:control,clock-behind:control,clock-ahead:shard,clock-behind:gateway,$(roles full-disk)
+./tailwatch faults --out e --seed 5 --faults $(roles pause-90s)
+./tailwatch faults --out f --seed 6 --faults $(roles kill),add-server,retire-server:shard,retire-server:gateway,all-down
+./tailwatch faults --out g --seed 7 --servers 3 --faults restart:control,empty-disk:control,damaged-disk:shard,rolled-back-disk:control,forgetful-majority:control,two-down,isolate:control,cut-link:control,mute:gateway,all-down,rolling-restart,add-server,even-split,retire-server:control
+./tailwatch faults --out h --seed 8 --faults old-disk:control,cut-link:control,full-disk,full-disk,rolling-restart:control,deaf:control,old-disk:gateway,cut-replicas:shard,rolled-back-disk,empty-disk:control,clock-ahead,rolling-restart
+./tailwatch faults --out i --seed 9 --faults none,long-outage,restart:control,rolled-back-majority:shard,all-down-one-late
+./tailwatch faults --out j --seed 8 --random 12
+./tailwatch faults --out k --seed 10 --servers 10 --faults restart:control,pause-5s:shard,isolate:gateway,mute:shard,deaf:control,cut-link:control,cut-link:shard,even-split,add-server,retire-server:shard
+```

@@ -67,3 +67,9 @@ to a side list and costs 12 bytes. The city fits; a graph with ten times the edg
 most of its points would spill. That is exact but larger than plain 8-byte points, and has not been measured.
 
 The store has since left the heap, and steps are sent as they are stored: see [store.md](store.md). `StoreBenchmark` took the place of `HandoffBenchmark`.
+
+## Growing from five servers to ten, before the store was rewritten
+
+Under 1M vehicles, adding five servers to five in 8 s and then retiring a control voter made no result stale and no position
+late. Fifty seconds after the last was added, each did 0.93 to 1.20 times the mean matching. Growth needs spare CPU on the
+old servers: with five of them and the load generator on six cores, five ticks were incomplete.

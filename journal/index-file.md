@@ -30,3 +30,14 @@ The price is the disk for a second copy, and one copy's time at a machine's firs
 stay. No record of who uses a file is needed for that, because deleting a mapped file harms nobody: at worst the next server does not share it.
 
 Writing into the cache's own files would still corrupt a server, as writing into its data folder or its jars would.
+
+## Reading and writing a graph folder
+
+
+On an AMD EPYC with 8 threads allowed, by calling `GraphFolder` and `Snapper` directly. The machine had other work.
+
+| Job | 500,000 intersections | 5,000,000 |
+| --- | ---: | ---: |
+| Read and check a graph folder | 1.5 s | 9.9 s |
+| Write one | 0.4 s | 2.9 s |
+| Snap, in random order, on one core | 580,000 a second | not measured |

@@ -26,6 +26,7 @@
         <include>*.md</include>
         <include>LICENSE*</include>
         <include>docs/**</include>
+        <include>journal/**</include>
         <include>examples/**</include>
       </includes>
     </fileSet>

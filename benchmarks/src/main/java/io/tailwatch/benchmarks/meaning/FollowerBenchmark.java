@@ -32,7 +32,7 @@ import java.util.stream.IntStream;
  */
 public final class FollowerBenchmark {
     private static final Window WINDOW = new Window(60);
-    private static final Followers FOLLOWERS = new Followers(2, 1, 15);
+    private static final Followers FOLLOWERS = new Followers(2, 1, 45);
     private static final int[] KS = {1, 3, 10, 30, 100};
 
     /** @param rank counted from 0, or -1 beyond the largest k */
