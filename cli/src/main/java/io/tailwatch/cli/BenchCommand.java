@@ -17,6 +17,7 @@ import io.tailwatch.harness.stress.PlainSender;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.server.memory.FirstTouch;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -42,6 +43,9 @@ import picocli.CommandLine.Option;
 final class BenchCommand implements Callable<Integer> {
     /** The oracle's work for a result grows with the graph and the fleet; this much in all takes about a minute. */
     private static final int ORACLE_BUDGET = 80_000_000;
+
+    /** A sender that has to touch new memory stalls, and then measures itself. */
+    private static final long HEAP_BYTES_A_VEHICLE = 2000;
 
     @Option(names = "--graph", paramLabel = "DIR", required = true, description = "The graph folder.")
     private Path graphFolder;
@@ -215,6 +219,8 @@ final class BenchCommand implements Callable<Integer> {
             throws IOException, InterruptedException {
         Progress.note("Preparing the traffic...");
         PartTraffic generated = workload.newTraffic(graph);
+        FirstTouch.growHeap(
+                HEAP_BYTES_A_VEHICLE * workload.vehicles() / workload.part().count());
         try (LocalCluster own = connect.namesACluster() ? null : startCluster(settings)) {
             ClientOptions options = own == null ? connect.clientOptions() : own.clientOptions();
             try (TailwatchClient client =

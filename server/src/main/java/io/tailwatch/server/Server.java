@@ -74,7 +74,7 @@ public final class Server implements AutoCloseable {
         Platform platform = own(new ThreadPlatform(threads));
         if (!config.schedule().manual()) {
             ReplayWarmUp.start(config, roads, platform);
-            FirstTouch.growHeap(platform, config, roads.graph());
+            FirstTouch.growHeap(config, roads.graph());
         }
         Vertx vertx = Network.newVertx();
         onClose(() -> vertx.close().await());

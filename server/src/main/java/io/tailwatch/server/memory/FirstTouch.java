@@ -2,8 +2,7 @@ package io.tailwatch.server.memory;
 
 import io.tailwatch.net.ClusterConfig;
 import io.tailwatch.roads.RoadGraph;
-import io.tailwatch.runtime.Platform;
-import io.tailwatch.runtime.Priority;
+import java.util.Arrays;
 
 /**
  * A collection that is first to touch a page pauses many times longer. So a server starts by growing its heap to what
@@ -19,23 +18,26 @@ public final class FirstTouch {
 
     private FirstTouch() {}
 
-    public static void growHeap(Platform platform, ClusterConfig config, RoadGraph graph) {
+    public static void growHeap(ClusterConfig config, RoadGraph graph) {
         Footprint footprint =
                 new Footprint(config.members().size(), config.shards(), config.window(), graph.edgeCount());
         long load = footprint.bytesPerVehicle() * VEHICLES_PER_NODE * graph.nodeCount()
                 + (footprint.bytesPerQuery() + MemoryAccount.USUAL_K * footprint.bytesPerK())
                         * graph.nodeCount()
                         / NODES_PER_QUERY;
-        long bytes =
-                Math.min(load + Math.min(4 * load, footprint.fixedBytes() + YOUNG_BYTES), platform.heapBytes() * 2 / 3);
+        growHeap(load + Math.min(4 * load, footprint.fixedBytes() + YOUNG_BYTES));
+    }
+
+    /** Touches that much of the heap, or two thirds of it, and leaves it free. */
+    public static void growHeap(long bytes) {
         if (bytes > YOUNG_BYTES) {
-            touch(platform, (int) (bytes / BLOCK_BYTES));
+            touch((int) (Math.min(bytes, Runtime.getRuntime().maxMemory() * 2 / 3) / BLOCK_BYTES));
             System.gc();
         }
     }
 
-    private static void touch(Platform platform, int count) {
+    private static void touch(int count) {
         byte[][] blocks = new byte[count][];
-        platform.forEach(Priority.SAVING, count, block -> blocks[block] = new byte[BLOCK_BYTES]);
+        Arrays.parallelSetAll(blocks, _ -> new byte[BLOCK_BYTES]);
     }
 }
