@@ -6,6 +6,7 @@ import java.time.InstantSource;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
@@ -35,6 +36,17 @@ public final class SimulatedTime implements Platform {
             next.task().run();
         }
         nanos = until;
+    }
+
+    /** Moves the time on, a millisecond at a time, until the future is done. */
+    public <T> T await(CompletableFuture<T> future, Duration limit) {
+        for (long millis = 0; millis < limit.toMillis() && !future.isDone(); millis++) {
+            advance(Duration.ofMillis(1));
+        }
+        if (!future.isDone()) {
+            throw new AssertionError("No answer in " + limit);
+        }
+        return future.join();
     }
 
     @Override

@@ -56,13 +56,7 @@ final class SimulatedControl {
     }
 
     <T> T await(CompletableFuture<T> future) {
-        for (int millis = 0; millis < 20_000 && !future.isDone(); millis++) {
-            advanceMillis(1);
-        }
-        if (!future.isDone()) {
-            throw new AssertionError("it never ended");
-        }
-        return future.join();
+        return time.await(future, Duration.ofSeconds(20));
     }
 
     final class Server implements Peers, Liveness, Groups {

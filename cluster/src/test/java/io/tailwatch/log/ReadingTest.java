@@ -8,7 +8,6 @@ import io.tailwatch.paths.Holding;
 import io.tailwatch.paths.PathRoster;
 import io.tailwatch.paths.PathSink;
 import io.tailwatch.paths.RegionMap;
-import io.tailwatch.paths.VehiclePath;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.runtime.Priority;
@@ -24,22 +23,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ReadingTest {
     private static final int FLEET = 100;
     private static final long FIRST = SimulatedLog.FIRST_TICK;
-
-    private static final PathSink DISCARD = new PathSink() {
-        @Override
-        public void remove(int slot) {}
-
-        @Override
-        public int add(VehiclePath path) {
-            return 0;
-        }
-
-        @Override
-        public void append(int[] slots, long[] points, int count) {}
-
-        @Override
-        public void amend(int[] slots, long[] points, int count) {}
-    };
 
     private final SimulatedLog cluster = new SimulatedLog(1, 3, 1, Schedule.WALL);
     private final PositionLog log = cluster.log(2);
@@ -78,7 +61,7 @@ class ReadingTest {
         RegionMap map = RegionMap.even(1, new int[] {0});
         save(FIRST, 0, FLEET);
         var held = new Holding(FIRST, window.epochOf(FIRST + 1), map);
-        roster.apply(held, reply(log.readPaths(0, FIRST, roster.request(0, held))), DISCARD, Workers.INLINE);
+        roster.apply(held, reply(log.readPaths(0, FIRST, roster.request(0, held))), PathSink.DISCARD, Workers.INLINE);
         save(FIRST + 1, 0, early);
 
         var want = new Holding(FIRST + 1, held.epoch(), map);
@@ -88,10 +71,11 @@ class ReadingTest {
         untilCloseOf(want.tick(), -30);
         assertThat(read.isDone()).isEqualTo(drafted);
         save(want.tick(), 500, 3);
-        roster.apply(want, reply(read), DISCARD, Workers.INLINE);
+        roster.apply(want, reply(read), PathSink.DISCARD, Workers.INLINE);
         if (drafted) {
             assertThat(roster.positions()).isEqualTo(early);
-            roster.amend(reply(log.readPaths(0, want.tick(), roster.amendmentRequest(0))), DISCARD, Workers.INLINE);
+            roster.amend(
+                    reply(log.readPaths(0, want.tick(), roster.amendmentRequest(0))), PathSink.DISCARD, Workers.INLINE);
         }
         assertThat(roster.positions()).isEqualTo(early + 3);
     }

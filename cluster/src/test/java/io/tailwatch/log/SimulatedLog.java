@@ -85,13 +85,7 @@ final class SimulatedLog {
     }
 
     <T> T await(CompletableFuture<T> future) {
-        for (int millis = 0; millis < 10_000 && !future.isDone(); millis++) {
-            advance(1);
-        }
-        if (!future.isDone()) {
-            throw new AssertionError("No answer in 10 s");
-        }
-        return future.join();
+        return time.await(future, Duration.ofSeconds(10));
     }
 
     /** Nothing reaches it or leaves it any more. The others notice, and elect new leaders, a while later. */

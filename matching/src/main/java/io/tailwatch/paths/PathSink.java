@@ -5,6 +5,23 @@ package io.tailwatch.paths;
  * In one load, all removals come first, from one thread. The other calls may run at once, for different slots.
  */
 public interface PathSink {
+    /** Keeps nothing. */
+    PathSink DISCARD = new PathSink() {
+        @Override
+        public void remove(int slot) {}
+
+        @Override
+        public int add(VehiclePath path) {
+            return 0;
+        }
+
+        @Override
+        public void append(int[] slots, long[] points, int count) {}
+
+        @Override
+        public void amend(int[] slots, long[] points, int count) {}
+    };
+
     void remove(int slot);
 
     /** Adds a path as it stands at the tick being loaded, and returns its slot. Does not keep the array. */

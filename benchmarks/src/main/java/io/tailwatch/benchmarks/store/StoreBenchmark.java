@@ -12,7 +12,6 @@ import io.tailwatch.paths.PathServer;
 import io.tailwatch.paths.PathSink;
 import io.tailwatch.paths.PositionTable;
 import io.tailwatch.paths.RegionMap;
-import io.tailwatch.paths.VehiclePath;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.roads.distance.RoadIndex;
@@ -40,22 +39,6 @@ public final class StoreBenchmark {
     static final int KEPT_TICKS = 225;
     private static final boolean BY_ID = Boolean.getBoolean("byId");
     private static final int TIMED_TICKS = 40;
-
-    private static final PathSink DISCARD = new PathSink() {
-        @Override
-        public void remove(int slot) {}
-
-        @Override
-        public int add(VehiclePath path) {
-            return 0;
-        }
-
-        @Override
-        public void append(int[] slots, long[] points, int count) {}
-
-        @Override
-        public void amend(int[] slots, long[] points, int count) {}
-    };
 
     private final RoadIndex roads;
     private final PositionTable[] tables;
@@ -176,7 +159,7 @@ public final class StoreBenchmark {
         });
         time("apply " + what, () -> {
             for (int region = 0; region < rosters.length; region++) {
-                rosters[region].apply(want, replies[region], DISCARD, Workers.INLINE);
+                rosters[region].apply(want, replies[region], PathSink.DISCARD, Workers.INLINE);
             }
         });
     }
