@@ -51,3 +51,14 @@ would also need a special case for edges that junk coordinates stretch across th
 `BlockInputStream.process` takes any end of input for the end of the file, so half a download could import as half a
 city. `PbfFile` compares the end of the last whole block with the file's size. A cut exactly between two blocks cannot be
 detected, because the format has no trailer.
+
+## What traffic and the oracle cost
+
+For 500,000 intersections and 2M vehicles, on an AMD EPYC that had other work, by timing the calls above:
+
+| Step | Time |
+| --- | ---: |
+| `new Traffic` | 1.5 to 2 s |
+| `Traffic.next` | 0.19 core-seconds |
+| `Oracle.add`, one tick | 0.37 core-seconds and 16 MB |
+| `Oracle.answer` | 6 to 7.5 s on one thread |
