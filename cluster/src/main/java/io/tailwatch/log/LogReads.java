@@ -20,6 +20,7 @@ final class LogReads {
     private final Loop loop;
     private final PathReader reader;
     private final PathService service;
+    private final Standby standby;
     private final VehicleReads vehicles;
     private Loop.@Nullable Timer tending;
 
@@ -37,6 +38,7 @@ final class LogReads {
         this.loop = loop;
         reader = new PathReader(shards, peers, loop);
         service = new PathService(replicas, closes, platform, loop);
+        standby = new Standby(shards, replicas, closes, platform, loop);
         vehicles = new VehicleReads(shards, closes, replicas, barrier, peers, platform, loop, window);
     }
 
@@ -46,6 +48,7 @@ final class LogReads {
         tending = loop.every(TEND, () -> {
             service.review();
             reader.tend();
+            standby.tend();
         });
     }
 

@@ -13,6 +13,7 @@ import io.tailwatch.paths.Workers;
 import io.tailwatch.runtime.Priority;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,26 @@ class ReadingTest {
             assertThat(read.join()).isEqualTo(test.cluster.await(test.log.readPaths(0, FIRST, request)));
             assertThat(read.join().length).isGreaterThan(FLEET * window.size());
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,true", "3,false"})
+    void aFollowerKeepsKeysReadyOnlyWhereSomeServersLeadNothing(int shards, boolean ready) {
+        var other = new SimulatedLog(1, 3, shards, Schedule.WALL);
+        long[] vehicles = LongStream.range(0, 3000).toArray();
+        for (int tick = 0; tick < 20; tick++) {
+            var _ = other.log(2).save(other.tick(), vehicles, Town.points(other.random, vehicles.length));
+            other.advance(1000);
+        }
+        var follower = (ShardMachine)
+                Objects.requireNonNull(other.servers.get(1).machines.get(0));
+        long keyBytes = follower.heapBytes() - follower.table().heapBytes();
+        assertThat(keyBytes > 12L * follower.vehicleCount()).isEqualTo(ready);
+
+        long tick = follower.table().sealed();
+        byte[] request = Town.allPaths(other.config, 0, tick);
+        assertThat(follower.paths(Priority.LIVE).answer(request))
+                .isEqualTo(other.await(other.log(2).readPaths(0, tick, request)));
     }
 
     @ParameterizedTest

@@ -115,7 +115,7 @@ final class SimulatedLog {
         int relayed;
         private final int id;
         private final Map<Topic, Handler> handlers = new EnumMap<>(Topic.class);
-        private final Map<Integer, Machine> machines = new TreeMap<>();
+        final Map<Integer, Machine> machines = new TreeMap<>();
         private boolean cut;
         private boolean down;
 

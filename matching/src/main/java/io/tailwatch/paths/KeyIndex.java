@@ -48,6 +48,15 @@ final class KeyIndex {
         return slots;
     }
 
+    /** The place in the order that has this many paths before it, or a sixteenth of all if that is fewer. */
+    Cut cutAfter(SealedTicks ticks, int paths) {
+        if (entries.length == 0) {
+            return Cut.FIRST;
+        }
+        long entry = entries[Math.min(paths, entries.length / 16)];
+        return new Cut(entry >>> RANK_BITS, ticks.vehicle(slotsByVehicle[(int) (entry & ((1 << RANK_BITS) - 1))]));
+    }
+
     long heapBytes() {
         return (long) (Integer.BYTES + Long.BYTES) * entries.length;
     }

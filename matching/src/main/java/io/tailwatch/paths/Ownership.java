@@ -4,6 +4,7 @@ import io.tailwatch.roads.distance.Plane;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +73,12 @@ final class Ownership {
             }
         }
         return joining.isEmpty() ? staying : ticks.mergeByVehicle(staying, staying.length, joining.toIntArray());
+    }
+
+    /** A share of at most so many paths, which stays small even if a fleet is only just arriving. */
+    Share first(SealedTicks ticks, long tick, long epoch, int paths) {
+        return new Share(
+                tick, epoch, List.of(Cut.FIRST, index(ticks, tick, epoch).cutAfter(ticks, paths)));
     }
 
     long heapBytes() {

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers regions' requests for one shard's paths. An answer depends only on the request and the sealed positions, so
@@ -38,6 +39,9 @@ public final class PathServer {
     /** A reader that has not asked for this long has gone. If it comes back, its share is worked out again. */
     private static final int REMEMBERED_TICKS = 16;
 
+    /** Enough for the compiler to see what real paths are like, and a few milliseconds' work. */
+    private static final int STANDBY_PATHS = 2000;
+
     private final PositionTable table;
     private final Window window;
     private final Workers workers;
@@ -45,6 +49,7 @@ public final class PathServer {
     private final Map<Reader, Asked> lastAsked = new HashMap<>();
     private final Memo<Edition, Stragglers> stragglers = new Memo<>(RECENT_TICKS);
     private final Memo<Edition, Column> onHeap = new Memo<>(1);
+    private @Nullable Share standbyShare;
     private long forgotAt = -1;
     private long rememberedPaths;
     private volatile long heapBytes;
@@ -81,6 +86,26 @@ public final class PathServer {
     public byte[] answerEarly(byte[] request) {
         PathRequest asked = PathRequest.decode(request);
         return answer(asked, asked.takesDraft());
+    }
+
+    /**
+     * Serves a sealed tick to a small region that does not exist. Done at every tick, that keeps the epoch's keys and
+     * compiled code ready for the day when real regions come here.
+     *
+     * @throws PositionTable.ExpiredException as {@link #answer} does
+     */
+    public synchronized void standBy(long tick) {
+        long epoch = window.epochOf(tick);
+        // Each epoch starts from nothing, so that whole windows are written too.
+        Share held = standbyShare != null && standbyShare.tick() == tick - 1 && standbyShare.epoch() == epoch
+                ? standbyShare
+                : null;
+        try (SealedTicks ticks = table.read(tick, tick)) {
+            standbyShare = held != null
+                    ? new Share(tick, epoch, held.bounds())
+                    : ownership.first(ticks, tick, epoch, STANDBY_PATHS);
+        }
+        answer(new PathRequest(-1, -1, 0, held, standbyShare, PathRequest.NO_DRAFT).encode());
     }
 
     private synchronized byte[] answer(PathRequest asked, boolean early) {
