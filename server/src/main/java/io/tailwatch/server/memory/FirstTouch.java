@@ -11,6 +11,9 @@ import java.util.Arrays;
 public final class FirstTouch {
     private static final int VEHICLES_PER_NODE = 4;
     private static final int NODES_PER_QUERY = 10;
+    /** Of the account's figure, which also has room for a lost server and for catching up. */
+    private static final double USUAL_SHARE = 0.6;
+
     private static final long YOUNG_BYTES = 256L << 20;
 
     /** Just under one of the collector's regions, so that it is never copied. */
@@ -25,7 +28,7 @@ public final class FirstTouch {
                 + (footprint.bytesPerQuery() + MemoryAccount.USUAL_K * footprint.bytesPerK())
                         * graph.nodeCount()
                         / NODES_PER_QUERY;
-        growHeap(load + Math.min(4 * load, footprint.fixedBytes() + YOUNG_BYTES));
+        growHeap((long) (USUAL_SHARE * (double) load) + Math.min(4 * load, footprint.fixedBytes() + YOUNG_BYTES));
     }
 
     /** Touches that much of the heap, or two thirds of it, and leaves it free. */
