@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 
-/** Orders maps that no balancer would. It gives the number, or nothing if the leader planned one at that moment. */
+/** Orders maps that no balancer would. Each gives its number, or nothing if the leader planned one at that moment. */
 final class ForcedMaps {
     private ForcedMaps() {}
 
@@ -18,6 +18,15 @@ final class ForcedMaps {
         RegionMap old = latest(control);
         List<Integer> servers = Arrays.stream(old.servers()).boxed().toList();
         return order(control, fromTick, old, owner -> servers.get((servers.indexOf(owner) + 1) % servers.size()));
+    }
+
+    /** Gives one server's ranges to another. No other range moves. */
+    static Optional<Long> give(Control control, long fromTick, int giver, int taker) {
+        RegionMap old = latest(control);
+        if (!old.includes(taker) || old.boundsOf(giver).isEmpty()) {
+            return Optional.empty();
+        }
+        return order(control, fromTick, old, owner -> owner == giver ? taker : owner);
     }
 
     private static RegionMap latest(Control control) {
