@@ -98,6 +98,11 @@ public final class Jvm implements Platform {
     }
 
     @Override
+    public long heapBytes() {
+        return 4L << 30;
+    }
+
+    @Override
     public long nanos() {
         return nanosAtStart + world.nanos();
     }
