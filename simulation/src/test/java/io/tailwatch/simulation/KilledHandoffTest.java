@@ -15,17 +15,26 @@ import java.util.function.Supplier;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A new map is forced every few ticks, and an old owner, a new owner and one that is both are killed in a handoff. */
+/** Maps are forced, and an old owner, a new owner and one that is both are killed as they wait for paths or load them. */
 class KilledHandoffTest {
     private static final int MOST_TRIES = 10;
 
+    private Phase phase;
     private Crew crew;
     private Injector injector;
     private Handoffs handoffs;
 
     @ParameterizedTest
-    @CsvSource({"1, 4, 60, 2000", "2, 3, 12, 100", "3, 5, 6, 100", "4, 12, 12, 200"})
-    void noPromiseIsBroken(long seed, int servers, int window, int vehicles) {
+    @CsvSource({
+        "1, 4, 60, 2000, HANDING_OVER",
+        "2, 3, 12, 100, HANDING_OVER",
+        "3, 5, 6, 100, HANDING_OVER",
+        "4, 12, 12, 200, HANDING_OVER",
+        "5, 4, 60, 200, PLANNING",
+        "6, 5, 12, 100, PLANNING"
+    })
+    void noPromiseIsBroken(long seed, int servers, int window, int vehicles, Phase phase) {
+        this.phase = phase;
         Simulation.Outcome outcome =
                 Simulation.pass(new Scenario(seed, servers, servers, window, false, vehicles, this::play));
         assertThat(outcome.report()).contains("answers of the oracle");
@@ -55,8 +64,7 @@ class KilledHandoffTest {
             long until = Schedule.WALL.closeMillis(first);
             crew.world.at((double) Schedule.WALL.closeMillis(first - 1), () -> {
                 if (ownsOtherRanges(victim, first)) {
-                    handoffs.whenIn(
-                            victim, Phase.HANDING_OVER, until, () -> injector.inject(Fault.CRASH, victim, 4000));
+                    handoffs.whenIn(victim, phase, until, () -> injector.inject(Fault.CRASH, victim, 4000));
                 }
             });
             crew.world.run((double) (until - crew.world.millis()));

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -44,22 +45,18 @@ class PlantedBugsTest {
             };
             return real.get();
         });
-        assertCaught(bug, Rule.WRONG_RESULT, Rule.LOST_POSITION);
+        // The replica's own check throws, which ends the run before the checker sees a loss.
+        assertCaught(bug, outcome -> outcome.report().contains("vehicles differently"));
     }
 
     @Test
     void aHiddenOutcomeThatIsTakenForASuccess() {
-        Seams bug = plant(
-                PositionLog.class,
-                "save",
-                (_, _, _, real) -> ((CompletableFuture<?>) real.get()).thenApply(reply -> {
-                    byte[] outcomes = (byte[]) reply;
-                    for (int i = 0; i < outcomes.length; i++) {
-                        outcomes[i] = outcomes[i] == Outcome.UNKNOWN.code() ? Outcome.ACCEPTED.code() : outcomes[i];
-                    }
-                    return outcomes;
-                }));
-        assertCaught(bug, Rule.LOST_POSITION);
+        assertCaught(unknownAs(Outcome.ACCEPTED), Rule.LOST_POSITION);
+    }
+
+    @Test
+    void aHiddenOutcomeThatIsTakenForARefusal() {
+        assertCaught(unknownAs(Outcome.UNAVAILABLE), Rule.WRONG_RESULT);
     }
 
     @Test
@@ -98,6 +95,19 @@ class PlantedBugsTest {
         assertCaught(bug, Rule.MINORITY_STREAM, Rule.MINORITY_ANSWERED);
     }
 
+    private static Seams unknownAs(Outcome told) {
+        return plant(
+                PositionLog.class,
+                "save",
+                (_, _, _, real) -> ((CompletableFuture<?>) real.get()).thenApply(reply -> {
+                    byte[] outcomes = (byte[]) reply;
+                    for (int i = 0; i < outcomes.length; i++) {
+                        outcomes[i] = outcomes[i] == Outcome.UNKNOWN.code() ? told.code() : outcomes[i];
+                    }
+                    return outcomes;
+                }));
+    }
+
     private static Machine checkpointingAtItsEnd(Jvm jvm, Machine machine) {
         AtomicLong applied = new AtomicLong();
         Machine counting = replace(jvm, Machine.class, machine, "apply", (_, _, arguments, real) -> {
@@ -113,11 +123,15 @@ class PlantedBugsTest {
     }
 
     private static void assertCaught(Seams bug, Rule... anyOf) {
+        assertCaught(bug, outcome -> outcome.broken().stream().anyMatch(List.of(anyOf)::contains));
+    }
+
+    private static void assertCaught(Seams bug, Predicate<Simulation.Outcome> shows) {
         assertThat(LongStream.range(0, SEEDS)
                         .mapToObj(Scenario::of)
                         .filter(scenario -> scenario.servers() <= 5)
                         .map(scenario -> Simulation.run(scenario, bug, null))
-                        .filter(outcome -> outcome.broken().stream().anyMatch(List.of(anyOf)::contains))
+                        .filter(shows)
                         .peek(outcome ->
                                 System.out.println("Seed " + outcome.scenario().seed() + ": " + outcome.broken()))
                         .findFirst())
