@@ -49,7 +49,7 @@ final class Convoy {
             int size = 0;
             for (; next < count && size < forecasts.length; next++) {
                 Tracker tracker = trackers[next];
-                if (tracker.joinConvoy(index.generation())) {
+                if (tracker.joinConvoy()) {
                     tracker.seat = first + size;
                     seated[tracker.seat] = tracker;
                     riderSlots[tracker.seat] = tracker.forecast().rider.slot();

@@ -47,7 +47,7 @@ final class Costs {
         int count = trail == null ? forecast.pairs.size() : trail.best.length;
         float upkeep = trail == null
                 ? WATCH + EXAMINED * forecast.examined / horizon.period()
-                : trail.nanos + (float) trail.planNanos / horizon.period();
+                : trail.nanosPerTick(horizon.period());
         float each = PAIR;
         if (forecast.rider.slot() != Engine.ABSENT) {
             costs[forecast.rider.slot()] += upkeep;
@@ -69,7 +69,7 @@ final class Costs {
         for (Tracker tracker : trackers) {
             Forecast forecast = tracker.forecast();
             bytes += WATCH_BYTES + forecast.pairs.bytes() + forecast.sleepers.bytes();
-            bytes += forecast.trail == null ? 0 : forecast.trail.leads.bytes();
+            bytes += forecast.trail == null ? 0 : forecast.trail.bytes();
             bytes += (long) forecast.rider.remotePoints().length * Long.BYTES;
         }
         return bytes;

@@ -67,11 +67,17 @@ final class ForestSearch {
         queue.clear();
         rankedKeys.clear();
         compared = 0;
+        if (trail.generation == index.generation() - 1
+                && trail.epoch == index.epoch() - index.horizon().period()) {
+            trail.sums.nextEpoch();
+        } else if (trail.generation != index.generation()) {
+            trail.sums.clear();
+        }
         boolean resumed = trail.generation == index.generation() && trail.planting == forest.plantings();
         for (int i = 0; i < trail.best.length; i++) {
             enlist(trail.best[i], NO_LEAD, resumed ? trail.bestKeys[i] : 0, resumed ? Leads.EXACT : Leads.BOUNDED);
             if (pathCount == BATCH || i == trail.best.length - 1) {
-                score(forecast);
+                score(forecast, trail);
             }
         }
         int tree = 0;
@@ -89,14 +95,15 @@ final class ForestSearch {
         }
         for (int count = take(trail); count > 0; count = take(trail)) {
             follow(count, trail);
-            score(forecast);
+            score(forecast, trail);
         }
-        leave(trail);
+        leave(trail, resumed);
         return ranking.matches();
     }
 
-    private void leave(Trail trail) {
+    private void leave(Trail trail, boolean resumed) {
         trail.generation = index.generation();
+        trail.epoch = index.epoch();
         trail.planting = forest.plantings();
         trail.treesSeen = forest.trees().size();
         trail.guard = guard;
@@ -106,7 +113,7 @@ final class ForestSearch {
         trail.bestKeys = new long[trail.best.length];
         Arrays.setAll(trail.bestKeys, i -> rankedKeys.get(trail.best[i]));
         long nanos = Costs.FOREST_SEARCH + (long) compared * Costs.BOX + keys.finish() + ends.finish();
-        trail.nanos = (int) Math.min(Integer.MAX_VALUE, nanos);
+        trail.took((int) Math.min(Integer.MAX_VALUE, nanos), resumed);
     }
 
     private void resume(Leads kept) {
@@ -232,7 +239,7 @@ final class ForestSearch {
     }
 
     /** Ranks the enlisted paths. Each step is dearer than the one before, and is taken only for those still in. */
-    private void score(Forecast forecast) {
+    private void score(Forecast forecast, Trail trail) {
         ends.trace(slots, pathCount, endFloors, false);
         int count = 0;
         for (int i = 0; i < pathCount; i++) {
@@ -246,12 +253,19 @@ final class ForestSearch {
         keys.trace(tracedSlots, count, tracedFloors, true);
         for (int n = 0; n < count; n++) {
             int i = traced[n];
-            boolean in = tracedFloors[n] + endFloors[i] <= ranking.bar();
-            keyFloors[i] = in ? keys.measure(n) : Math.max(keyFloors[i], tracedFloors[n]);
+            long enough = ranking.bar() - endFloors[i];
+            long floor = keys.raise(
+                    n,
+                    tracedFloors[n],
+                    enough,
+                    slots[i],
+                    trail.sums,
+                    index.horizon().period());
+            keyFloors[i] = Math.max(keyFloors[i], floor);
             if (pathLeads[i] != NO_LEAD) {
-                leads.set(pathLeads[i], keyFloors[i], in ? Leads.EXACT : Leads.BOUNDED);
+                leads.set(pathLeads[i], keyFloors[i], keys.exact() ? Leads.EXACT : Leads.BOUNDED);
             }
-            if (in) {
+            if (keys.exact()) {
                 rank(i, forecast);
             }
         }

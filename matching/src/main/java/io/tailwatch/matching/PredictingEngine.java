@@ -102,16 +102,27 @@ public final class PredictingEngine implements Engine {
             return;
         }
         forest.follow(workers);
-        // Neighbours look at the same paths and roads, which are then still in the cache.
         Tracker[] active = Arrays.stream(trackers.all())
                 .filter(tracker -> tracker.searchedTick() == paths.tick())
                 .toArray(Tracker[]::new);
         long[] order = new long[active.length];
-        Arrays.setAll(order, i -> Grid.curve(active[i].forecast().sketch.centre()) << 31 | i);
+        Arrays.setAll(order, i -> planOrder(active[i].forecast()) << 30 | i);
         Arrays.sort(order);
         Tracker[] ordered = new Tracker[active.length];
-        Arrays.setAll(ordered, i -> active[(int) order[i] & Integer.MAX_VALUE]);
+        Arrays.setAll(ordered, i -> active[(int) order[i] & ((1 << 30) - 1)]);
         inRuns(ordered.length, workers, (convoy, from, to) -> convoy.plan(ordered, from, to, hurry));
+    }
+
+    /**
+     * Riders in the forest come last, as planning one is a whole extra search, which a hurried plan had better leave out.
+     * Neighbours look at the same paths and roads, which are then still in the cache.
+     */
+    private long planOrder(Forecast forecast) {
+        int slot = forecast.rider.slot();
+        if (forecast.trail == null) {
+            return Grid.curve(forecast.sketch.centre());
+        }
+        return 1L << Integer.SIZE | (slot == ABSENT ? 0 : placeOf(slot));
     }
 
     private interface Run {

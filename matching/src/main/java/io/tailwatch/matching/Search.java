@@ -46,6 +46,7 @@ final class Search {
     private final LongArrayList unread = new LongArrayList();
     private final Listing due = new Listing();
     private final Listing keys = new Listing();
+    private final Forecast[] unplanned = new Forecast[MOST_TOGETHER];
     private final long[] guesses = new long[MOST_TOGETHER];
     private final int[] unanswered = new int[MOST_TOGETHER];
     /** The last k-th score that this thread found. Riders come in order of place, so it is a cold watch's best guess. */
@@ -65,7 +66,7 @@ final class Search {
         forestSearch = new ForestSearch(roads, paths, index, forest, distances, outline);
     }
 
-    /** Does the part of the next search that needs no new point, for {@link Forecast#ordinary} forecasts at the end of their epoch. */
+    /** Does the part of the next search that needs no new point, for {@link Forecast#ordinary} forecasts of an earlier epoch. */
     void planTogether(Forecast[] forecasts, int count) {
         forecaster.nextGeneration(forecasts, count);
         due.clear();
@@ -81,6 +82,14 @@ final class Search {
      */
     void runTogether(Forecast[] forecasts, int count, @Nullable Matches[] answers) {
         Arrays.fill(answers, null);
+        int behind = 0;
+        for (int i = 0; i < count; i++) {
+            unplanned[behind] = forecasts[i];
+            behind += forecasts[i].generation == index.generation() ? 0 : 1;
+        }
+        if (behind > 0) {
+            planTogether(unplanned, behind);
+        }
         for (int i = 0; i < count; i++) {
             forecaster.catchUp(forecasts[i]);
             guesses[i] = firstGuess(forecasts[i]);
@@ -133,7 +142,7 @@ final class Search {
             }
         }
         if (trail == null) {
-            trail = new Trail();
+            trail = new Trail(index.horizon());
             forecast.trail = trail;
         }
         Matches found = forestSearch.run(forecast, trail, limit);
@@ -149,7 +158,6 @@ final class Search {
         run(forecast, forecast.above(forecast.expected, RISE));
         Trail trail = forecast.trail;
         if (trail != null) {
-            trail.planNanos = trail.nanos;
             trail.nanos = Math.max(1, nanos);
         }
     }

@@ -11,8 +11,8 @@ final class Tracer {
     /** Up to this floor, the road index nearly always has a distance in its near table. */
     private static final int NEAR_DM = 6000;
 
-    /** After this many paths, lanes are given up for the search if they have ruled out under a third. */
-    private static final int TRIAL = 48;
+    /** After this many blocks, lanes are given up for the search if they have spared under a third. */
+    private static final int TRIAL = 240;
 
     private final PathStore paths;
     private final Landmarks landmarks;
@@ -22,11 +22,14 @@ final class Tracer {
     private final Prefetch prefetch = new Prefetch();
     private final int ticks;
     private final long[][] points;
-    private final int[] floors;
-    private final int[] highest;
+    private final int[][] floors;
     private final long[] terms;
+    private boolean bounded;
+    private boolean exact;
     private boolean centred;
-    private int traced;
+
+    // Blocks in this search: those that had to be bounded or measured, and those that were measured.
+    private int unknown;
     private int measured;
     private long nanos;
     private long lookups;
@@ -39,15 +42,13 @@ final class Tracer {
         ticks = rider.points.length;
         field = roads.newField(ticks);
         points = new long[mostPaths][ticks];
-        floors = new int[ticks];
-        highest = new int[mostPaths];
+        floors = new int[mostPaths][ticks];
         terms = new long[ticks];
     }
 
     /** Reads these paths' points, and sets a floor for each one's sum; 0 if that is optional and does not pay. */
     void trace(int[] slots, int count, long[] sums, boolean optional) {
-        boolean bounded = !optional || !centred || traced < TRIAL || 3 * measured < 2 * traced;
-        traced += count;
+        bounded = !optional || !centred || unknown < TRIAL || 3 * measured < 2 * unknown;
         for (int at = 0; at < ticks; at += 2 * Prefetch.LONGS_PER_LINE) {
             prefetch.keep(paths.touch(
                     slots, count, rider.index(at), rider.index(Math.min(at + Prefetch.LONGS_PER_LINE + 1, ticks - 1))));
@@ -61,41 +62,83 @@ final class Tracer {
         }
         prefetch.keep(words);
         for (int i = 0; i < count; i++) {
-            long sum = 0;
-            highest[i] = bounded ? 0 : Integer.MAX_VALUE;
             if (bounded) {
-                rider.floors(points[i], floors);
-                for (int floor : floors) {
-                    sum += floor;
-                    highest[i] = Math.max(highest[i], floor);
-                }
+                rider.floors(points[i], floors[i]);
             }
-            sums[i] = sum;
+            sums[i] = floor(i, 0, ticks);
         }
         nanos += (long) count * ticks * Costs.TRACED_TICK;
     }
 
+    private long floor(int path, int from, int to) {
+        long sum = 0;
+        for (int tick = from; bounded && tick < to; tick++) {
+            sum += floors[path][tick];
+        }
+        return sum;
+    }
+
     /** The exact sum for one of the paths traced last. */
     long measure(int path) {
-        lookups += ticks;
-        measured++;
-        if (highest[path] <= NEAR_DM) {
-            nanos += (long) ticks * Costs.NEAR_TERM;
-            distances.between(rider.points, 0, points[path], 0, ticks, terms);
-            return Arrays.stream(terms).sum();
+        return measure(path, 0, ticks);
+    }
+
+    /**
+     * Raises the floor of one of the keys traced last, until it is above what is enough or {@link #exact}. Exact sums take
+     * the place of blocks' floors: the known ones, and then the newest, which will stay in the key longest.
+     */
+    long raise(int path, long traced, long enough, int slot, BlockSums known, int period) {
+        int row = traced > enough ? BlockSums.NO_ROW : known.rowOf(slot);
+        long floor = traced;
+        int left = 0;
+        for (int block = 0; block < ticks / period; block++) {
+            int sum = known.sum(row, block);
+            floor += sum == BlockSums.UNKNOWN ? 0 : sum - floor(path, block * period, (block + 1) * period);
+            left += sum == BlockSums.UNKNOWN ? 1 : 0;
+        }
+        unknown += left;
+        for (int block = ticks / period - 1; left > 0 && floor <= enough; block--) {
+            if (known.sum(row, block) == BlockSums.UNKNOWN) {
+                long sum = measure(path, block * period, (block + 1) * period);
+                floor += sum - floor(path, block * period, (block + 1) * period);
+                row = row == BlockSums.NO_ROW ? known.add(slot) : row;
+                known.set(row, block, sum);
+                measured++;
+                left--;
+            }
+        }
+        exact = left == 0;
+        return floor;
+    }
+
+    /** Whether the last floor raised is the sum itself. */
+    boolean exact() {
+        return exact;
+    }
+
+    private long measure(int path, int from, int to) {
+        lookups += to - from;
+        boolean near = bounded;
+        for (int tick = from; near && tick < to; tick++) {
+            near = floors[path][tick] <= NEAR_DM;
+        }
+        if (near) {
+            nanos += (long) (to - from) * Costs.NEAR_TERM;
+            distances.between(rider.points, from, points[path], from, to - from, terms);
+            return Arrays.stream(terms, 0, to - from).sum();
         }
         if (!centred) {
             field.centreOn(rider.points);
             centred = true;
         }
-        return field.sum(points[path], 0, ticks);
+        return field.sum(points[path], from, to);
     }
 
     /** Ends a search, and returns about how long its work here took. */
     long finish() {
         long taken = nanos + (centred ? (long) field.labelsRead() * Costs.LABEL : 0);
         nanos = 0;
-        traced = 0;
+        unknown = 0;
         measured = 0;
         centred = false;
         return taken;

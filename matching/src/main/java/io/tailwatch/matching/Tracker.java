@@ -116,12 +116,12 @@ final class Tracker {
      * Locks it for a {@link Convoy}, if this is the tick's first search for an ordinary rider in this region and nobody
      * else is making it. Then call {@link #leaveConvoy}.
      */
-    boolean joinConvoy(long generation) {
+    boolean joinConvoy() {
         if (!lock.tryLock()) {
             return false;
         }
         boolean local = rider.slot() != Engine.ABSENT && !rider.gone();
-        if (awaitsSearch() && local && forecast.generation == generation && forecast.ordinary()) {
+        if (awaitsSearch() && local && forecast.ordinary()) {
             enterTick();
             return true;
         }

@@ -2,9 +2,15 @@ package io.tailwatch.matching;
 
 /** What a watch's searches of the forest leave for the next. */
 final class Trail {
+    private static final int SMOOTHING = 4;
+
+    /** About how many times dearer a search from the roots is. */
+    private static final int ROOT_TO_RESUMED = 3;
+
     /** The index's generation and the forest's planting that the leads and keys belong to. */
     long generation = Forecast.UNKNOWN;
 
+    long epoch;
     long planting;
     int treesSeen;
 
@@ -15,14 +21,40 @@ final class Trail {
     boolean unguarded;
 
     final Leads leads = new Leads();
+    final BlockSums sums;
 
     /** The slots of the last answer, in rising order, and their keys. In another generation they may hold anything. */
     int[] best = {};
 
     long[] bestKeys = {};
 
-    /** About how much CPU time the last search took, and the last plan. */
+    /** About how much CPU time the last search for a result took. */
     int nanos;
 
-    int planNanos;
+    /** The same for the last search from the roots, which an epoch needs once, and a running mean for the others. */
+    private int rootNanos;
+
+    private int resumedNanos;
+
+    Trail(Horizon horizon) {
+        sums = new BlockSums(horizon.blocks());
+    }
+
+    void took(int searchNanos, boolean resumed) {
+        nanos = searchNanos;
+        if (resumed) {
+            resumedNanos += resumedNanos == 0 ? nanos : (nanos - resumedNanos) / SMOOTHING;
+        } else {
+            rootNanos = nanos;
+        }
+    }
+
+    /** Whether the search from the roots was planned or fell in a tick must not matter, or lateness would move regions. */
+    float nanosPerTick(int period) {
+        return (resumedNanos == 0 ? (float) rootNanos / ROOT_TO_RESUMED : resumedNanos) + (float) rootNanos / period;
+    }
+
+    long bytes() {
+        return leads.bytes() + sums.bytes();
+    }
 }

@@ -16,6 +16,9 @@ public final class Cadence {
 
     private static final int MAX_WAIT_TICKS = 2;
 
+    /** A map that starts in mid-epoch costs the servers that it fills about this many ticks' matching, all at once. */
+    private static final double MID_EPOCH_MOVE_TICKS = 7;
+
     private Cadence() {}
 
     /** Whether a region sends its profile when it has finished this tick. */
@@ -35,6 +38,10 @@ public final class Cadence {
 
     /** The strain above which it pays to start a map at this tick. */
     public static double toleratedStrain(Window window, long firstTick) {
-        return window.epochOf(firstTick) == firstTick ? Balancer.TOLERATED_STRAIN : Balancer.URGENT_STRAIN;
+        long epoch = window.epochOf(firstTick);
+        long ticksGained = epoch + window.period() - firstTick;
+        return epoch == firstTick
+                ? Balancer.TOLERATED_STRAIN
+                : Math.max(Balancer.URGENT_STRAIN, 1 + MID_EPOCH_MOVE_TICKS / ticksGained);
     }
 }

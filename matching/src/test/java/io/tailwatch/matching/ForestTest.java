@@ -73,6 +73,37 @@ class ForestTest {
         assertThat(watch.extraNanos()).isBetween(1, 100 * Costs.BOX * Tree.LEAF_SIZE);
     }
 
+    /** Else a late region would look dearer than it is, and lose paths that it then takes back. */
+    @Test
+    void aLonelyRiderMeasuresOneNewBlockAnEpochAndCostsTheSamePlannedOrNot() {
+        GraphBuilder road = new GraphBuilder();
+        road.addEdge(0, road.addNode(0, 0, 0), road.addNode(1, 0, 0.3), 360_000);
+        RoadIndex roads = RoadIndexes.build(road.build());
+        float[] costs = new float[2];
+        for (int planned = 0; planned < 2; planned++) {
+            TwoRegions regions = new TwoRegions(roads, 60);
+            Engine engine = regions.engine(0);
+            Watch watch = engine.watch(3, new long[] {0});
+            long before = 0;
+            for (int tick = 0; tick <= 20; tick++) {
+                PositionBatch.Builder batch = new PositionBatch.Builder(tick);
+                for (int vehicle = 0; vehicle <= 50; vehicle++) {
+                    batch.add(vehicle, 0, vehicle == 0 ? 0 : 300_000 + vehicle * 1000);
+                }
+                regions.advance(batch.build(), _ -> false);
+                assertThat(watch.search(engine.slotOf(0), Watch.NO_LIMIT).vehicles())
+                        .containsExactly(1, 2, 3);
+                before = tick == 19 ? engine.lookups() : before;
+                boolean hurried = planned == 0;
+                engine.plan(Workers.INLINE, () -> hurried);
+            }
+            // A block for each match and for the rider itself, and the matches' ends in each search.
+            assertThat(engine.lookups() - before).isEqualTo(4 * 10 + 3 * 10 * (1 + planned));
+            costs[planned] = engine.predictedCosts()[engine.slotOf(0)];
+        }
+        assertThat(costs[0] / costs[1]).isBetween(0.9f, 1.1f);
+    }
+
     @Test
     void aSplitRiderIsChargedForAndTheForestSleepsWhenItHasGone() {
         Traffic traffic = new Traffic(GRAPH, Scenario.STEADY, 6000, 2, 1);

@@ -113,6 +113,13 @@ class BalancerTest {
         assertThat(city.balancer.next(city.map, city.profiles(city.map), servers, Cadence.toleratedStrain(window, 30)))
                 .isPresent();
         city.heat(20_000, 200, 3);
+        assertThat(city.busiest()).isBetween(1.2, 1.9);
+        assertThat(city.balancer.next(city.map, city.profiles(city.map), servers, Cadence.toleratedStrain(window, 33)))
+                .isEmpty();
+        double inLongEpoch = Cadence.toleratedStrain(new Window(600), 33);
+        assertThat(city.balancer.next(city.map, city.profiles(city.map), servers, inLongEpoch))
+                .isPresent();
+        city.heat(20_000, 200, 5);
         assertThat(city.balancer.next(city.map, city.profiles(city.map), servers, Cadence.toleratedStrain(window, 33)))
                 .isPresent();
     }
