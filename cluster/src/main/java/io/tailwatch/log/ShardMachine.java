@@ -48,7 +48,7 @@ final class ShardMachine implements Machine {
     private final PositionTable table;
     private final Function<Priority, PathServer> newPathServer;
 
-    /** One for each priority, so that live reads never wait for others, nor lose what they remember to them. */
+    /** Live reads have their own, so that they never wait for others, nor lose what they remember to them. */
     private final Map<Priority, Serving> serving = new ConcurrentSkipListMap<>();
 
     private final Retention retention;
@@ -79,9 +79,10 @@ final class ShardMachine implements Machine {
         return table;
     }
 
+    /** The regions of one backfill may differ in priority, and share their keys all the same. */
     PathServer paths(Priority priority) {
         return serving.compute(
-                        priority,
+                        priority == Priority.LIVE ? Priority.LIVE : Priority.CATCHING_UP,
                         (_, last) ->
                                 new Serving(last == null ? newPathServer.apply(priority) : last.paths, seals.get()))
                 .paths;

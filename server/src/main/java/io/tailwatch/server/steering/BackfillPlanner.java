@@ -41,12 +41,17 @@ final class BackfillPlanner {
 
     void recovered(long nowNanos) {
         quietSinceNanos = nowNanos;
+        missing.lostResults();
     }
 
     Optional<Command.SetBackfill> next(Layout layout, long nowNanos) {
         Backfill running = layout.backfill();
-        if (running != null && isOver(running, layout)) {
-            missing.clear();
+        if (running != null && cannotEnd(running, layout)) {
+            missing.lostResults();
+            return Optional.of(new Command.SetBackfill(null));
+        }
+        if (running != null && hasEnded(running)) {
+            missing.computed(running.fromTick());
             return Optional.of(new Command.SetBackfill(null));
         }
         long passed = clock.passedTick(layout);
@@ -70,12 +75,13 @@ final class BackfillPlanner {
         return clock.newestTick(layout) - Schedule.RECOMPUTABLE_TICKS;
     }
 
-    private boolean isOver(Backfill order, Layout layout) {
-        int[] servers = order.map().servers();
+    private boolean cannotEnd(Backfill order, Layout layout) {
         return order.toTick() < oldestWorthDoing(layout)
-                || !Arrays.stream(servers).allMatch(liveness::isUp)
-                || Arrays.stream(servers)
-                        .allMatch(server ->
-                                Progress.of(liveness, server).backfilled().hasPassed(order.id(), order.toTick()));
+                || !Arrays.stream(order.map().servers()).allMatch(liveness::isUp);
+    }
+
+    private boolean hasEnded(Backfill order) {
+        return Arrays.stream(order.map().servers())
+                .allMatch(server -> Progress.of(liveness, server).backfilled().hasPassed(order.id(), order.toTick()));
     }
 }

@@ -40,6 +40,9 @@ final class MissingTicks {
     /** The last choice's first tick, if it passed over older ones. Those have the next turn. */
     private long passedOverBefore = NONE;
 
+    /** The first tick of the last backfill that ran to its end, while no region has been lost since. */
+    private long computedFrom = NONE;
+
     MissingTicks(boolean hasDeadlines, long nowNanos) {
         this.hasDeadlines = hasDeadlines;
         chosenNanos = nowNanos - SETTLING_NANOS;
@@ -53,8 +56,14 @@ final class MissingTicks {
         requests.add(new Request(tick, nowNanos));
     }
 
-    void clear() {
+    void computed(long fromTick) {
         requests.clear();
+        computedFrom = fromTick;
+    }
+
+    void lostResults() {
+        requests.clear();
+        computedFrom = NONE;
     }
 
     /** What to compute in place of the running backfill, if anything. It may go as far as the last tick given. */
@@ -71,17 +80,13 @@ final class MissingTicks {
         long from = hasDeadlines && !oldestsTurn
                 ? waiting.tailMap(mostWanted(waiting) - SPREAD_TICKS).firstKey()
                 : oldest;
-        // Starting again from an older tick would lose the place of those who are waiting for this one.
-        if (running != null
-                && (running.from <= from
-                        || (hasDeadlines
-                                && !settling
-                                && !waiting.subMap(running.from, true, running.to, true)
-                                        .isEmpty()))) {
+        // Starting again would lose the work done. Requests that have stopped may only be slow, on a busy server.
+        if (running != null && (running.from <= from || (hasDeadlines && !settling))) {
             return Optional.empty();
         }
-        // Streams read in order, so the ticks after a missing one are wanted next.
-        long to = oldestsTurn ? passedOverBefore - 1 : Math.max(from, lastTick);
+        // Streams read in order, so the ticks after a missing one are wanted next, as far as those just computed.
+        long to =
+                oldestsTurn ? passedOverBefore - 1 : from < computedFrom ? computedFrom - 1 : Math.max(from, lastTick);
         passedOverBefore = from > oldest ? from : NONE;
         chosenNanos = nowNanos;
         return Optional.of(new Span(from, to));

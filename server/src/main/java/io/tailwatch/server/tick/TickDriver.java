@@ -110,7 +110,8 @@ public final class TickDriver implements AutoCloseable {
                 && order != null
                 && order.map().includes(parts.peers().self())) {
             BackfillCourse range = new BackfillCourse(order, parts.window());
-            backfill = new Catching(range, new Run(order.id(), range, Priority.CATCHING_UP, parts, loop, barrier));
+            Priority priority = meter.hasAmpleRoom() ? Priority.RECOVERING : Priority.CATCHING_UP;
+            backfill = new Catching(range, new Run(order.id(), range, priority, parts, loop, barrier));
         }
         if (backfill != null) {
             backfill.run.step();

@@ -67,6 +67,16 @@ final class TickMeter {
         }
     }
 
+    /**
+     * Whether matching takes under an eighth of the cores' time. Two nice levels below a backfill it still gets 39% of
+     * them, and so needs a third of a tick at most.
+     */
+    boolean hasAmpleRoom() {
+        double coreMillis =
+                parts.timing().tickMillis() * (double) parts.platform().width(Priority.MATCHING);
+        return nanosPerTick() / NANOS_PER_MILLI < coreMillis / 8;
+    }
+
     synchronized List<TickStats> recent() {
         return List.copyOf(recent);
     }

@@ -36,7 +36,11 @@ class MissingTicksTest {
         now += MissingTicks.SETTLING_NANOS;
         streamsWaitFor(1, 950, 994);
         streamsWaitFor(10, 1021, 1023);
-        assertThat(choose(outage)).contains(new Span(950, outage.from() - 1));
+        assertThat(choose(outage)).isEmpty();
+        missing.computed(outage.from());
+        streamsWaitFor(1, 950, 994);
+        streamsWaitFor(10, 1021, 1023);
+        assertThat(choose(null)).contains(new Span(950, outage.from() - 1));
     }
 
     @Test
@@ -47,7 +51,7 @@ class MissingTicksTest {
         Span outage = choose(null).orElseThrow();
         assertThat(outage.from()).isEqualTo(1000 - MissingTicks.SPREAD_TICKS);
 
-        missing.clear();
+        missing.computed(outage.from());
         streamsWaitFor(10, 1021, 1023);
         assertThat(missing.choose(null, LAST, now)).isEmpty();
         streamsWaitFor(1, 950, 994);
@@ -55,7 +59,7 @@ class MissingTicksTest {
     }
 
     @Test
-    void aBackfillThatStreamsWaitForIsNotStartedAgain() {
+    void aBackfillIsNotStartedAgainNorAreItsTicksComputedTwice() {
         streamsWaitFor(1, 980, 1015);
         Span running = choose(null).orElseThrow();
         assertThat(running).isEqualTo(new Span(980, LAST));
@@ -67,7 +71,14 @@ class MissingTicksTest {
 
         now += MissingTicks.REQUEST_NANOS + 1;
         streamsWaitFor(3, 975, 979);
-        assertThat(choose(running)).contains(new Span(975, LAST));
+        assertThat(choose(running)).isEmpty();
+
+        missing.computed(running.from());
+        streamsWaitFor(3, 975, 979);
+        assertThat(choose(null)).contains(new Span(975, 979));
+        missing.lostResults();
+        streamsWaitFor(3, 975, 979);
+        assertThat(choose(null)).contains(new Span(975, LAST));
     }
 
     @Test

@@ -14,6 +14,7 @@ import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Priority;
 import io.tailwatch.server.results.Gathering;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -165,6 +166,27 @@ class TickDriverTest {
         assertThat(IntStream.range(0, QUERIES).mapToObj(skipped::prospect)).containsOnly(Gathering.Prospect.RECOMPUTE);
     }
 
+    @ParameterizedTest
+    @ValueSource(doubles = {0.1, 0.2})
+    void aBackfillStarvesWithCatchingUpOnlyIfMatchingNeedsTheCores(double matchingShare) {
+        Live live = new Live(4, 1);
+        live.cores.platforms.forEach(platform -> platform.matchingShare = matchingShare);
+        long lost = live.tick - 2;
+        live.cores.network.down.add(2);
+        for (int i = 0; i < 5; i++) {
+            live.certainBy(500);
+        }
+
+        live.cores.platforms.forEach(platform -> platform.jobTimes.put(Priority.CATCHING_UP, Duration.ofSeconds(2)));
+        var _ = live.cores
+                .gateway
+                .control()
+                .submit(new Command.SetBackfill(new Backfill(7, lost - 1, lost, live.map())));
+        assertThat(live.certainBy(50)).isEqualTo(QUERIES);
+        assertThat(live.certainBy(50)).isEqualTo(QUERIES);
+        assertThat(live.certainNow(lost) == QUERIES).isEqualTo(matchingShare < 0.125);
+    }
+
     @Test
     void aBackfillRestoresLostResultsAndHoldsUpNoLiveTickHoweverSlowItIs() {
         Live live = new Live(4, 1);
@@ -173,7 +195,9 @@ class TickDriverTest {
         assertThat(live.certainBy(500)).isEqualTo(QUERIES);
         assertThat(live.certainNow(lost)).isLessThan(QUERIES);
 
-        live.cores.platforms.forEach(platform -> platform.jobTimes.put(Priority.CATCHING_UP, Duration.ofSeconds(2)));
+        for (Priority priority : List.of(Priority.RECOVERING, Priority.CATCHING_UP)) {
+            live.cores.platforms.forEach(platform -> platform.jobTimes.put(priority, Duration.ofSeconds(2)));
+        }
         var _ = live.cores
                 .gateway
                 .control()
