@@ -72,6 +72,36 @@ We found no exact way to spare those. Ownership follows the key, which bounds fi
 hold a path whose newest points have leapt next to the rider, or a new trip, and only that region can know. For a rider 200 km out that is
 the whole city. A promise that a region "has nothing for the next few ticks" assumes a speed limit.
 
+## The end of an epoch
+
+On five 4-core machines, everyday traffic took 12 core-seconds after an epoch's last tick and 3 after the others. The next tick or two were
+often incomplete, and 200,000 to 340,000 paths changed region every five ticks, where the traffic itself moves about 35,000 an epoch.
+
+**Lateness fed on itself.** Stepped in one process, where no plan is cut short, the same balancer was calm. A costly rider whose plan was cut off
+searched from the roots in a live tick, and the cost model took that for its cost in every tick. So a late region looked dear, lost
+paths in mid-epoch, and made the next one late. A search from the roots is now charged once an epoch wherever it falls. A map in
+mid-epoch cost nearly as much as an epoch's end, so it must now gain seven ticks' work, which at W = 60 takes a strain of 2 and not 1.15. Riders that
+missed a plan or a tick were also searched one by one, which kept a late region late. They now go in convoys like the others. This cause is inferred from per-tick
+counts; the figures below do not test it.
+
+**Keys were measured afresh**, though four of their five blocks had not changed. With 1.4M vehicles, 35,000 queries and roads of 300 km, in one
+region, over five plans on a loaded host:
+
+| | Distances a tick | Planning costly riders, CPU s an epoch | Kept, MB |
+| --- | ---: | ---: | ---: |
+| Whole keys | 17.8M | 4.8 | |
+| Keep each block's exact sum, and stop once a path is out | 8.4M | 3.8 | 100 |
+| Nor read or bound the points of known blocks | 8.4M | 2.9 | 100 |
+
+I expected the first step to do most of it. Measuring fell by four fifths, but bounding each tick of the known blocks took a part back. What
+remains is mostly the descent from the roots, which a new tree forces.
+
+**Waking the forest was quadratic.** The tree's links were copied whole for each node beyond the last tree's size. The search that woke 1.5M paths
+in a cold process took 7 to 9 s, and now takes 1.8.
+
+The spike is smaller and has not gone. Ordinary riders' plans, each path's new block and the shards' keys cost what they did. Nine tenths of the last two
+could be summed in earlier ticks, for about 100 bytes a path, which we did not try. Nor did we try refitting the tree instead of planting it.
+
 ## What is left
 
 - **An even split with few other leaping paths.** Every vehicle along the way between the two places then scores within the landmarks' error, and tens of

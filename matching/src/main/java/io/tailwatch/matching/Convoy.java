@@ -33,7 +33,7 @@ final class Convoy {
         return search;
     }
 
-    /** Answers those that it can for the riders they had in the last tick, and keeps the answers for {@link #take}. */
+    /** Answers those that it can for the riders they had last, and keeps the answers for {@link #take}. */
     void searchAhead(Tracker[] trackers) {
         int count = 0;
         for (Tracker tracker : trackers) {

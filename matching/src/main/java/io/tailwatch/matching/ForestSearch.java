@@ -29,6 +29,7 @@ final class ForestSearch {
     private final Tracer ends;
     private final Ranking ranking;
     private final Prefetch prefetch = new Prefetch();
+    private final BlockSums noSums = new BlockSums(1);
     private final Leads leads = new Leads();
     private final LongHeapPriorityQueue queue = new LongHeapPriorityQueue();
     private final Int2LongOpenHashMap rankedKeys = new Int2LongOpenHashMap();
@@ -56,8 +57,8 @@ final class ForestSearch {
         this.rider = rider;
         sketches = index.sketches();
         ranking = new Ranking(paths);
-        keys = new Tracer(roads, paths, distances, rider.key, BATCH);
-        ends = new Tracer(roads, paths, distances, rider.ends, BATCH);
+        keys = new Tracer(roads, paths, distances, rider.key, index.horizon().period(), BATCH);
+        ends = new Tracer(roads, paths, distances, rider.ends, index.horizon().endTicks(), BATCH);
     }
 
     Matches run(Forecast forecast, Trail trail, long limit) {
@@ -240,7 +241,7 @@ final class ForestSearch {
 
     /** Ranks the enlisted paths. Each step is dearer than the one before, and is taken only for those still in. */
     private void score(Forecast forecast, Trail trail) {
-        ends.trace(slots, pathCount, endFloors, false);
+        ends.trace(slots, pathCount, noSums, endFloors, false);
         int count = 0;
         for (int i = 0; i < pathCount; i++) {
             if (kinds[i] == Leads.EXACT) {
@@ -250,17 +251,11 @@ final class ForestSearch {
                 tracedSlots[count++] = slots[i];
             }
         }
-        keys.trace(tracedSlots, count, tracedFloors, true);
+        keys.trace(tracedSlots, count, trail.sums, tracedFloors, true);
         for (int n = 0; n < count; n++) {
             int i = traced[n];
             long enough = ranking.bar() - endFloors[i];
-            long floor = keys.raise(
-                    n,
-                    tracedFloors[n],
-                    enough,
-                    slots[i],
-                    trail.sums,
-                    index.horizon().period());
+            long floor = keys.raise(n, tracedFloors[n], enough, slots[i], trail.sums);
             keyFloors[i] = Math.max(keyFloors[i], floor);
             if (pathLeads[i] != NO_LEAD) {
                 leads.set(pathLeads[i], keyFloors[i], keys.exact() ? Leads.EXACT : Leads.BOUNDED);

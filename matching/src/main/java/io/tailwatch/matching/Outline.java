@@ -131,9 +131,9 @@ final class Outline {
             return first + place - (first + place < horizon.window() ? 0 : horizon.window());
         }
 
-        /** Sets a floor for each of a path's terms. */
-        void floors(long[] path, int[] floors) {
-            landmarks.gaps(path, points.length, scale.cap(), lanes(), floors);
+        /** Sets a floor for each of a path's terms in that range. */
+        void floors(long[] path, int from, int to, int[] floors) {
+            landmarks.gaps(path, from, to, scale.cap(), lanes(), floors);
         }
 
         private void draw(int block, int from, int count) {

@@ -21,6 +21,11 @@ final class Tracer {
     private final Outline.Part rider;
     private final Prefetch prefetch = new Prefetch();
     private final int ticks;
+
+    /** The ticks in a block. The ends are taken as one. */
+    private final int period;
+
+    private final int[] rows;
     private final long[][] points;
     private final int[][] floors;
     private final long[] terms;
@@ -34,7 +39,7 @@ final class Tracer {
     private long nanos;
     private long lookups;
 
-    Tracer(RoadIndex roads, PathStore paths, Distances distances, Outline.Part rider, int mostPaths) {
+    Tracer(RoadIndex roads, PathStore paths, Distances distances, Outline.Part rider, int period, int mostPaths) {
         this.paths = paths;
         this.distances = distances;
         this.rider = rider;
@@ -43,31 +48,55 @@ final class Tracer {
         field = roads.newField(ticks);
         points = new long[mostPaths][ticks];
         floors = new int[mostPaths][ticks];
+        this.period = period;
+        rows = new int[mostPaths];
         terms = new long[ticks];
     }
 
-    /** Reads these paths' points, and sets a floor for each one's sum; 0 if that is optional and does not pay. */
-    void trace(int[] slots, int count, long[] sums, boolean optional) {
+    /**
+     * Sets a floor for each path's sum, and reads the points of the blocks that are not known. Their floors are 0 if lanes
+     * are optional and do not pay.
+     */
+    void trace(int[] slots, int count, BlockSums known, long[] sums, boolean optional) {
         bounded = !optional || !centred || unknown < TRIAL || 3 * measured < 2 * unknown;
-        for (int at = 0; at < ticks; at += 2 * Prefetch.LONGS_PER_LINE) {
+        int first = ticks;
+        for (int i = 0; i < count; i++) {
+            rows[i] = known.rowOf(slots[i]);
+            for (int at = 0; at < first; at += period) {
+                first = known.sum(rows[i], at / period) == BlockSums.UNKNOWN ? at : first;
+            }
+        }
+        for (int at = first; at < ticks; at += 2 * Prefetch.LONGS_PER_LINE) {
             prefetch.keep(paths.touch(
                     slots, count, rider.index(at), rider.index(Math.min(at + Prefetch.LONGS_PER_LINE + 1, ticks - 1))));
         }
         long words = 0;
-        for (int i = 0; i < count && ticks > 0; i++) {
-            paths.copy(slots[i], rider.index(0), ticks, points[i], 0);
-            for (int at = ticks - 1; bounded && at >= 0; at -= 3) {
-                words += landmarks.touch(points[i][at]);
+        for (int i = 0; i < count && first < ticks; i++) {
+            paths.copy(slots[i], rider.index(first), ticks - first, points[i], first);
+            for (int from = first; bounded && from < ticks; from += period) {
+                boolean wanted = known.sum(rows[i], from / period) == BlockSums.UNKNOWN;
+                for (int at = from + period - 1; wanted && at >= from; at -= 3) {
+                    words += landmarks.touch(points[i][at]);
+                }
             }
         }
         prefetch.keep(words);
         for (int i = 0; i < count; i++) {
-            if (bounded) {
-                rider.floors(points[i], floors[i]);
+            sums[i] = 0;
+            for (int from = 0; from < ticks; from += period) {
+                int sum = known.sum(rows[i], from / period);
+                sums[i] += sum == BlockSums.UNKNOWN ? bound(i, from, from + period) : sum;
             }
-            sums[i] = floor(i, 0, ticks);
         }
-        nanos += (long) count * ticks * Costs.TRACED_TICK;
+    }
+
+    private long bound(int path, int from, int to) {
+        if (bounded) {
+            rider.floors(points[path], from, to, floors[path]);
+        }
+        unknown++;
+        nanos += (long) period * Costs.TRACED_TICK;
+        return floor(path, from, to);
     }
 
     private long floor(int path, int from, int to) {
@@ -84,19 +113,16 @@ final class Tracer {
     }
 
     /**
-     * Raises the floor of one of the keys traced last, until it is above what is enough or {@link #exact}. Exact sums take
-     * the place of blocks' floors: the known ones, and then the newest, which will stay in the key longest.
+     * Raises the floor of one of the keys traced last, until it is above what is enough or {@link #exact}. The newest
+     * blocks are measured first, as they will stay in the key longest.
      */
-    long raise(int path, long traced, long enough, int slot, BlockSums known, int period) {
-        int row = traced > enough ? BlockSums.NO_ROW : known.rowOf(slot);
+    long raise(int path, long traced, long enough, int slot, BlockSums known) {
+        int row = rows[path];
         long floor = traced;
         int left = 0;
         for (int block = 0; block < ticks / period; block++) {
-            int sum = known.sum(row, block);
-            floor += sum == BlockSums.UNKNOWN ? 0 : sum - floor(path, block * period, (block + 1) * period);
-            left += sum == BlockSums.UNKNOWN ? 1 : 0;
+            left += known.sum(row, block) == BlockSums.UNKNOWN ? 1 : 0;
         }
-        unknown += left;
         for (int block = ticks / period - 1; left > 0 && floor <= enough; block--) {
             if (known.sum(row, block) == BlockSums.UNKNOWN) {
                 long sum = measure(path, block * period, (block + 1) * period);

@@ -133,9 +133,9 @@ final class Tracker {
         lock.unlock();
     }
 
-    /** Whether it was searched in the tick before, and not yet in this one. */
+    /** Also after ticks that had no time for it, or a region that is late would search the slow way and stay late. */
     boolean awaitsSearch() {
-        return searchedTick == paths.tick() - 1;
+        return searchedTick < paths.tick();
     }
 
     /** Starts loading its state; see {@link Prefetch}. Safe while another thread searches. */

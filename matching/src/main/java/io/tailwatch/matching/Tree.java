@@ -69,7 +69,10 @@ final class Tree {
             }
             int first = size();
             link(node, first, children);
-            links.size(2 * (first + children));
+            // Setting its size would grow it by no more than that, and copy it for every node.
+            while (links.size() < 2 * (first + children)) {
+                links.add(0);
+            }
             for (int child = 0; child < children; child++) {
                 divide(first + child, child == 0 ? from : limits[child - 1], limits[child]);
             }

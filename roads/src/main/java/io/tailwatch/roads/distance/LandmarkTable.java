@@ -111,8 +111,8 @@ final class LandmarkTable implements Landmarks {
     }
 
     @Override
-    public void gaps(long[] points, int count, int cap, int[] summaries, int[] floors) {
-        for (int i = 0; i < count; i++) {
+    public void gaps(long[] points, int from, int to, int cap, int[] summaries, int[] floors) {
+        for (int i = from; i < to; i++) {
             floors[i] = 0;
             for (int lane = 0; lane < LANES; lane++) {
                 int gap = Math.min(lane(points[i], lane), cap) - summaries[i * SUMMARY + lane];

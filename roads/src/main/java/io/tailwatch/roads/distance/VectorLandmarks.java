@@ -72,8 +72,8 @@ final class VectorLandmarks implements Landmarks {
     }
 
     @Override
-    public void gaps(long[] points, int count, int cap, int[] summaries, int[] floors) {
-        for (int i = 0; i < count; i++) {
+    public void gaps(long[] points, int from, int to, int cap, int[] summaries, int[] floors) {
+        for (int i = from; i < to; i++) {
             floors[i] = gap(points[i], cap, summaries, i * SUMMARY);
         }
     }

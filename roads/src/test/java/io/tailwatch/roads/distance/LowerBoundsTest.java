@@ -52,7 +52,7 @@ class LowerBoundsTest {
             int[] summaries = new int[2 * Landmarks.SUMMARY];
             index.landmarks().summarise(points, 1, 2, 3, cap, summaries);
             int[] floors = new int[1];
-            index.landmarks().gaps(points, 1, cap, summaries, floors);
+            index.landmarks().gaps(points, 0, 1, cap, summaries, floors);
             long widest = 0;
             for (int lane = 0; lane < Landmarks.LANES; lane++) {
                 int at = 2 + lane;
