@@ -2,14 +2,14 @@
 
 A replay of 150 small ticks took 12 s on 4 cores, and over a minute with seven servers on 2. A profile was flat: no method of ours
 mattered. The time went on each JVM loading, interpreting and compiling the same 8,000 classes, and on a close's round trips for every
-tick. Current figures are in `docs/interfaces.md`.
+tick. The figures that followed are in [interfaces.md](interfaces.md#on-one-small-machine).
 
 All runs here were on 4 cores of a shared host whose speed varied by up to half within minutes, so only neighbouring runs compare.
 
 ## Before and after
 
 `eaed781` and `55bd0e6` (without its compiler thresholds, see below) in turn, in seconds. The newer one also has that day's changes to the log
-and the engine. The jobs are those of `docs/interfaces.md`, and old and new replays wrote the same results.
+and the engine. The jobs are those listed there, and old and new replays wrote the same results.
 
 | Job | Old | New |
 | --- | --- | --- |
