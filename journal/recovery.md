@@ -1,99 +1,66 @@
-# Recovery within a tick
+# Recovery
 
-The target is at most two stale ticks when one of five servers is lost under the full city, and none when it returns. The first
-runs gave two or three for a kill, three more for the restart, and about ten for a cold start.
+What the rewritten driver, store and write path left slow after a fault. Local figures are single runs on a machine with 4 to 10 runnable
+threads to a core, so only their CPU times mean much.
 
-All figures are from 2,000,000 vehicles and 50,000 queries on five virtual machines of 4 cores. Each row below is one or two
-runs, and other work on the engine went in between them, so they show direction and are no controlled comparison. The 30 trials
-of the finished code are in [docs/failover.md](../docs/failover.md).
+## Taking over a shard
 
-## Seeing it
+On 40 machines of 2 cores with 13 shards, killing or pausing a shard's leader just before a close made one tick incomplete, twice in two
+trials. The release before had lost none. Two changes had met: followers no longer kept keys, and with fewer shards than servers, two servers in
+three led nothing. So a new leader keyed 154,000 paths from nothing, in code that it had never run.
 
-Per-tick totals could not say who was waiting for whom. `Run` now logs each step of a tick at debug level, and lining up the five
-logs explained every stale tick below.
+With one shard of 150,000 vehicles on three servers, the 1.5 s after a kill cost the new leader this much CPU:
 
-## What was changed
-
-| Problem, and how it showed | Change | Before | After |
+| | Serving paths | Compiling | All |
 | --- | --- | --- | --- |
-| New shard leaders worked out every key from nothing | Followers keep keys too | Recovery load 1.9 s | 0.2 to 1.0 s |
-| All three replicas did that on the epoch's last tick, the busiest one | A follower takes another tick of the epoch, by shard | Three times the work on that tick | Not timed apart |
-| A loss on an epoch's last tick took regions back to the old epoch, then forward again | A map's first tick is searched under the next tick's epoch | Three handoffs | One |
-| A cold JVM met 2,000,000 new paths, and the first recovery of a process took 1.3 s against 0.7 s for the second | `WarmUp` matches up to 20,000 made-up vehicles, and loses a region, before the server joins | 12 stale ticks at the start | 2 to 4 |
-| A restarted server was handed its shards while its rehearsal filled its cores. An epoch's read then took over 0.9 s | It leads only once it has a region | 1 stale tick, 24,000 positions refused | None stale |
-| Clients came back to a server that had its log but had not applied it | It is not ready until it has | 4,000 refused in one of three restarts | None in ten |
+| A plain follower | 206 ms | 470 ms | 950 ms |
+| One that stands by | 114 ms | 470 ms | 960 ms |
 
-Searching tick t under the next epoch is exact because that epoch's key ticks are in t's window, which is all that `Cover` needs.
-Regions agree on the epoch because it depends only on the tick and the committed plan. `RegionTest` checks it against the oracle.
+Both include a third of the shard's windows, where 40 servers would need a fortieth. Numbering and the leader's first entries were under
+5%, and no forest was rebuilt.
 
-## A full disk
-
-One server's disk was filled to within 300 MB for 65 s.
-
-| Design | Positions refused |
+| Option | Verdict |
 | --- | --- |
-| Its shards refuse positions, and its replicas move away while it is short | 19,006,169 |
-| One short disk refuses nothing if three other servers have room, and replicas stay away for ten minutes | 0 |
+| A longer warm-up | It ends when traffic comes, its paths are unlike real ones, and the keys would still be missing. |
+| Every follower keeps keys | 56 ns a position, always. Small clusters do not need it: every server there leads, so its code is hot. |
+| The leader sends its keys | Cheapest to run, but a new message, and the code stays cold. Not built. |
+| Followers serve a small made-up region, if servers outnumber shards | Chosen. It is the real code on real paths, and keeps exactly what a reader needs. |
 
-The first design flapped. Leaving freed the disk, so the replicas came back and filled it, five times in a minute. Treating the
-server as retiring was rejected unbuilt: that would leave a cluster of three with two copies.
+We had guessed that it would spare the compiler too. It did not: taking over also runs Raft's leader, the proposer and, here, steering for the first time.
 
-## Wrong guesses, and what was left alone
+When the control leader is lost as well, the recovery map came 390 and 470 ms after the election, for about 40 ms of CPU. That is two
+commits and a first run of the balancer, one after another. It was not looked into further.
 
-- **Reading windows looked like the bottleneck.** Once keys were ready, reading all of a lost region took 0.1 to 0.45 s, including
-  the wait for elections. Nothing in `WindowCodec` was changed.
-- **Not searching again the queries that have results** would save a warm search, about 50 ms. The 0.25 to 0.6 s of a recovery's
-  search is the inherited queries and their probes, which are cold whichever tick they first meet.
-- **Skipping a tick that is already late** saves as little, for the same reason, and a subscriber that moves needs that tick.
-- **A standby copy of each region** was not built. It doubles the memory and the loading of every tick, to save one stale tick.
-- **The rest of the cold start is the compiler.** In a profile of one server's first 12 s, it had 4.2 of 8.8 s of samples. The
-  warm-up does not exercise HTTP, TLS or Raft.
+## Backfills that streams wait for
 
-## After the trials
+Several fault runs on a busy machine did not recover within 60 s. Backfills of 5,000 vehicles made 0.8 to 1.6 ticks a second, and streams go
+in order, so their live results waited too. There were three causes.
 
-Eviction was then changed to need a second witness, so six more trials were run, two of each kind. Both pauses made one tick stale,
-and the others none. One pause had 15,317 positions refused and one cut 14,947. No return made a tick stale.
+- **Priority.** Nice levels rank a thread against every process, and a backfill's tick is a chain of six or seven short jobs, each of which waits for its
+  share. Going from 14 to 8 was not enough. It now runs at 2, with 3.8 times the weight, if live matching takes under an eighth of the cores.
+  Matching then keeps 39% of them, three times its need. Otherwise the backfill stays at 8.
+- **Restarts.** A backfill was replaced when nobody seemed to wait for it. But requests last 600 ms and come from threads that starve too, so
+  one was thrown away 6 s in. Now none is replaced after 2 s.
+- **Long orders.** A stream that went further back got an order up to the present: 70 ticks for a gap of 15. It now ends where the last one began.
 
-## Thirty trials before drafts
+The first rule that we built raised the priority for ticks that the live run had never searched, unless it was overloaded. It was dropped
+unmeasured: on a busy machine the live run looks overloaded, and gives up ticks that it has begun. CPU time tells a busy machine from too much work.
 
-The city on five machines of 4 cores, at `26a4582`, in steady traffic. At most one tick was stale in each, and none when the server returned.
-*When* is the place in its epoch of the last tick to have closed, and the time since. The 64 results that were compared with brute force were right.
+Afterwards, the plan that had failed was well again in 3 s, and 11 faults on five servers each in under 7 s, where killing all had taken 63. But the
+machine was a third as busy by then, so neither run shows how much is owed to the change. With 12 busy loops on its 4 cores, a cluster of three still
+never became well: threads at nice 0 stood still for a second, positions were refused, and a backfill made one tick a second.
 
-| Fault | Server | When | Away, s | Stale ticks | Stale results | Positions refused | Slowest result, ms |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| `kill -9` | 1, control leader | 0 + 647 ms | 30 | 0 | 0 | 0 | 473 |
-| `kill -9` | 4 | 0 + 247 ms | 30 | 0 | 0 | 0 | 134 |
-| `kill -9` | 2 | 1 + 848 ms | 3 | 0 | 0 | 0 | 494 |
-| `kill -9` | 3 | 2 + 553 ms | 1 | 0 | 0 | 0 | 153 |
-| `kill -9` | 0, control leader | 4 + 947 ms | 8 | 0 | 0 | 0 | 528 |
-| `kill -9` | 1 | 4 + 48 ms | 4 | 0 | 0 | 0 | 848 |
-| `kill -9` | 0, control leader | 6 + 345 ms | 5 | 0 | 0 | 0 | 158 |
-| `kill -9` | 0, control leader | 7 + 447 ms | 8 | 0 | 0 | 0 | 117 |
-| `kill -9` | 0 | 7 + 747 ms | 5 | 0 | 0 | 0 | 153 |
-| `kill -9` | 1, control leader | 9 + 148 ms | 2 | 0 | 0 | 0 | 133 |
-| SIGSTOP | 2 | 1 + 549 ms | 1 | 0 | 0 | 10,000 | 778 |
-| SIGSTOP | 0, control leader | 1 + 48 ms | 8 | 1 | 5,256 | 0 | 971 |
-| SIGSTOP | 1, control leader | 2 + 747 ms | 5 | 0 | 0 | 0 | 852 |
-| SIGSTOP | 4 | 4 + 447 ms | 4 | 1 | 20,234 | 43,778 | 942 |
-| SIGSTOP | 0, control leader | 5 + 249 ms | 30 | 0 | 0 | 0 | 299 |
-| SIGSTOP | 1, control leader | 6 + 345 ms | 3 | 0 | 0 | 0 | 426 |
-| SIGSTOP | 3 | 7 + 147 ms | 8 | 0 | 0 | 0 | 206 |
-| SIGSTOP | 1, control leader | 7 + 845 ms | 2 | 0 | 0 | 0 | 774 |
-| SIGSTOP | 0, control leader | 8 + 946 ms | 30 | 1 | 26,522 | 0 | 1073 |
-| SIGSTOP | 0, control leader | 9 + 644 ms | 5 | 0 | 0 | 0 | 475 |
-| Cut off | 1, control leader | 0 + 460 ms | 3 | 0 | 0 | 0 | 512 |
-| Cut off | 4 | 1 + 164 ms | 5 | 0 | 0 | 0 | 500 |
-| Cut off | 0, control leader | 1 + 868 ms | 2 | 0 | 0 | 0 | 602 |
-| Cut off | 3 | 2 + 559 ms | 5 | 0 | 0 | 0 | 403 |
-| Cut off | 2 | 3 + 763 ms | 8 | 0 | 0 | 0 | 700 |
-| Cut off | 1 | 5 + 65 ms | 30 | 0 | 0 | 0 | 130 |
-| Cut off | 1, control leader | 6 + 259 ms | 8 | 0 | 0 | 0 | 455 |
-| Cut off | 1, control leader | 7 + 362 ms | 30 | 0 | 0 | 0 | 420 |
-| Cut off | 1, control leader | 7 + 966 ms | 4 | 1 | 6,079 | 0 | 918 |
-| Cut off | 0 | 8 + 667 ms | 1 | 1 | 9 | 0 | 913 |
+## Restarting every server
 
-## A quick restart
+The goal of 10 s is missed, and nothing was changed for it. Three servers with 600,000 vehicles and 75 ticks of log, on the busy machine:
 
-Once servers started in under 1.5 s on a small graph, a rolling restart cost 9 stale ticks instead of 3. Each server came back within the
-patience that is meant for overload, and kept its region with nothing loaded or compiled. Overload never closes a port, so a server
-that refuses connections now counts as lost at once, however recent the last loss. Three rolling restarts since then cost at most one stale tick each.
+| Seconds after the start | What ended |
+| --- | --- |
+| 9 | Starting the JVM, checking the index, touching the heap |
+| 16 | Opening the logs, and elections |
+| 19 | Replay, keys, and the first read of whole windows |
+| 26 | Loading them, and stepping through 11 ticks that were too late to search. The backfill is ordered. |
+| 31 | The backfill's own read, load and first search. Its other 25 ticks took about 0.4 s each. |
+
+Of one server's CPU in the first 16 s, a third was the compiler's and a sixth replay. No stage is most of it. Two steps would be large, and neither is
+small to build: columns that outlive the process, and one run that does the outage's ticks and then goes on as the live one.
