@@ -49,3 +49,8 @@ It now goes through the log, shared among callers.
 
 With ids reused several times a second, the fault test's first run against the first release found an undone change and 24 streams that
 skipped to another rider's results.
+
+A later fault run, with a pause of 90 s, revived a deleted query although its client had hung up. Four such `PUT`s took effect within 200 ms, 4.6 s after the
+server woke and while it was still accepting old connections. That fits a second, short stall: the version from before *that* one was new, and changes
+under it were not checked for a hang-up. The check could also miss a hang-up that was still in the socket. Now every change without a version is checked,
+after the event loop has looked at its sockets again, which costs about a millisecond.

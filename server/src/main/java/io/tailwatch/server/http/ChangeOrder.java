@@ -1,9 +1,11 @@
 package io.tailwatch.server.http;
 
+import io.netty.channel.Channel;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.net.Failures;
 import io.vertx.core.Context;
+import io.vertx.core.net.impl.ConnectionBase;
 import io.vertx.ext.web.RoutingContext;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -43,7 +45,7 @@ final class ChangeOrder {
             return change.apply(named.getAsLong());
         }
         if (beforePause.isPresent()) {
-            return change.apply(beforePause.getAsLong())
+            return ifStillAwaited(beforePause.getAsLong(), change)
                     .exceptionallyCompose(
                             failure -> CompletableFuture.failedFuture(isOvertaken(failure) ? mayBeOld() : failure));
         }
@@ -57,11 +59,7 @@ final class ChangeOrder {
 
     private <T> CompletableFuture<T> attempt(LongFunction<CompletableFuture<T>> change, int attempts) {
         return book.version()
-                .thenComposeAsync(
-                        version -> request.response().closed()
-                                ? CompletableFuture.failedFuture(new Refusal(408, "the client has hung up"))
-                                : change.apply(version),
-                        task -> eventLoop.runOnContext(_ -> task.run()))
+                .thenCompose(version -> ifStillAwaited(version, change))
                 .exceptionallyCompose(failure -> {
                     if (!isOvertaken(failure)) {
                         return CompletableFuture.failedFuture(failure);
@@ -71,6 +69,20 @@ final class ChangeOrder {
                             : CompletableFuture.failedFuture(
                                     new Refusal(429, "too many clients are changing this query at once"));
                 });
+    }
+
+    /**
+     * A hang-up may still be in the socket. A timer that is set on the event loop fires after its next look at the
+     * sockets, which closes the channel at once but tells the response only later.
+     */
+    private <T> CompletableFuture<T> ifStillAwaited(long version, LongFunction<CompletableFuture<T>> change) {
+        CompletableFuture<Boolean> awaited = new CompletableFuture<>();
+        Channel channel = ((ConnectionBase) request.request().connection()).channel();
+        eventLoop.runOnContext(_ -> request.vertx()
+                .setTimer(1, _ -> awaited.complete(channel.isActive() && !request.response().closed())));
+        return awaited.thenCompose(waiting -> waiting
+                ? change.apply(version)
+                : CompletableFuture.failedFuture(new Refusal(408, "the client has hung up")));
     }
 
     private static boolean isOvertaken(Throwable failure) {

@@ -26,6 +26,9 @@ public final class FakeBook implements QueryBook {
     volatile CompletableFuture<Long> version = CompletableFuture.completedFuture(40L);
     volatile OptionalLong versionBeforePause = OptionalLong.empty();
 
+    /** The event loop stands still at each change until this is done. */
+    volatile CompletableFuture<Boolean> woken = CompletableFuture.completedFuture(true);
+
     /** The version that each change named. */
     final List<Long> namedVersions = new CopyOnWriteArrayList<>();
 
@@ -87,6 +90,7 @@ public final class FakeBook implements QueryBook {
 
     @Override
     public OptionalLong versionBeforePause() {
+        woken.join();
         return versionBeforePause;
     }
 

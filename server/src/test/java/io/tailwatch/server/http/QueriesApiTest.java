@@ -179,6 +179,26 @@ class QueriesApiTest {
         assertThat(api.cluster.book.namedVersions).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"PUT, false", "PUT, true", "DELETE, false", "DELETE, true"})
+    void aHangUpThatIsStillInTheSocketDropsTheChange(String method, boolean justPaused) throws IOException {
+        api.cluster.book.versionBeforePause = justPaused ? OptionalLong.of(3) : OptionalLong.empty();
+        api.cluster.book.woken = new CompletableFuture<>();
+        URI server = api.uri("");
+        try (Socket socket = new Socket(server.getHost(), server.getPort())) {
+            String head = method + " /v1/queries/7 HTTP/1.1\r\nHost: localhost\r\nContent-Length: 11\r\n\r\n";
+            socket.getOutputStream().write((head + "{\"rider\":5}").getBytes(StandardCharsets.UTF_8));
+            TestGateway.await("it sees the request", () -> api.cluster.book.woken.getNumberOfDependents() > 0);
+        } finally {
+            api.cluster.book.woken.complete(true);
+        }
+        TestGateway.await(
+                "it is refused or made",
+                () -> api.parts.registry().scrape().contains("status=\"408\"")
+                        || !api.cluster.book.namedVersions.isEmpty());
+        assertThat(api.cluster.book.namedVersions).isEmpty();
+    }
+
     @Test
     void tellsAHiddenOutcomeFromARefusal() {
         Map.of(Kind.UNKNOWN, 504, Kind.UNAVAILABLE, 503, Kind.TOO_MANY, 429).forEach((kind, status) -> {
