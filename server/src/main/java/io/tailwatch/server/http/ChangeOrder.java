@@ -79,7 +79,10 @@ final class ChangeOrder {
         CompletableFuture<Boolean> awaited = new CompletableFuture<>();
         Channel channel = ((ConnectionBase) request.request().connection()).channel();
         eventLoop.runOnContext(_ -> request.vertx()
-                .setTimer(1, _ -> awaited.complete(channel.isActive() && !request.response().closed())));
+                .setTimer(
+                        1,
+                        _ -> awaited.complete(
+                                channel.isActive() && !request.response().closed())));
         return awaited.thenCompose(waiting -> waiting
                 ? change.apply(version)
                 : CompletableFuture.failedFuture(new Refusal(408, "the client has hung up")));
