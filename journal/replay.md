@@ -70,3 +70,12 @@ The old code once took 32.7 s for the first row, when the host was quiet. Three 
 The first tick still takes about 10 s of the second row: each server compiles the engine for itself, and searches for every query from nothing.
 Losing a region to a pause is rarer, but possible. On the manual clock no deadline presses, so a silent server whose port is open could be given
 seconds. That was not built.
+
+## How a replay fits its cluster
+
+Its *work* is the number of positions, plus five for each match asked for.
+
+| | Without `--report` | With it |
+| --- | --- | --- |
+| Shards, up to the usual number | One for each 32,768 positions in a tick, and at most one for two cores, rounded up to the same number for each server | The same, but at least one a server |
+| Servers run without the optimising compiler, up to a work of | 15 million a server | 1.5 million |
