@@ -37,7 +37,7 @@ All on the cluster's clock. No check found a fault.
 | `48c4e29` | rush hour, 421, 300 | 100% | 46 | 414 | 1,992 | 7.4 |
 | `48c4e29` | rush hour, 422, 300 | 100% | 49 | 418 | 2,028 | 7.5 |
 | `48c4e29` | rush hour with 1% stragglers, 423, 300 | 100% | 61 | 534 | 2,227 | 7.4 |
-| `48c4e29` | seven scenarios, 431 to 437, 60 | [in the manual](../docs/performance.md#hard-traffic) | | | | |
+| `48c4e29` | seven scenarios, 431 to 437, 60 | [the table](figures-of-c7d8627.md#hard-traffic) | | | | |
 | `a8effa3` | rush hour under the profiler, 472, 120; its verdict was not collected | 100% | 46 | 431 | 2,142 | |
 | `067c278` | rush hour, 401, 3,600 | 100% | 35 | 441 | 2,277 | 7.4 |
 

@@ -33,3 +33,39 @@ first four rows had 8 to 16 samples checked against the oracle; the others only 
 
 The last column is partly the load generator's fault. Its heap grew into memory that the virtual machine had never touched, and it
 stalled for up to 25 s. We blamed the servers for three rounds of runs. `bench` now touches its heap first.
+
+## The new design under that load
+
+The same kind of machines, one run a row. "Shallow" is `MaxInlineLevel=6` with `InlineSmallCode=1000`, and "settled" is the flags that
+[jvm-flags.md](jvm-flags.md) ends with. Rows marked * had 8 samples checked against the oracle; all had order and gaps checked. The last
+code is that of `2789af8`, so no row has the changes to planning, failover and backfills from `e06e4e7` on.
+
+| Commit, flags | Traffic | Servers | Exact and on time | p50 / p99, ms | Core-seconds, matching / all | Stale ticks in the warm-up |
+| --- | --- | --- | --- | --- | --- | --- |
+| `8c152d1` | Steady | 5 × 4 | 100% | 33 / 51 | 0.58 / 3.4 | 6 |
+| `8c152d1` | Everyday, disturbed by heap dumps | 5 × 4 | 91.4% | 352 / 934 | 6.3 / 9.3 | 38 |
+| `8c152d1` | Steady | 3 × 2 | 0.04%, and 40% of positions refused | 942 / 1,237 | 0.33 / 3.7 | 60 |
+| `8c152d1` | Steady, mobile delay | 40 × 2 | 100% | 88 / 504 | 1.1 / 13.0 | 20 |
+| `da57921` | Steady | 5 × 4 | 100% | 38 / 102 | 0.55 / 2.7 | 2 |
+| `da57921`, shallow | Lonely | 5 × 4 | 98.75% | 371 / 905 | 6.0 / 8.7 | 33 |
+| `2789af8`, shallow | Steady* | 5 × 4 | 100% | 39 / 126 | 0.82 / 3.2 | 2 |
+| | Everyday* | 5 × 4 | 99.16% | 160 / 922 | 4.7 / 7.4 | 17 |
+| | 5,000 jump* | 5 × 4 | 99.82% | 39 / 705 | 1.6 / 3.8 | 2 |
+| | Steady* | 3 × 2 | 90.9% | 193 / 930 | 0.74 / 2.5 | 37 |
+| | 120,000 queries, 12,000 jump* | 5 × 2 | 66.6% | 860 / 1,012 | 2.1 / 5.0 | 57 |
+| | Everyday, mobile delay* | 40 × 2 | 99.54% | 522 / 922 | 14.0 / 24.0 | 31 |
+| | Steady | 100 × 2 | 99.57% | 48 / 209 | 1.5 / 17.5 | 16 |
+| `2789af8`, default inlining | Steady | 5 × 4 | 100% | 43 / 152 | 0.68 / 3.5 | 3 |
+| | Everyday | 5 × 4 | 96.70% | 88 / 930 | 4.2 / 7.2 | 47 |
+| | Steady | 3 × 2 | 65.4% | 725 / 1,065 | 0.66 / 3.1 | 60 |
+| | Steady | 5 × 2 | 98.61% | 59 / 918 | 0.65 / 3.3 | 44 |
+| | Everyday | 40 × 2 | 99.91% | 214 / 909 | 9.0 / 20.3 | 44 |
+| | Ten cities | 12 × 4 | 24.7%, and 32% refused | 901 / 1,010 | 4.5 / 22.0 | 60 |
+| `2789af8`, `InlineSmallCode` alone | Steady | 5 × 4 | 100% | 41 / 76 | 0.70 / 3.4 | 2 |
+| `2789af8`, `GCTimeRatio` alone | Stale fixes | 5 × 4 | 100% | 48 / 139 | 1.7 | 7 |
+| `2789af8`, settled | Stale fixes | 5 × 4 | 100% | 44 / 75 | 1.7 | 2 |
+| | Everyday | 5 × 4 | 100% | 71 / 827 | 3.5 | 28 |
+| | Steady | 5 × 2 | 99.47% | 63 / 905 | 0.72 / 3.3 | 18 |
+| | Steady | 3 × 2 | 48.1% | 877 / 7,209 | 0.56 / 3.9 | 60 |
+
+In nearly every run the stale ticks are the first of an epoch and those just after it. That is the next thing to remove.
