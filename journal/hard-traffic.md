@@ -69,3 +69,17 @@ code is that of `2789af8`, so no row has the changes to planning, failover and b
 | | Steady | 3 × 2 | 48.1% | 877 / 7,209 | 0.56 / 3.9 | 60 |
 
 In nearly every run the stale ticks are the first of an epoch and those just after it. That is the next thing to remove.
+
+## Old against new, in turn
+
+Everyday traffic on five processes of one idle 32-core machine, seed 9127, 80 ticks after 60. The old commit is `5d8f058`: the servers of
+`c7d8627` with `silent_ticks`, and the new load. Every position was accepted, and the 6 or 8 samples of each run equalled the oracle.
+
+| Run | Commit | Exact and on time | p50 / p99, ms | Core-seconds, matching / all | Stale ticks in the warm-up |
+| --- | --- | --- | --- | --- | --- |
+| 1 | `5d8f058` | 92.76% | 717 / 774 | 14.3 / 18.8 | 60 |
+| 2 | `59714c2` | 100% | 34 / 107 | 3.7 / 6.0 | 8 |
+| 3 | `5d8f058` | 92.75% | 717 / 741 | 14.4 / 18.6 | 60 |
+| 4 | `59714c2` | 100% | 32 / 71 | 3.9 / 6.2 | 8 |
+| 5 | `5d8f058` | 92.71% | 717 / 741 | 14.4 / 18.6 | 60 |
+| 6 | `59714c2` | 100% | 32 / 94 | 3.8 / 6.0 | 6 |
