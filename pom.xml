@@ -10,12 +10,20 @@
   <modules>
     <module>model</module>
     <module>roads</module>
+    <module>runtime</module>
+    <module>testkit</module>
     <module>simulator</module>
-    <module>matching</module>
-    <module>cluster</module>
-    <module>server</module>
+    <module>transport</module>
+    <module>consensus</module>
+    <module>paths</module>
+    <module>log</module>
+    <module>engine</module>
+    <module>control</module>
+    <module>region</module>
     <module>client</module>
-    <module>harness</module>
+    <module>gateway</module>
+    <module>tools</module>
+    <module>server</module>
     <module>cli</module>
     <module>simulation</module>
     <module>benchmarks</module>
@@ -70,22 +78,52 @@
       </dependency>
       <dependency>
         <groupId>io.tailwatch</groupId>
+        <artifactId>tailwatch-runtime</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tailwatch</groupId>
+        <artifactId>tailwatch-testkit</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tailwatch</groupId>
         <artifactId>tailwatch-simulator</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>io.tailwatch</groupId>
-        <artifactId>tailwatch-matching</artifactId>
+        <artifactId>tailwatch-transport</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>io.tailwatch</groupId>
-        <artifactId>tailwatch-cluster</artifactId>
+        <artifactId>tailwatch-consensus</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>io.tailwatch</groupId>
-        <artifactId>tailwatch-server</artifactId>
+        <artifactId>tailwatch-paths</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tailwatch</groupId>
+        <artifactId>tailwatch-log</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tailwatch</groupId>
+        <artifactId>tailwatch-engine</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tailwatch</groupId>
+        <artifactId>tailwatch-control</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tailwatch</groupId>
+        <artifactId>tailwatch-region</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -95,7 +133,17 @@
       </dependency>
       <dependency>
         <groupId>io.tailwatch</groupId>
-        <artifactId>tailwatch-harness</artifactId>
+        <artifactId>tailwatch-gateway</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tailwatch</groupId>
+        <artifactId>tailwatch-tools</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tailwatch</groupId>
+        <artifactId>tailwatch-server</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -12,15 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>io.tailwatch</groupId>
-      <artifactId>tailwatch-cluster</artifactId>
+      <artifactId>tailwatch-region</artifactId>
     </dependency>
     <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.tailwatch</groupId>
-      <artifactId>tailwatch-matching</artifactId>
     </dependency>
     <dependency>
       <groupId>io.tailwatch</groupId>
@@ -45,6 +41,11 @@
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tailwatch</groupId>
+      <artifactId>tailwatch-testkit</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 

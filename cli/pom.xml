@@ -16,7 +16,7 @@
     </dependency>
     <dependency>
       <groupId>io.tailwatch</groupId>
-      <artifactId>tailwatch-harness</artifactId>
+      <artifactId>tailwatch-tools</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

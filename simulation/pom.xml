@@ -17,7 +17,12 @@
     </dependency>
     <dependency>
       <groupId>io.tailwatch</groupId>
-      <artifactId>tailwatch-harness</artifactId>
+      <artifactId>tailwatch-tools</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.tailwatch</groupId>
+      <artifactId>tailwatch-testkit</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -1,9 +1,9 @@
 package io.tailwatch.cli;
 
 import io.tailwatch.client.TailwatchClient;
-import io.tailwatch.harness.ClusterFolder;
 import io.tailwatch.model.BadInputException;
-import io.tailwatch.net.Member;
+import io.tailwatch.tools.ClusterFolder;
+import io.tailwatch.transport.Member;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;

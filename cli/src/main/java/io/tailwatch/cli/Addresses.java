@@ -1,8 +1,8 @@
 package io.tailwatch.cli;
 
-import io.tailwatch.harness.ClusterSettings;
 import io.tailwatch.model.BadInputException;
-import io.tailwatch.net.Member;
+import io.tailwatch.tools.ClusterSettings;
+import io.tailwatch.transport.Member;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.Collections;

@@ -1,13 +1,13 @@
 package io.tailwatch.cli;
 
-import io.tailwatch.harness.ClusterSettings;
-import io.tailwatch.harness.Faults;
-import io.tailwatch.harness.recording.Positions;
-import io.tailwatch.harness.recording.QueriesFile;
-import io.tailwatch.harness.recording.ResultsCheck;
 import io.tailwatch.model.Query;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.tools.ClusterSettings;
+import io.tailwatch.tools.Faults;
+import io.tailwatch.tools.recording.Positions;
+import io.tailwatch.tools.recording.QueriesFile;
+import io.tailwatch.tools.recording.ResultsCheck;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.tailwatch.cli;
 
-import io.tailwatch.harness.Folders;
+import io.tailwatch.tools.Folders;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.DirectoryStream;

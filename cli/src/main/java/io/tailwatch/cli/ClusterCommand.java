@@ -1,10 +1,10 @@
 package io.tailwatch.cli;
 
-import io.tailwatch.harness.ClusterFolder;
-import io.tailwatch.harness.ClusterSettings;
-import io.tailwatch.harness.LocalCluster;
-import io.tailwatch.harness.Progress;
-import io.tailwatch.harness.ServerProcess;
+import io.tailwatch.tools.ClusterFolder;
+import io.tailwatch.tools.ClusterSettings;
+import io.tailwatch.tools.LocalCluster;
+import io.tailwatch.tools.Progress;
+import io.tailwatch.tools.ServerProcess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

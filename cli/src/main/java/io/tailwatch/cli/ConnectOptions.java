@@ -1,8 +1,8 @@
 package io.tailwatch.cli;
 
 import io.tailwatch.client.ClientOptions;
-import io.tailwatch.harness.ClusterFolder;
-import io.tailwatch.harness.ClusterSettings;
+import io.tailwatch.tools.ClusterFolder;
+import io.tailwatch.tools.ClusterSettings;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;

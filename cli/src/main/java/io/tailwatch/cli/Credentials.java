@@ -1,11 +1,11 @@
 package io.tailwatch.cli;
 
 import io.tailwatch.client.ClientOptions;
-import io.tailwatch.harness.ClusterFolder;
-import io.tailwatch.net.CertificateAuthority;
-import io.tailwatch.net.ClusterConfig;
-import io.tailwatch.net.Member;
-import io.tailwatch.server.http.Tokens;
+import io.tailwatch.gateway.http.Tokens;
+import io.tailwatch.tools.ClusterFolder;
+import io.tailwatch.transport.CertificateAuthority;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Member;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

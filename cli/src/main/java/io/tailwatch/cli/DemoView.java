@@ -1,12 +1,12 @@
 package io.tailwatch.cli;
 
 import io.tailwatch.client.ResultListener;
-import io.tailwatch.harness.ClusterSettings;
-import io.tailwatch.harness.Progress;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Status;
+import io.tailwatch.tools.ClusterSettings;
+import io.tailwatch.tools.Progress;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.tailwatch.cli;
 
 import io.tailwatch.client.ClientOptions;
-import io.tailwatch.harness.ClusterFolder;
+import io.tailwatch.tools.ClusterFolder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

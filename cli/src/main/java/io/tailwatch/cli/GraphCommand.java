@@ -1,6 +1,5 @@
 package io.tailwatch.cli;
 
-import io.tailwatch.harness.Progress;
 import io.tailwatch.roads.GraphCheck;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
@@ -9,6 +8,7 @@ import io.tailwatch.roads.city.CountryRoads;
 import io.tailwatch.roads.distance.RoadIndexes;
 import io.tailwatch.roads.osm.EdgeIds;
 import io.tailwatch.roads.osm.OsmImport;
+import io.tailwatch.tools.Progress;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.tailwatch.cli;
 
-import io.tailwatch.disk.DurableFiles;
-import io.tailwatch.disk.PrivateFiles;
-import io.tailwatch.harness.ClusterFolder;
 import io.tailwatch.model.BadInputException;
-import io.tailwatch.net.ClusterConfig;
-import io.tailwatch.net.Member;
+import io.tailwatch.runtime.disk.DurableFiles;
+import io.tailwatch.runtime.disk.PrivateFiles;
+import io.tailwatch.tools.ClusterFolder;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Member;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

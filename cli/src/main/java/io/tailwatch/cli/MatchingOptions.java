@@ -1,6 +1,6 @@
 package io.tailwatch.cli;
 
-import io.tailwatch.harness.ClusterSettings;
+import io.tailwatch.tools.ClusterSettings;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

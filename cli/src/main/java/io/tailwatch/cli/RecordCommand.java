@@ -1,10 +1,10 @@
 package io.tailwatch.cli;
 
-import io.tailwatch.harness.ClusterSettings;
-import io.tailwatch.harness.recording.Recorder;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.simulator.Traffic;
+import io.tailwatch.tools.ClusterSettings;
+import io.tailwatch.tools.recording.Recorder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

@@ -1,19 +1,19 @@
 package io.tailwatch.cli;
 
 import io.tailwatch.client.TailwatchClient;
-import io.tailwatch.harness.ClusterSettings;
-import io.tailwatch.harness.LocalCluster;
-import io.tailwatch.harness.recording.Positions;
-import io.tailwatch.harness.recording.QueriesFile;
-import io.tailwatch.harness.recording.RecordingCheck;
-import io.tailwatch.harness.replay.Replay;
-import io.tailwatch.harness.replay.ReplaySize;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.distance.RoadIndexes;
+import io.tailwatch.tools.ClusterSettings;
+import io.tailwatch.tools.LocalCluster;
+import io.tailwatch.tools.recording.Positions;
+import io.tailwatch.tools.recording.QueriesFile;
+import io.tailwatch.tools.recording.RecordingCheck;
+import io.tailwatch.tools.replay.Replay;
+import io.tailwatch.tools.replay.ReplaySize;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -1,6 +1,6 @@
 package io.tailwatch.cli;
 
-import io.tailwatch.disk.PrivateFiles;
+import io.tailwatch.runtime.disk.PrivateFiles;
 import io.tailwatch.server.Server;
 import io.tailwatch.server.ServerOptions;
 import java.nio.file.Path;

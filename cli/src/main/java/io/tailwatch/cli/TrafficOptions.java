@@ -1,8 +1,8 @@
 package io.tailwatch.cli;
 
-import io.tailwatch.harness.ClusterSettings;
 import io.tailwatch.model.Query;
 import io.tailwatch.simulator.Scenario;
+import io.tailwatch.tools.ClusterSettings;
 import picocli.CommandLine.Option;
 
 /** What generated traffic is like. */

@@ -2,7 +2,7 @@ package io.tailwatch.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tailwatch.harness.Ports;
+import io.tailwatch.tools.Ports;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;

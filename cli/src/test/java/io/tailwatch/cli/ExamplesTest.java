@@ -2,9 +2,9 @@ package io.tailwatch.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tailwatch.harness.ClusterSettings;
-import io.tailwatch.harness.LocalCluster;
 import io.tailwatch.roads.GraphFolder;
+import io.tailwatch.tools.ClusterSettings;
+import io.tailwatch.tools.LocalCluster;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;

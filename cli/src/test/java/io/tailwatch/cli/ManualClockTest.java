@@ -4,15 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.client.TailwatchClient;
-import io.tailwatch.harness.ClusterSettings;
-import io.tailwatch.harness.LocalCluster;
-import io.tailwatch.harness.Stint;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.Json;
+import io.tailwatch.tools.ClusterSettings;
+import io.tailwatch.tools.LocalCluster;
+import io.tailwatch.tools.Stint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,9 +2,9 @@ package io.tailwatch.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tailwatch.harness.ClusterSettings;
-import io.tailwatch.harness.LocalCluster;
-import io.tailwatch.harness.Stint;
+import io.tailwatch.tools.ClusterSettings;
+import io.tailwatch.tools.LocalCluster;
+import io.tailwatch.tools.Stint;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

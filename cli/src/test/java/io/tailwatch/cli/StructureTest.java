@@ -35,10 +35,10 @@ class StructureTest {
     private static final DescribedPredicate<JavaClass> COORDINATION = resideInAnyPackage(
                     "io.tailwatch.log..",
                     "io.tailwatch.control..",
-                    "io.tailwatch.server.tick..",
-                    "io.tailwatch.server.steering..",
-                    "io.tailwatch.server.results..",
-                    "io.tailwatch.server.streams..")
+                    "io.tailwatch.region.tick..",
+                    "io.tailwatch.control.steering..",
+                    "io.tailwatch.region.results..",
+                    "io.tailwatch.gateway.streams..")
             .or(nameMatching("io\\.tailwatch\\.(server\\.Core|net\\.(FailureDetector|Verdicts|PeerWatch|PeerClock"
                     + "|MajorityClock|Announcements))(\\$.*)?"));
 
@@ -95,7 +95,7 @@ class StructureTest {
                 .resideInAPackage("io.tailwatch.simulator.oracle..")
                 .should()
                 .dependOnClassesThat()
-                .resideInAnyPackage("io.tailwatch.roads.distance..", "io.tailwatch.paths..", "io.tailwatch.matching..")
+                .resideInAnyPackage("io.tailwatch.roads.distance..", "io.tailwatch.paths..", "io.tailwatch.engine..")
                 .check(PRODUCT);
     }
 }

@@ -1,12 +1,12 @@
 package io.tailwatch.server;
 
+import io.tailwatch.gateway.http.Tokens;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.wire.Json;
-import io.tailwatch.net.ClusterConfig;
-import io.tailwatch.net.Keys;
-import io.tailwatch.net.ListenAddress;
-import io.tailwatch.net.Member;
-import io.tailwatch.server.http.Tokens;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Keys;
+import io.tailwatch.transport.ListenAddress;
+import io.tailwatch.transport.Member;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,7 +4,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
-import io.tailwatch.server.tick.TickStats;
+import io.tailwatch.region.tick.TickStats;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 

@@ -2,13 +2,13 @@ package io.tailwatch.server;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.control.Backfill;
-import io.tailwatch.control.Layout;
+import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.MapPlan;
-import io.tailwatch.net.ClusterConfig;
-import io.tailwatch.net.Liveness;
 import io.tailwatch.paths.RegionMap;
+import io.tailwatch.region.tick.TickStats;
 import io.tailwatch.server.memory.Headroom;
-import io.tailwatch.server.tick.TickStats;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Liveness;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,7 +46,7 @@ record ServerStatus(
     record Recomputing(long fromTick, long toTick) {}
 
     static ServerStatus of(Identity identity, Liveness liveness, Groups groups, Core core) {
-        Layout layout = core.control().view().layout();
+        ClusterState layout = core.control().view().layout();
         ClusterConfig config = identity.config();
         Backfill backfill = layout.backfill();
         return new ServerStatus(

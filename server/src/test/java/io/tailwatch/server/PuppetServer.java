@@ -1,6 +1,6 @@
 package io.tailwatch.server;
 
-import io.tailwatch.server.tick.Phase;
+import io.tailwatch.region.tick.Phase;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;

@@ -1,10 +1,10 @@
 package io.tailwatch.consensus;
 
-import io.tailwatch.net.ClusterConfig;
-import io.tailwatch.net.Liveness;
 import io.tailwatch.simulation.world.Jvm;
 import io.tailwatch.simulation.world.Wires;
 import io.tailwatch.simulation.world.World;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Liveness;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

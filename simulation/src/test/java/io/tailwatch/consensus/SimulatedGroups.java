@@ -1,9 +1,9 @@
 package io.tailwatch.consensus;
 
-import io.tailwatch.net.Liveness;
-import io.tailwatch.net.Member;
 import io.tailwatch.simulation.world.Jvm;
 import io.tailwatch.simulation.world.Lane;
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Member;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

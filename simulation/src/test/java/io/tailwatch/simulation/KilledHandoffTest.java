@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.RegionMap;
-import io.tailwatch.server.tick.Phase;
+import io.tailwatch.region.tick.Phase;
 import io.tailwatch.simulation.clients.Crew;
 import io.tailwatch.simulation.cluster.SimulatedServer;
 import io.tailwatch.simulation.faults.Fault;

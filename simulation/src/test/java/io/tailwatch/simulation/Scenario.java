@@ -1,12 +1,12 @@
 package io.tailwatch.simulation;
 
 import io.tailwatch.model.Schedule;
-import io.tailwatch.net.ClusterConfig;
 import io.tailwatch.simulation.clients.Crew;
 import io.tailwatch.simulation.cluster.SimulatedCluster;
 import io.tailwatch.simulation.faults.Fault;
 import io.tailwatch.simulation.faults.Injector;
 import io.tailwatch.simulation.world.World;
+import io.tailwatch.transport.ClusterConfig;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;

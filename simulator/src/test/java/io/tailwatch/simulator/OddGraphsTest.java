@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailwatch.roads.Earth;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.testkit.OddGraphs;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;

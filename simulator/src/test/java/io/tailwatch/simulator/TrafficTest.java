@@ -12,6 +12,7 @@ import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.city.CityGenerator;
 import io.tailwatch.roads.city.CountryRoads;
 import io.tailwatch.simulator.oracle.Oracle;
+import io.tailwatch.testkit.OddGraphs;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.List;

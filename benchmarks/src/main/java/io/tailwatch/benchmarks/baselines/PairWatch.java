@@ -1,7 +1,7 @@
 package io.tailwatch.benchmarks.baselines;
 
-import io.tailwatch.matching.Matches;
-import io.tailwatch.matching.Watch;
+import io.tailwatch.engine.Matches;
+import io.tailwatch.engine.Watch;
 import io.tailwatch.roads.distance.Distances;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;

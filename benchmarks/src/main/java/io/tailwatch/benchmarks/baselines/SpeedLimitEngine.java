@@ -1,6 +1,6 @@
 package io.tailwatch.benchmarks.baselines;
 
-import io.tailwatch.matching.Watch;
+import io.tailwatch.engine.Watch;
 import io.tailwatch.paths.Window;
 import io.tailwatch.roads.distance.Distances;
 import io.tailwatch.roads.distance.RoadIndex;

@@ -1,6 +1,6 @@
 package io.tailwatch.benchmarks.baselines;
 
-import io.tailwatch.matching.Engine;
+import io.tailwatch.engine.Engine;
 import io.tailwatch.paths.PathSink;
 import io.tailwatch.paths.VehiclePath;
 import io.tailwatch.roads.Point;

@@ -1,8 +1,8 @@
 package io.tailwatch.benchmarks.log;
 
-import io.tailwatch.net.Liveness;
-import io.tailwatch.net.Network;
-import io.tailwatch.net.Topic;
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Network;
+import io.tailwatch.transport.Topic;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.tailwatch.benchmarks.log;
 
 import io.tailwatch.model.Schedule;
-import io.tailwatch.net.CertificateAuthority;
-import io.tailwatch.net.ClusterConfig;
-import io.tailwatch.net.Keys;
-import io.tailwatch.net.Member;
-import io.tailwatch.net.Network;
+import io.tailwatch.transport.CertificateAuthority;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Keys;
+import io.tailwatch.transport.Member;
+import io.tailwatch.transport.Network;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

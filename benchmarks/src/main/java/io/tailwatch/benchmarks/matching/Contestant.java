@@ -3,13 +3,13 @@ package io.tailwatch.benchmarks.matching;
 import io.tailwatch.benchmarks.matching.RiderCosts.Kind;
 import io.tailwatch.benchmarks.rig.Cpu;
 import io.tailwatch.benchmarks.rig.ShardSet;
-import io.tailwatch.matching.Engine;
-import io.tailwatch.matching.Matches;
-import io.tailwatch.matching.Watch;
+import io.tailwatch.engine.Engine;
+import io.tailwatch.engine.Matches;
+import io.tailwatch.engine.Watch;
 import io.tailwatch.model.Query;
-import io.tailwatch.paths.Holding;
 import io.tailwatch.paths.PathRoster;
 import io.tailwatch.paths.RegionMap;
+import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.Window;
 import io.tailwatch.roads.distance.Plane;
 import java.util.Arrays;
@@ -68,7 +68,7 @@ final class Contestant {
 
     /** A share of the positions misses the tick's draft, and amends it after a first search. */
     void step(ShardSet shards, long tick, List<Query> queries, double stragglers) {
-        Holding want = new Holding(tick, window.epochOf(tick), RegionMap.even(1, new int[] {0}));
+        RegionView want = new RegionView(tick, window.epochOf(tick), RegionMap.even(1, new int[] {0}));
         Stragglers late = new Stragglers(stragglers);
         loadNanos += TimedLoad.run(engine, roster, want, shards, meter, late);
         List<Asked> live = enlist(queries, tick);

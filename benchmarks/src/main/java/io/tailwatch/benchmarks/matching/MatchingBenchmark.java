@@ -2,10 +2,10 @@ package io.tailwatch.benchmarks.matching;
 
 import io.tailwatch.benchmarks.rig.Demand;
 import io.tailwatch.benchmarks.rig.ShardSet;
-import io.tailwatch.matching.Engine;
-import io.tailwatch.matching.ForestOnly;
-import io.tailwatch.matching.PredictingEngine;
-import io.tailwatch.matching.SearchingEngine;
+import io.tailwatch.engine.Engine;
+import io.tailwatch.engine.ForestOnly;
+import io.tailwatch.engine.PredictingEngine;
+import io.tailwatch.engine.SearchingEngine;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;

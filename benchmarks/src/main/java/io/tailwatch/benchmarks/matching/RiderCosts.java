@@ -1,6 +1,6 @@
 package io.tailwatch.benchmarks.matching;
 
-import io.tailwatch.matching.Matches;
+import io.tailwatch.engine.Matches;
 import io.tailwatch.roads.distance.Plane;
 import java.util.EnumMap;
 import java.util.Locale;

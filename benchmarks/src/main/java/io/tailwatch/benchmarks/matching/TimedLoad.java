@@ -2,10 +2,10 @@ package io.tailwatch.benchmarks.matching;
 
 import io.tailwatch.benchmarks.rig.Cpu;
 import io.tailwatch.benchmarks.rig.ShardSet;
-import io.tailwatch.matching.Engine;
-import io.tailwatch.paths.Holding;
+import io.tailwatch.engine.Engine;
 import io.tailwatch.paths.PathRoster;
 import io.tailwatch.paths.PathSink;
+import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.VehiclePath;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -17,7 +17,7 @@ final class TimedLoad {
     private TimedLoad() {}
 
     /** Returns the CPU nanoseconds spent inside the engine: decoding the replies is not matching. */
-    static long run(Engine engine, PathRoster roster, Holding want, ShardSet shards, Cpu meter, Stragglers late) {
+    static long run(Engine engine, PathRoster roster, RegionView want, ShardSet shards, Cpu meter, Stragglers late) {
         byte[][] replies = shards.replies(roster, want);
         TimedSink sink = new TimedSink(engine, late, new LongAdder());
         engine.beginLoad(want.tick());

@@ -1,15 +1,15 @@
 package io.tailwatch.benchmarks.meaning;
 
-import io.tailwatch.matching.Engine;
-import io.tailwatch.matching.PredictingEngine;
-import io.tailwatch.matching.Watch;
+import io.tailwatch.engine.Engine;
+import io.tailwatch.engine.PredictingEngine;
+import io.tailwatch.engine.Watch;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
-import io.tailwatch.paths.Holding;
 import io.tailwatch.paths.PathRoster;
 import io.tailwatch.paths.PathServer;
 import io.tailwatch.paths.PositionTable;
 import io.tailwatch.paths.RegionMap;
+import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.roads.distance.RoadIndex;
@@ -73,7 +73,7 @@ public final class FollowerBenchmark {
             table.store(tick, batch.vehicles(), points, points.length, new byte[points.length]);
             table.seal(tick);
         }
-        Holding everything = new Holding(last, WINDOW.epochOf(last), RegionMap.even(1, new int[] {0}));
+        RegionView everything = new RegionView(last, WINDOW.epochOf(last), RegionMap.even(1, new int[] {0}));
         PathRoster roster = new PathRoster(WINDOW, 1, 0, 0);
         byte[] reply = new PathServer(table, WINDOW, index.plane()).answer(roster.request(0, everything));
         Engine engine = new PredictingEngine(index, WINDOW);

@@ -2,15 +2,15 @@ package io.tailwatch.benchmarks.regions;
 
 import io.tailwatch.benchmarks.rig.Cpu;
 import io.tailwatch.benchmarks.rig.ShardSet;
-import io.tailwatch.matching.Engine;
-import io.tailwatch.matching.Matches;
-import io.tailwatch.matching.PredictingEngine;
-import io.tailwatch.matching.Watch;
+import io.tailwatch.engine.Engine;
+import io.tailwatch.engine.Matches;
+import io.tailwatch.engine.PredictingEngine;
+import io.tailwatch.engine.Watch;
 import io.tailwatch.model.Query;
-import io.tailwatch.paths.Holding;
 import io.tailwatch.paths.PathKeys;
 import io.tailwatch.paths.PathRoster;
 import io.tailwatch.paths.RegionMap;
+import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.roads.distance.RoadIndex;
@@ -76,7 +76,7 @@ final class ByHash implements Design {
 
     @Override
     public void step(long tick, List<Query> queries, List<Query> nextQueries, Tally tally) {
-        Holding want = new Holding(tick, window.epochOf(tick), EVERYTHING);
+        RegionView want = new RegionView(tick, window.epochOf(tick), EVERYTHING);
         byte[][] replies = IntStream.range(0, engines.length)
                 .parallel()
                 .mapToObj(shard -> shards.answer(shard, rosters[shard].request(0, want)))
@@ -101,7 +101,7 @@ final class ByHash implements Design {
         Cpu.charge(tally.leisureNanos, server -> engines[server].plan(Workers.INLINE, () -> false));
     }
 
-    private List<Standing> inCurveOrder(List<Query> queries, Holding held) {
+    private List<Standing> inCurveOrder(List<Query> queries, RegionView held) {
         List<Standing> live = new ArrayList<>();
         for (Query query : queries) {
             Engine home = engines[shards.shardOf(query.rider())];

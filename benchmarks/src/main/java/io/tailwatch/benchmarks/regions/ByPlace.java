@@ -2,16 +2,16 @@ package io.tailwatch.benchmarks.regions;
 
 import io.tailwatch.benchmarks.rig.Cpu;
 import io.tailwatch.benchmarks.rig.ShardSet;
+import io.tailwatch.control.QuerySet;
+import io.tailwatch.engine.partition.Balancer;
+import io.tailwatch.engine.partition.Cadence;
+import io.tailwatch.engine.partition.CostProfile;
 import io.tailwatch.model.Query;
-import io.tailwatch.partition.Balancer;
-import io.tailwatch.partition.Cadence;
-import io.tailwatch.partition.CostProfile;
-import io.tailwatch.paths.Holding;
 import io.tailwatch.paths.RegionMap;
+import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.region.ProbeBatch;
-import io.tailwatch.region.QuerySet;
 import io.tailwatch.region.Region;
 import io.tailwatch.region.TickSearch;
 import io.tailwatch.roads.distance.RoadIndex;
@@ -64,11 +64,11 @@ final class ByPlace implements Design {
     @Override
     public void step(long tick, List<Query> queries, List<Query> nextQueries, Tally tally) {
         tally.migrated = -migrated();
-        load(new Holding(tick, window.epochOf(tick), mapAt(tick)), tally.urgentNanos);
+        load(new RegionView(tick, window.epochOf(tick), mapAt(tick)), tally.urgentNanos);
         search(setOf(queries), tally);
         tally.newMap = mapFrom.containsKey(tick + 1);
         if (tally.newMap || window.epochOf(tick + 1) > tick) {
-            load(new Holding(tick, window.epochOf(tick + 1), mapAt(tick + 1)), tally.leisureNanos);
+            load(new RegionView(tick, window.epochOf(tick + 1), mapAt(tick + 1)), tally.leisureNanos);
         }
         QuerySet next = setOf(nextQueries);
         Cpu.charge(tally.leisureNanos, server -> regions[server].prepare(next, Workers.INLINE, () -> false));
@@ -82,7 +82,7 @@ final class ByPlace implements Design {
         }
     }
 
-    private void load(Holding want, long[] nanos) {
+    private void load(RegionView want, long[] nanos) {
         byte[][][] replies = shards.answerAll(regions.length, (server, shard) -> regions[server].request(shard, want));
         Cpu.charge(nanos, server -> regions[server].load(want, replies[server], Workers.INLINE));
     }

@@ -1,10 +1,10 @@
 package io.tailwatch.benchmarks.rig;
 
 import io.tailwatch.model.PositionBatch;
-import io.tailwatch.paths.Holding;
 import io.tailwatch.paths.PathRoster;
 import io.tailwatch.paths.PathServer;
 import io.tailwatch.paths.PositionTable;
+import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.Window;
 import io.tailwatch.roads.distance.RoadIndex;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -104,7 +104,7 @@ public final class ShardSet {
     }
 
     /** One reader's replies. */
-    public byte[][] replies(PathRoster roster, Holding want) {
+    public byte[][] replies(PathRoster roster, RegionView want) {
         return answerAll(1, (_, shard) -> roster.request(shard, want))[0];
     }
 

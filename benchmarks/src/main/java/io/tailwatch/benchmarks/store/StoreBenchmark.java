@@ -2,9 +2,8 @@ package io.tailwatch.benchmarks.store;
 
 import io.tailwatch.benchmarks.rig.Cpu;
 import io.tailwatch.benchmarks.store.Arrivals.Part;
+import io.tailwatch.engine.partition.Balancer;
 import io.tailwatch.log.ScratchFiles;
-import io.tailwatch.partition.Balancer;
-import io.tailwatch.paths.Holding;
 import io.tailwatch.paths.NumberedVehicles;
 import io.tailwatch.paths.PathKeys;
 import io.tailwatch.paths.PathRoster;
@@ -12,6 +11,7 @@ import io.tailwatch.paths.PathServer;
 import io.tailwatch.paths.PathSink;
 import io.tailwatch.paths.PositionTable;
 import io.tailwatch.paths.RegionMap;
+import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.roads.distance.RoadIndex;
@@ -79,9 +79,9 @@ public final class StoreBenchmark {
             }
             store(arrivals.during(tick + 1));
             seal(tick);
-            load("tick", new Holding(tick, WINDOW.epochOf(tick), map));
+            load("tick", new RegionView(tick, WINDOW.epochOf(tick), map));
             if (WINDOW.epochOf(tick + 1) > tick) {
-                load("epoch", new Holding(tick, tick + 1, map));
+                load("epoch", new RegionView(tick, tick + 1, map));
             }
         }
         System.out.printf("replies: %.2f bytes a vehicle and tick%n", (double) replyBytes / vehicles / TIMED_TICKS);
@@ -89,7 +89,7 @@ public final class StoreBenchmark {
         long leaders = liveHeap();
         forgetCaches();
         long followers = liveHeap();
-        loseAServer(new Holding(tick - 1, tick, map), vehicles);
+        loseAServer(new RegionView(tick - 1, tick, map), vehicles);
         long mapped = Stream.of(tables).mapToLong(PositionTable::scratchBytes).sum();
         long counted = Stream.of(tables).mapToLong(PositionTable::heapBytes).sum();
         forgetCaches();
@@ -105,7 +105,7 @@ public final class StoreBenchmark {
     }
 
     /** Every shard gets a new leader, which is far more than one server's loss brings. */
-    private void loseAServer(Holding held, int vehicles) {
+    private void loseAServer(RegionView held, int vehicles) {
         load("new leaders", held);
         report("vehicle", vehicles);
         int[] survivors = IntStream.range(0, rosters.length - 1).toArray();
@@ -113,7 +113,7 @@ public final class StoreBenchmark {
                 new Balancer().next(held.map(), Map.of(), survivors).orElseThrow();
         int lost = rosters[survivors.length].pathCount();
         rosters = Arrays.copyOf(rosters, survivors.length);
-        load("lost region", new Holding(held.tick(), held.epoch(), recovery));
+        load("lost region", new RegionView(held.tick(), held.epoch(), recovery));
         report("window", lost);
     }
 
@@ -147,7 +147,7 @@ public final class StoreBenchmark {
                 }));
     }
 
-    private void load(String what, Holding want) {
+    private void load(String what, RegionView want) {
         byte[][][] replies = new byte[rosters.length][tables.length][];
         time("serve " + what, () -> {
             for (int shard = 0; shard < tables.length; shard++) {

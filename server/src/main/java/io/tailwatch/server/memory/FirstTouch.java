@@ -1,7 +1,7 @@
 package io.tailwatch.server.memory;
 
-import io.tailwatch.net.ClusterConfig;
 import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.transport.ClusterConfig;
 import java.util.Arrays;
 
 /**

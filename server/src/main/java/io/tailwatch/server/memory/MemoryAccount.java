@@ -4,9 +4,9 @@ import io.tailwatch.control.QueryLimit;
 import io.tailwatch.control.QueryLoad;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
-import io.tailwatch.net.ClusterConfig;
-import io.tailwatch.net.Liveness;
-import io.tailwatch.net.Member;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Member;
 import java.util.List;
 import java.util.Set;
 

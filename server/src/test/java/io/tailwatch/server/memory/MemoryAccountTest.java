@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.control.QueryLoad;
 import io.tailwatch.model.Schedule;
-import io.tailwatch.net.ClusterConfig;
-import io.tailwatch.runtime.SimulatedTime;
-import io.tailwatch.server.tick.SteppedNetwork;
+import io.tailwatch.testkit.SimulatedTime;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.SteppedNetwork;
 import java.time.Instant;
 import java.util.Set;
 import org.junit.jupiter.api.Test;

@@ -1,15 +1,15 @@
 package io.tailwatch.simulation.cluster;
 
 import io.tailwatch.consensus.SimulatedConsensus;
-import io.tailwatch.control.Layout;
-import io.tailwatch.net.ClusterConfig;
-import io.tailwatch.net.Member;
-import io.tailwatch.net.SimulatedPeers;
+import io.tailwatch.control.ClusterState;
 import io.tailwatch.roads.city.CityGenerator;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.roads.distance.RoadIndexes;
 import io.tailwatch.simulation.world.Wires;
 import io.tailwatch.simulation.world.World;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Member;
+import io.tailwatch.transport.SimulatedPeers;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -77,7 +77,7 @@ public final class SimulatedCluster {
         if (server == null || !server.core().ready()) {
             return Optional.of(" is not ready");
         }
-        Layout layout = server.core().control().view().layout();
+        ClusterState layout = server.core().control().view().layout();
         List<Integer> members =
                 layout.membership().members().stream().map(Member::id).toList();
         return members.equals(ids) && layout.withoutRegion().isEmpty()

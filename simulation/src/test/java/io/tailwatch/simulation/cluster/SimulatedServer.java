@@ -3,20 +3,20 @@ package io.tailwatch.simulation.cluster;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.tailwatch.consensus.HostedGroups;
 import io.tailwatch.control.QueryBook;
+import io.tailwatch.gateway.http.SimulatedGateway;
 import io.tailwatch.log.DiskWatch;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.ShardedLog;
-import io.tailwatch.net.Liveness;
-import io.tailwatch.net.MemberList;
-import io.tailwatch.net.Peers;
-import io.tailwatch.net.SimulatedPeers;
 import io.tailwatch.paths.Scratch;
+import io.tailwatch.region.results.ResultSpace;
 import io.tailwatch.server.Core;
-import io.tailwatch.server.http.SimulatedGateway;
-import io.tailwatch.server.results.ResultSpace;
 import io.tailwatch.simulation.world.Host;
 import io.tailwatch.simulation.world.Jvm;
 import io.tailwatch.simulation.world.Lane;
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.MemberList;
+import io.tailwatch.transport.Peers;
+import io.tailwatch.transport.SimulatedPeers;
 
 /** One server through all its restarts. It assembles a real {@link Core}, as {@code Server} does, from fakes. */
 public final class SimulatedServer {

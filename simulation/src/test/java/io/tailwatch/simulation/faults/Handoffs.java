@@ -4,7 +4,7 @@ import io.tailwatch.control.Command;
 import io.tailwatch.control.Control;
 import io.tailwatch.control.MapPlan;
 import io.tailwatch.paths.RegionMap;
-import io.tailwatch.server.tick.Phase;
+import io.tailwatch.region.tick.Phase;
 import io.tailwatch.simulation.clients.Crew;
 import io.tailwatch.simulation.cluster.SimulatedServer;
 import java.util.Arrays;

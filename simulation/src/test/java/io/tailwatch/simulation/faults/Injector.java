@@ -1,6 +1,6 @@
 package io.tailwatch.simulation.faults;
 
-import io.tailwatch.server.tick.Phase;
+import io.tailwatch.region.tick.Phase;
 import io.tailwatch.simulation.clients.Crew;
 import io.tailwatch.simulation.cluster.SimulatedCluster;
 import io.tailwatch.simulation.cluster.SimulatedServer;

@@ -1,10 +1,10 @@
 package io.tailwatch.simulation.faults;
 
-import io.tailwatch.harness.faults.history.Event;
-import io.tailwatch.net.Member;
 import io.tailwatch.simulation.clients.Crew;
 import io.tailwatch.simulation.cluster.SimulatedCluster;
 import io.tailwatch.simulation.cluster.SimulatedServer;
+import io.tailwatch.tools.faults.history.Event;
+import io.tailwatch.transport.Member;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;

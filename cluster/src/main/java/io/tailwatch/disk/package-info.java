@@ -1,5 +1,0 @@
-/** Files that survive a power cut, and that only their owner can read. */
-@NullMarked
-package io.tailwatch.disk;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** How servers reach each other, and what they know of each other's health and clocks. */
-@NullMarked
-package io.tailwatch.net;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,208 @@
+package io.tailwatch.consensus;
+
+import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.wire.Json;
+import io.tailwatch.runtime.disk.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The one file that says whose disk this is and how far it has got. It is rewritten twice a second with a higher
+ * counter, which other servers remember, so that an older copy of it gives itself away.
+ */
+final class DiskRecord {
+    /** A replica that is behind this term or committed index has lost something. */
+    record Mark(Doubt doubt, long term, long committed) {
+        static final Mark LOST = new Mark(Doubt.LOST, 0, 0);
+        static final Mark FOUNDED = new Mark(Doubt.NONE, 0, 0);
+
+        TermIndex entry() {
+            return TermIndex.valueOf(term, committed);
+        }
+    }
+
+    /**
+     * @param birth the identity of the file that this was written to; a copy has another
+     * @param founding the founders' disks, or null if this disk has never seen the cluster founded
+     * @param seen the highest counter heard from each other server
+     * @param indispensable by group, like the restarts; the first release wrote neither
+     */
+    private record Page(
+            String cluster,
+            int server,
+            long disk,
+            String birth,
+            @Nullable Map<Integer, Long> founding,
+            long counter,
+            Map<Integer, Long> seen,
+            Map<Integer, Mark> marks,
+            @Nullable Map<Integer, List<Integer>> indispensable,
+            @Nullable Map<Integer, List<UnprovenRestart>> restarts) {}
+
+    private static final Logger LOG = LoggerFactory.getLogger(DiskRecord.class);
+
+    private static final int RESTARTS_KEPT = 16;
+
+    private final Path file;
+    private final String cluster;
+    private final int server;
+    private final long disk;
+    private final Map<Integer, Long> seen = new ConcurrentHashMap<>();
+    private final Map<Integer, Mark> marks = new ConcurrentHashMap<>();
+    private volatile @Nullable Map<Integer, Long> founding;
+    private volatile long counter;
+    private final Map<Integer, List<Integer>> indispensable = new ConcurrentHashMap<>();
+    private final Map<Integer, List<UnprovenRestart>> restarts = new ConcurrentHashMap<>();
+    private volatile Runnable onUrgent = () -> {};
+
+    DiskRecord(Path folder, String cluster, int server) throws IOException {
+        this.file = folder.resolve("ledger");
+        this.cluster = cluster;
+        this.server = server;
+        DurableFiles.createFolder(folder);
+        DurableFiles.sync(folder);
+        Page page = read();
+        if (page == null) {
+            disk = new SecureRandom().nextLong();
+            if (Files.exists(file) || ReplicaFolder.anyIn(folder)) {
+                LOG.warn("{} is missing or damaged, so nothing on this disk is trusted until it has caught up", file);
+                founding = Map.of();
+            }
+        } else {
+            if (!page.cluster().equals(cluster) || page.server() != server) {
+                throw new BadInputException("%s belongs to server %d of cluster %s, not to server %d of cluster %s"
+                        .formatted(folder, page.server(), page.cluster(), server, cluster));
+            }
+            boolean copied = !page.birth().equals(birth(file));
+            disk = copied ? new SecureRandom().nextLong() : page.disk();
+            founding = page.founding();
+            counter = page.counter();
+            seen.putAll(page.seen());
+            marks.putAll(page.marks());
+            indispensable.putAll(Objects.requireNonNullElse(page.indispensable(), Map.of()));
+            restarts.putAll(Objects.requireNonNullElse(page.restarts(), Map.of()));
+            if (copied) {
+                LOG.warn("{} is a copy, so its replicas wait until other servers vouch for them", folder);
+                doubtAll(Doubt.UNPROVEN);
+            }
+        }
+        if (founding == null) {
+            // Others may found the cluster on this disk's id as soon as they hear it.
+            save();
+        }
+    }
+
+    long disk() {
+        return disk;
+    }
+
+    @Nullable
+    Map<Integer, Long> founding() {
+        return founding;
+    }
+
+    void setFounding(Map<Integer, Long> founding) {
+        this.founding = founding;
+    }
+
+    long counter() {
+        return counter;
+    }
+
+    long seen(int other) {
+        return seen.getOrDefault(other, 0L);
+    }
+
+    void saw(int other, long itsCounter) {
+        seen.merge(other, itsCounter, Math::max);
+    }
+
+    Mark mark(int group) {
+        return marks.getOrDefault(group, Mark.LOST);
+    }
+
+    void setMark(int group, Mark mark) {
+        marks.put(group, mark);
+    }
+
+    List<Integer> indispensable(int group) {
+        return indispensable.getOrDefault(group, List.of());
+    }
+
+    void setIndispensable(int group, List<Integer> voters) {
+        if (!voters.equals(indispensable(group))) {
+            indispensable.put(group, voters);
+            onUrgent.run();
+        }
+    }
+
+    List<UnprovenRestart> restarts(int group) {
+        return restarts.getOrDefault(group, List.of());
+    }
+
+    void noteRestart(int group, UnprovenRestart restart) {
+        List<UnprovenRestart> all = Stream.concat(restarts(group).stream(), Stream.of(restart))
+                .distinct()
+                .toList();
+        restarts.put(group, all.subList(Math.max(0, all.size() - RESTARTS_KEPT), all.size()));
+        onUrgent.run();
+    }
+
+    /** Is told of changes that should not wait for the next turn to be saved. */
+    void onUrgent(Runnable saveSoon) {
+        onUrgent = saveSoon;
+    }
+
+    void doubt(int group, Doubt doubt) {
+        marks.computeIfPresent(group, (_, mark) -> new Mark(mark.doubt().worse(doubt), mark.term(), mark.committed()));
+    }
+
+    void doubtAll(Doubt doubt) {
+        marks.keySet().forEach(group -> doubt(group, doubt));
+    }
+
+    synchronized void save() throws IOException {
+        saveAt(counter);
+    }
+
+    /** Saves with a new counter, which {@link #counter()} shows only once it is on disk. */
+    synchronized void saveAt(long newCounter) throws IOException {
+
+        Path draft = DurableFiles.draft(file);
+        Files.deleteIfExists(draft);
+        Files.createFile(draft);
+        var born = Files.readAttributes(draft, BasicFileAttributes.class).creationTime();
+        Page page = new Page(
+                cluster, server, disk, birth(draft), founding, newCounter, seen, marks, indispensable, restarts);
+        Files.write(draft, DurableFiles.seal(Json.write(page)));
+        // A file system without creation times reports the modification time instead.
+        Files.setLastModifiedTime(draft, born);
+        DurableFiles.publish(draft, file);
+        counter = newCounter;
+    }
+
+    private @Nullable Page read() {
+        try {
+            return Json.read(DurableFiles.read(file), Page.class);
+        } catch (IOException missingOrDamaged) {
+            return null;
+        }
+    }
+
+    private static String birth(Path path) throws IOException {
+        var born = Files.readAttributes(path, BasicFileAttributes.class).creationTime();
+        return Files.getAttribute(path, "unix:ino") + "@" + born.toMillis();
+    }
+}

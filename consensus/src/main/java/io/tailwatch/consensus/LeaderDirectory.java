@@ -1,0 +1,145 @@
+package io.tailwatch.consensus;
+
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Member;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Who leads and holds each group, as the leaders say with their heartbeats. */
+final class LeaderDirectory {
+    /**
+     * A leader's word on its group.
+     *
+     * @param ready the voters that have caught up
+     * @param joining the server being fed to become a voter, if any
+     */
+    record Claim(int group, long term, int leader, List<Integer> voters, List<Integer> ready, List<Integer> joining) {}
+
+    private record Heard(Claim claim, boolean current) {}
+
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderDirectory.class);
+    static final String SUBJECT = "groups";
+
+    private final Liveness liveness;
+    private final Map<Integer, Heard> groups = new ConcurrentHashMap<>();
+    private final Map<Integer, ByteBuffer> lastAnnounced = new HashMap<>();
+    private final List<List<Integer>> founding;
+    private @Nullable List<Claim> own;
+
+    LeaderDirectory(ClusterConfig config, Liveness liveness) {
+        this.liveness = liveness;
+        founding = TargetPlacement.founding(config);
+    }
+
+    OptionalInt leader(int group) {
+        Heard heard = groups.get(group);
+        return heard != null && heard.current() && liveness.isUp(heard.claim().leader())
+                ? OptionalInt.of(heard.claim().leader())
+                : OptionalInt.empty();
+    }
+
+    long term(int group) {
+        Heard heard = groups.get(group);
+        return heard == null ? 0 : heard.claim().term();
+    }
+
+    List<Integer> replicas(int group) {
+        Heard heard = groups.get(group);
+        return heard == null ? founding.get(group) : heard.claim().ready();
+    }
+
+    /** Whether the group has a leader, and the server is no voter of it that has yet to catch up. */
+    boolean isSound(int group, int server) {
+        Heard heard = groups.get(group);
+        return heard != null
+                && leader(group).isPresent()
+                && (heard.claim().ready().contains(server)
+                        || !heard.claim().voters().contains(server));
+    }
+
+    boolean isJoining(int group, int server) {
+        Heard heard = groups.get(group);
+        return heard != null && heard.claim().joining().contains(server);
+    }
+
+    long joining(int server) {
+        return groups.keySet().stream()
+                .filter(group -> leader(group).isPresent() && isJoining(group, server))
+                .count();
+    }
+
+    /** Whether the server is a voter or about to be one. True also while the group has not been heard from. */
+    boolean involves(int group, int server) {
+        Heard heard = groups.get(group);
+        return heard == null || heard.claim().voters().contains(server) || isJoining(group, server);
+    }
+
+    /** Announces this server's claims and takes in the others'. */
+    void refresh(List<Claim> claims) {
+        if (!claims.equals(own)) {
+            own = claims;
+            liveness.announce(SUBJECT, encode(claims));
+        }
+        // A claim that was passed over may be the true one, and its leader has no reason to announce it again.
+        if (groups.keySet().stream().anyMatch(group -> leader(group).isEmpty())) {
+            lastAnnounced.clear();
+        }
+        for (Member member : liveness.members()) {
+            int server = member.id();
+            liveness.announced(server, SUBJECT).ifPresent(bytes -> {
+                ByteBuffer announced = ByteBuffer.wrap(bytes);
+                if (!announced.equals(lastAnnounced.put(server, announced))) {
+                    take(server, new ByteReader(bytes));
+                }
+            });
+        }
+    }
+
+    private void take(int server, ByteReader in) {
+        Set<Integer> claimed = new HashSet<>();
+        while (in.hasMore()) {
+            Claim claim = new Claim(in.unsignedInt(), in.unsigned(), server, list(in), list(in), list(in));
+            claimed.add(claim.group());
+            if (claim.term() > term(claim.group())) {
+                LOG.debug("Server {} leads {} in term {}", server, LocalServer.name(claim.group()), claim.term());
+            }
+            // A leader that is being deposed can name its successor's term for a moment.
+            if (claim.term() > term(claim.group())
+                    || (claim.term() == term(claim.group())
+                            && leader(claim.group()).orElse(server) == server)) {
+                groups.put(claim.group(), new Heard(claim, true));
+            }
+        }
+        groups.replaceAll((group, heard) ->
+                heard.claim().leader() == server && !claimed.contains(group) ? new Heard(heard.claim(), false) : heard);
+    }
+
+    private static byte[] encode(List<Claim> claims) {
+        ByteWriter out = new ByteWriter(64);
+        for (Claim claim : claims) {
+            out.unsigned(claim.group()).unsigned(claim.term());
+            for (List<Integer> servers : List.of(claim.voters(), claim.ready(), claim.joining())) {
+                out.unsigned(servers.size());
+                servers.forEach(server -> out.unsigned(server));
+            }
+        }
+        return out.toArray();
+    }
+
+    private static List<Integer> list(ByteReader in) {
+        return Stream.generate(in::unsignedInt).limit(in.unsignedInt()).toList();
+    }
+}

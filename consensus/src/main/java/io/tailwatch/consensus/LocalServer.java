@@ -1,0 +1,32 @@
+package io.tailwatch.consensus;
+
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Member;
+import java.util.List;
+
+/** What every part of this server's consensus shares. */
+record LocalServer(
+        ClusterConfig config,
+        int self,
+        Liveness liveness,
+        Messenger messenger,
+        DiskRecord diskRecord,
+        Tuning tuning,
+        Runnable onLeadChange) {
+    static String name(int group) {
+        return group == Groups.CONTROL ? "the control group" : "shard " + (group - 1);
+    }
+
+    static long millis() {
+        return System.nanoTime() / 1_000_000;
+    }
+
+    List<Integer> members() {
+        return liveness.members().stream().map(Member::id).toList();
+    }
+
+    int groups() {
+        return config.shards() + 1;
+    }
+}

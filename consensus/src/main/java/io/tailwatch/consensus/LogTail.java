@@ -1,0 +1,66 @@
+package io.tailwatch.consensus;
+
+import io.tailwatch.runtime.disk.DurableFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+
+/**
+ * Cuts a half-written entry off the segment that was being written. Ratis refuses to load one, and a power cut can
+ * leave one on every replica at once.
+ *
+ * <p>A segment is a header, then entries as varint length, bytes and CRC32C, then zeros.
+ */
+final class LogTail {
+    private LogTail() {}
+
+    /**
+     * False if what was cut may have been whole once. A write that never finished was never acknowledged, and shows
+     * as zeros or the end of the file from before the entry's checksum on.
+     */
+    static boolean trim(Path segment) throws IOException {
+        byte[] bytes = Files.readAllBytes(segment);
+        int written = bytes.length;
+        while (written > 0 && bytes[written - 1] == 0) {
+            written--;
+        }
+        int start = SegmentedRaftLogFormat.getHeaderLength();
+        long checksumAt = checksumAt(bytes, start);
+        while (start < written && isWhole(bytes, start, checksumAt)) {
+            start = (int) checksumAt + Integer.BYTES;
+            checksumAt = checksumAt(bytes, start);
+        }
+        // After a failed fsync the kernel still shows the bytes but never writes them, so they go to a new file.
+        Path draft = segment.resolveSibling("segment.draft");
+        DurableFiles.publish(Files.write(draft, Arrays.copyOf(bytes, Math.min(start, bytes.length))), segment);
+        return start >= written || checksumAt >= written;
+    }
+
+    private static long checksumAt(byte[] bytes, int start) {
+        if (start >= bytes.length) {
+            return bytes.length;
+        }
+        CodedInputStream in = CodedInputStream.newInstance(bytes, start, bytes.length - start);
+        try {
+            int length = in.readRawVarint32();
+            boolean plausible = length > 0 && length <= RatisSettings.MAX_RECORD_BYTES;
+            return plausible ? (long) start + in.getTotalBytesRead() + length : -1;
+        } catch (IOException cutShortOrMalformed) {
+            return bytes.length - start < Integer.BYTES ? bytes.length : -1;
+        }
+    }
+
+    private static boolean isWhole(byte[] bytes, int start, long checksumAt) {
+        if (checksumAt < 0 || checksumAt + Integer.BYTES > bytes.length) {
+            return false;
+        }
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, start, (int) checksumAt - start);
+        return (int) crc.getValue() == ByteBuffer.wrap(bytes).getInt((int) checksumAt);
+    }
+}

@@ -1,0 +1,286 @@
+package io.tailwatch.consensus;
+
+import io.tailwatch.model.wire.Json;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Member;
+import io.tailwatch.transport.Peers;
+import io.tailwatch.transport.Topic;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The cluster's groups on Apache Ratis. docs/replication.md describes how they are placed, trusted and repaired. */
+public final class RatisGroups implements HostedGroups, AutoCloseable {
+    private interface Chore {
+        void run() throws IOException;
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(RatisGroups.class);
+    private static final int POKE_MILLIS = 200;
+    private static final int RECORD_MILLIS = 500;
+    private static final int DISK_CHECK_MILLIS = 50;
+    private static final int COMPLAIN_MILLIS = 10_000;
+    private static final int COMPLAIN_AGAIN_MILLIS = 60_000;
+
+    private final LocalServer local;
+    private final Peers peers;
+    private final Path folder;
+    private final List<ReplicaFolder> folders;
+    private final DiskCheck diskCheck;
+    private final LeaderDirectory directory;
+    private final TargetPlacement layout;
+    /** A thread for each chore that waits for the disk. */
+    private final ScheduledExecutorService chores = threads(2, "groups-disk-");
+
+    /** Must never wait. */
+    private final ScheduledExecutorService poker = threads(1, "groups-poke-");
+
+    private final Map<String, String> failingChores = new ConcurrentHashMap<>();
+    private volatile List<Group> groups = List.of();
+    private final AtomicBoolean pokeDue = new AtomicBoolean();
+    private final AtomicBoolean recordDue = new AtomicBoolean();
+    private volatile List<Path> lost;
+    private long complainAt = LocalServer.millis() + COMPLAIN_MILLIS;
+
+    /**
+     * Raft traffic travels over {@code peers}, so it has their address and their TLS.
+     *
+     * @throws BadInputException if the folder belongs to another server or cluster, or has a newer format
+     */
+    public RatisGroups(ClusterConfig config, Member self, Path dataDir, Peers peers, Liveness liveness) {
+        this(config, self, dataDir, peers, liveness, Tuning.DEFAULT);
+    }
+
+    RatisGroups(ClusterConfig config, Member self, Path dataDir, Peers peers, Liveness liveness, Tuning tuning) {
+        this.peers = peers;
+        folder = dataDir.resolve("raft");
+        try {
+            DiskRecord diskRecord = new DiskRecord(folder, config.clusterId(), self.id());
+            local = new LocalServer(
+                    config, self.id(), liveness, new Messenger(peers, liveness), diskRecord, tuning, this::pokeSoon);
+            lost = ReplicaFolder.setAsideIn(folder);
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot use " + folder + ": " + e, e);
+        }
+        folders = IntStream.range(0, local.groups())
+                .mapToObj(group -> new ReplicaFolder(folder, config.clusterId(), group))
+                .toList();
+        diskCheck = new DiskCheck(local, folders);
+        directory = new LeaderDirectory(config, liveness);
+        layout = new TargetPlacement(local);
+    }
+
+    @Override
+    public void start(IntFunction<Machine> newMachine) {
+        AtomicBoolean feeding = new AtomicBoolean();
+        Path acceptLoss = folder.resolve("accept-loss");
+        groups = IntStream.range(0, local.groups())
+                .mapToObj(number -> {
+                    ReplicaKeeper keeper = new ReplicaKeeper(local, number, folders.get(number), newMachine);
+                    return new Group(local, number, keeper, directory, layout, feeding, acceptLoss, poker);
+                })
+                .toList();
+        peers.serve(Topic.REPLICAS, this::handle);
+        peers.serve(Topic.REPLICA_SEEDS, this::handle);
+        repeat(poker, "tend the groups", POKE_MILLIS, this::poke);
+        local.liveness().onVerdict(this::pokeSoon);
+        local.liveness().onAnnouncement(LeaderDirectory.SUBJECT, this::pokeSoon);
+        chores.execute(this::enter);
+        repeat(chores, "save checkpoints", local.tuning().checkpointEvery().toMillis(), this::checkpoint);
+    }
+
+    @Override
+    public void setRetiring(Set<Integer> servers) {
+        layout.setRetiring(servers);
+    }
+
+    @Override
+    public void setAvoided(Set<Integer> servers) {
+        layout.setAvoided(servers);
+    }
+
+    @Override
+    public void setWarmingUp(Set<Integer> servers) {
+        layout.setWarmingUp(servers);
+    }
+
+    @Override
+    public boolean holdsReplicas(int server) {
+        return IntStream.range(0, local.groups()).anyMatch(group -> directory.involves(group, server));
+    }
+
+    /** The entry, of at most 4 MiB, is not copied and must not be changed afterwards. */
+    @Override
+    public CompletableFuture<byte[]> propose(int group, byte[] entry) {
+        Replica replica = replica(group);
+        if (entry.length > RatisSettings.MAX_ENTRY_BYTES) {
+            return CompletableFuture.failedFuture(
+                    new NotProposedException("an entry of " + entry.length + " bytes is too large"));
+        }
+        if (replica == null || !replica.leads()) {
+            return CompletableFuture.failedFuture(
+                    new NotProposedException("server " + local.self() + " does not lead " + LocalServer.name(group)));
+        }
+        return replica.propose(entry);
+    }
+
+    @Override
+    public boolean leads(int group) {
+        Replica replica = replica(group);
+        return replica != null && replica.leads();
+    }
+
+    @Override
+    public OptionalInt leader(int group) {
+        Replica replica = replica(group);
+        if (replica != null && replica.info().getCurrentTerm() >= directory.term(group)) {
+            OptionalInt known = replica.leader();
+            if (known.isPresent()) {
+                return known;
+            }
+        }
+        return directory.leader(group);
+    }
+
+    @Override
+    public List<Integer> replicas(int group) {
+        return directory.replicas(group);
+    }
+
+    @Override
+    public boolean ready() {
+        return IntStream.rangeClosed(CONTROL, local.config().shards())
+                .allMatch(group -> directory.isSound(group, local.self()));
+    }
+
+    @Override
+    public List<String> problems() {
+        List<String> problems = new ArrayList<>(failingChores.values());
+        if (!diskCheck.admitted()) {
+            problems.add("waiting for " + diskCheck.waitingFor());
+        }
+        lost.forEach(files -> problems.add("saved data was lost: its group went on without entries that are in " + files
+                + ". Results since then may be wrong; move the folder away to end this report"));
+        groups.forEach(group -> group.problem().ifPresent(problems::add));
+        return problems;
+    }
+
+    @Override
+    public void close() {
+        if (chores.isShutdown()) {
+            return;
+        }
+        poker.close();
+        chores.close();
+        groups.stream().map(Group::close).toList().forEach(CompletableFuture::join);
+        if (diskCheck.admitted()) {
+            attempt("write to " + folder, diskCheck::advance);
+        }
+    }
+
+    @Nullable
+    Replica replica(int group) {
+        return groups.isEmpty() ? null : groups.get(group).keeper().replica();
+    }
+
+    private CompletableFuture<byte[]> handle(int caller, byte[] request) {
+        if (Messenger.kind(request) == Messenger.Kind.HELLO) {
+            return CompletableFuture.completedFuture(Json.write(diskCheck.hello(caller)));
+        }
+        return diskCheck.admitted()
+                ? groups.get(Messenger.group(request)).handle(request)
+                : CompletableFuture.completedFuture(Messenger.REFUSED);
+    }
+
+    private void poke() {
+        directory.refresh(
+                groups.stream().flatMap(group -> group.claim().stream()).toList());
+        if (diskCheck.admitted()) {
+            layout.refresh();
+            groups.forEach(Group::poke);
+        }
+    }
+
+    private void pokeSoon() {
+        soon(poker, pokeDue, "tend the groups", this::poke);
+    }
+
+    private void enter() {
+        attempt("write to " + folder, diskCheck::tryToEnter);
+        if (diskCheck.admitted()) {
+            repeat(chores, "write to " + folder, RECORD_MILLIS, this::record);
+            local.diskRecord().onUrgent(() -> soon(chores, recordDue, "write to " + folder, this::record));
+            pokeSoon();
+            return;
+        }
+        if (LocalServer.millis() >= complainAt) {
+            LOG.warn("Waiting for {}", diskCheck.waitingFor());
+            complainAt = LocalServer.millis() + COMPLAIN_AGAIN_MILLIS;
+        }
+        var _ = chores.schedule(this::enter, DISK_CHECK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private void record() throws IOException {
+        diskCheck.advance();
+        lost = ReplicaFolder.setAsideIn(folder);
+    }
+
+    private void checkpoint() {
+        for (int group = 0; group < groups.size(); group++) {
+            Replica replica = replica(group);
+            attempt(
+                    "save a checkpoint of " + LocalServer.name(group),
+                    replica == null ? () -> {} : replica::checkpoint);
+        }
+    }
+
+    private void repeat(ScheduledExecutorService on, String what, long everyMillis, Chore chore) {
+        var _ = on.scheduleWithFixedDelay(() -> attempt(what, chore), 0, everyMillis, TimeUnit.MILLISECONDS);
+    }
+
+    private void soon(Executor on, AtomicBoolean due, String what, Chore chore) {
+        if (due.compareAndSet(false, true)) {
+            on.execute(() -> {
+                due.set(false);
+                attempt(what, chore);
+            });
+        }
+    }
+
+    private static ScheduledExecutorService threads(int count, String name) {
+        var threads = new ScheduledThreadPoolExecutor(
+                count, Thread.ofPlatform().daemon().name(name, 0).factory(), new ThreadPoolExecutor.DiscardPolicy());
+        threads.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+        return threads;
+    }
+
+    private void attempt(String what, Chore chore) {
+        try {
+            chore.run();
+            failingChores.remove(what);
+        } catch (IOException | RuntimeException e) {
+            if (failingChores.put(what, "cannot " + what + ": " + e) == null) {
+                LOG.warn("Cannot {}: {}", what, e.toString(), e instanceof IOException ? null : e);
+            }
+        }
+    }
+}

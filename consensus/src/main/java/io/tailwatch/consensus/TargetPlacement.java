@@ -1,0 +1,78 @@
+package io.tailwatch.consensus;
+
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Member;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The {@link Placement} for the servers that are available now. */
+final class TargetPlacement {
+    private final LocalServer local;
+    private final Map<Integer, Long> upAt = new HashMap<>();
+    private List<List<Integer>> placedFor = List.of();
+    private volatile Set<Integer> retiring = Set.of();
+    private volatile Set<Integer> avoided = Set.of();
+    private volatile Set<Integer> warmingUp = Set.of();
+    private volatile List<List<Integer>> groups;
+
+    TargetPlacement(LocalServer local) {
+        this.local = local;
+        groups = founding(local.config());
+    }
+
+    static List<List<Integer>> founding(ClusterConfig config) {
+        return Placement.of(
+                config.shards(),
+                config.members().stream().map(Member::id).sorted().toList(),
+                List.of());
+    }
+
+    void setRetiring(Set<Integer> retiring) {
+        this.retiring = Set.copyOf(retiring);
+    }
+
+    void setAvoided(Set<Integer> avoided) {
+        this.avoided = Set.copyOf(avoided);
+    }
+
+    void setWarmingUp(Set<Integer> warmingUp) {
+        this.warmingUp = Set.copyOf(warmingUp);
+    }
+
+    boolean isWarmingUp(int server) {
+        return warmingUp.contains(server);
+    }
+
+    /** The servers that should hold the group, with its leader first. */
+    List<Integer> of(int group) {
+        return groups.get(group);
+    }
+
+    void refresh() {
+        long now = LocalServer.millis();
+        List<Integer> up = new ArrayList<>();
+        List<Integer> down = new ArrayList<>();
+        for (int server : local.members()) {
+            // Without a majority, this server cannot tell who is down.
+            if (local.liveness().isUp(server) || !local.liveness().hasMajority()) {
+                upAt.put(server, now);
+            }
+            long silent = now - upAt.computeIfAbsent(server, _ -> now);
+            if (!retiring.contains(server)) {
+                (silent < local.tuning().replaceAfter().toMillis() ? up : down).add(server);
+            }
+        }
+        List<Integer> unwanted = up.stream().filter(avoided::contains).toList();
+        if (up.size() - unwanted.size() >= Placement.SHARD_REPLICAS) {
+            up.removeAll(unwanted);
+            down.addAll(0, unwanted);
+        }
+        if (!up.isEmpty() && !placedFor.equals(List.of(up, down))) {
+            placedFor = List.of(up, down);
+            groups = Placement.of(local.config().shards(), up, down);
+        }
+    }
+}

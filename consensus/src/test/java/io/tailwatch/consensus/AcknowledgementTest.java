@@ -1,0 +1,189 @@
+package io.tailwatch.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.model.Schedule;
+import io.tailwatch.runtime.disk.Syncs;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Liveness;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.CodeInjectionForTesting;
+import org.apache.ratis.util.ProtoUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One follower, with the test as its leaders. */
+class AcknowledgementTest {
+    private static final int SELF = 77;
+    private static final String WRITER_STARTS = "SegmentedRaftLogWorker.runWorker";
+
+    private final String cluster;
+    private final ReplicaFolder folder;
+    private final ReplicaKeeper keeper;
+    private final CompletableFuture<Boolean> diskWakes = new CompletableFuture<>();
+
+    AcknowledgementTest(@TempDir Path disk) throws IOException {
+        cluster = disk.toString();
+        var allUp = (Liveness)
+                Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Liveness.class}, (_, _, _) -> true);
+        var config = new ClusterConfig(ClusterConfig.FORMAT, cluster, List.of(), 1, 60, Schedule.WALL, "cost");
+        var tuning = TestCluster.tuning(Duration.ofHours(1), Duration.ofHours(1));
+        var record = new DiskRecord(disk, cluster, SELF);
+        var local =
+                new LocalServer(config, SELF, allUp, new Messenger(new NoPeers(SELF), allUp), record, tuning, () -> {});
+        folder = new ReplicaFolder(disk, cluster, 1);
+        folder.install(Snapshot.founding(List.of(1, 2, SELF)), false);
+        keeper = new ReplicaKeeper(local, 1, folder, _ -> new Tally());
+        open();
+    }
+
+    @AfterEach
+    void close() throws IOException {
+        diskWakes.complete(true);
+        CodeInjectionForTesting.remove(WRITER_STARTS);
+        keeper.close();
+    }
+
+    @Test
+    void entriesThatReplaceOthersCountOnlyOnceTheyAreOnDisk() throws IOException {
+        assertThat(succeeds(append(2, TermIndex.valueOf(1, 0), entries(2, 1, 10))))
+                .isTrue();
+        keeper.close();
+        CodeInjectionForTesting.put(
+                WRITER_STARTS, (server, _, _) -> RatisNames.peerId(SELF).equals(server) && diskWakes.join());
+        open();
+
+        TermIndex common = TermIndex.valueOf(2, 4);
+        var first = append(3, common, entries(3, 5, 6));
+        assertThat(succeeds(append(3, common, entries(3, 5, 6)))).as("a repeat").isFalse();
+        assertThat(succeeds(append(3, TermIndex.valueOf(3, 6), List.of())))
+                .as("a probe")
+                .isFalse();
+        var candidacy = RequestVoteRequestProto.newBuilder()
+                .setServerRequest(address(SELF, 1))
+                .setCandidateTerm(4)
+                .setCandidateLastEntry(replica().last().toProto());
+        assertThat(keeper.gate().mayAskForVote(candidacy.build())).as("leading").isFalse();
+
+        assertThat(keeper.gate().mayStand(replica())).isFalse();
+
+        diskWakes.complete(true);
+        assertThat(succeeds(first)).isTrue();
+        assertThat(succeeds(append(3, common, entries(3, 5, 6)))).isTrue();
+    }
+
+    @Test
+    void aReopenedLogIsWrittenAndSyncedAgain() throws Exception {
+        append(2, TermIndex.valueOf(1, 0), entries(2, 1, 3)).join();
+        append(3, TermIndex.valueOf(2, 3), entries(3, 4, 5)).join();
+        keeper.close();
+        Path segment = folder.openSegments().getFirst();
+
+        assertThat(Syncs.during(this::open))
+                .contains(segment.resolveSibling("log_1-3"), segment.resolveSibling("raft-meta"))
+                .contains(segment.resolveSibling("segment.draft"))
+                .contains(segment.getParent(), folder.root());
+    }
+
+    /** Some file systems keep whole seconds, so a folder's time does not show that it has a new segment. */
+    @Test
+    void aNewSegmentsNameIsSyncedWhateverTheFoldersTime() throws Exception {
+        append(2, TermIndex.valueOf(1, 0), entries(2, 1, 3)).join();
+        Path segment = folder.openSegments().getFirst();
+        Path log = Objects.requireNonNull(segment.getParent());
+        keeper.close();
+        Files.setLastModifiedTime(log, FileTime.fromMillis(0));
+        folder.syncSegmentNames();
+        Files.move(segment, log.resolve("log_1-3"));
+        Files.createFile(log.resolve("log_inprogress_4"));
+        Files.setLastModifiedTime(log, FileTime.fromMillis(0));
+
+        assertThat(Syncs.during(folder::syncSegmentNames)).contains(log);
+        assertThat(Syncs.during(folder::syncSegmentNames)).doesNotContain(log);
+    }
+
+    @Test
+    void aRepeatedEntryDoesNotUndoALaterChangeOfVoters() throws IOException {
+        var grown = Snapshot.founding(List.of(1, 2, 3, SELF)).voters().toBuilder()
+                .setTerm(2)
+                .setIndex(3);
+        append(2, TermIndex.valueOf(1, 0), entries(2, 1, 2)).join();
+        append(2, TermIndex.valueOf(2, 2), List.of(grown.build())).join();
+
+        assertThat(succeeds(append(2, TermIndex.valueOf(1, 0), entries(2, 1, 2))))
+                .isTrue();
+        assertThat(replica().voters()).containsExactly(1, 2, 3, SELF);
+    }
+
+    private void open() throws IOException {
+        keeper.tend();
+        keeper.gate().setFence(new Fence(1, TermIndex.valueOf(1, 0), true));
+    }
+
+    private Replica replica() {
+        return Objects.requireNonNull(keeper.replica());
+    }
+
+    private CompletableFuture<byte[]> append(int term, TermIndex previous, List<LogEntryProto> entries)
+            throws IOException {
+        var request = AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(address(1 + term % 2, SELF))
+                .setLeaderTerm(term)
+                .setPreviousLog(previous.toProto())
+                .addAllEntries(entries);
+        return keeper.gate().append(replica(), Messenger.serialize(Messenger.HEADER, request.build()));
+    }
+
+    private RaftRpcRequestProto.Builder address(int from, int to) {
+        return RaftRpcRequestProto.newBuilder()
+                .setRequestorId(RatisNames.peerId(from).toByteString())
+                .setReplyId(RatisNames.peerId(to).toByteString())
+                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RatisNames.groupId(cluster, 1)));
+    }
+
+    private static List<LogEntryProto> entries(int term, int first, int last) {
+        return java.util.stream.IntStream.rangeClosed(first, last)
+                .mapToObj(index -> LogEntryProto.newBuilder()
+                        .setTerm(term)
+                        .setIndex(index)
+                        .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder()
+                                .setClientId(ByteString.copyFrom(new byte[16]))
+                                .setCallId(100L * term + index)
+                                .setLogData(ByteString.copyFrom(Tally.entry(index, 8))))
+                        .build())
+                .toList();
+    }
+
+    private static boolean succeeds(CompletableFuture<byte[]> reply) throws IOException {
+        byte[] bytes = reply.join();
+        return bytes.length > 0 && AppendReply.decode(bytes).proto().getResult() == AppendResult.SUCCESS;
+    }
+
+    private record NoPeers(int self) implements io.tailwatch.transport.Peers {
+        @Override
+        public void serve(io.tailwatch.transport.Topic topic, Handler handler) {}
+
+        @Override
+        public CompletableFuture<byte[]> call(
+                int server, io.tailwatch.transport.Topic topic, byte[] request, Duration timeout) {
+            return CompletableFuture.completedFuture(Messenger.REFUSED);
+        }
+    }
+}

@@ -1,0 +1,35 @@
+package io.tailwatch.consensus;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.transport.ClusterConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataStampTest {
+    private static ClusterConfig config(int window) {
+        return new ClusterConfig(ClusterConfig.FORMAT, "test", List.of(), 12, window, Schedule.WALL, "cost");
+    }
+
+    @Test
+    void refusesAnotherGraphOrWindowEvenAfterDamage(@TempDir Path folder) throws IOException {
+        Path data = folder.resolve("data");
+        DataStamp.require(data, config(60), "first");
+        Files.writeString(data.resolve("stamp"), "damaged bytes");
+        DataStamp.require(data, config(60), "first");
+
+        assertThatThrownBy(() -> DataStamp.require(data, config(60), "second"))
+                .isInstanceOf(BadInputException.class)
+                .hasMessageContaining("another road graph");
+        assertThatThrownBy(() -> DataStamp.require(data, config(30), "first"))
+                .isInstanceOf(BadInputException.class)
+                .hasMessageContaining("window=60");
+        DataStamp.require(data, config(60), "first");
+    }
+}

@@ -1,0 +1,72 @@
+package io.tailwatch.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.model.Schedule;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.LocalNetworks;
+import io.tailwatch.transport.Member;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LeaderDirectoryTest {
+    private static final int GROUP = 1;
+
+    private final ClusterConfig config = LocalNetworks.config(3, 1, 6, Schedule.WALL);
+    private final Map<Integer, byte[]> board = new HashMap<>();
+
+    /** A healthy cluster in which announcements arrive at once. */
+    private record Healthy(List<Member> members, int self, Map<Integer, byte[]> board) implements Liveness {
+        @Override
+        public void setMembers(long version, List<Member> members) {}
+
+        @Override
+        public boolean hasMajority() {
+            return true;
+        }
+
+        @Override
+        public boolean isUp(int server) {
+            return true;
+        }
+
+        @Override
+        public long nowMillis() {
+            return 0;
+        }
+
+        @Override
+        public void announce(String subject, byte[] value) {
+            board.put(self, value);
+        }
+
+        @Override
+        public Optional<byte[]> announced(int server, String subject) {
+            return Optional.ofNullable(board.get(server));
+        }
+    }
+
+    private LeaderDirectory directoryOf(int server) {
+        return new LeaderDirectory(config, new Healthy(config.members(), server, board));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void theTrueLeaderIsKnownAfterAnotherWithdrawsAClaimToItsTerm(int leader) {
+        LeaderDirectory observer = directoryOf(2);
+        List<Integer> all = List.of(0, 1, 2);
+        for (int server = 0; server < 2; server++) {
+            directoryOf(server).refresh(List.of(new LeaderDirectory.Claim(GROUP, 5, server, all, all, List.of())));
+            observer.refresh(List.of());
+        }
+        directoryOf(1 - leader).refresh(List.of());
+        observer.refresh(List.of());
+        observer.refresh(List.of());
+        assertThat(observer.leader(GROUP)).hasValue(leader);
+    }
+}

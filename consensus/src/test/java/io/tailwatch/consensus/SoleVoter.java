@@ -1,0 +1,71 @@
+package io.tailwatch.consensus;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** Groups whose one voter is server 0, and which commit at once. */
+public final class SoleVoter implements HostedGroups {
+    public boolean leads;
+    private final int groups;
+    private List<Machine> machines = List.of();
+    private long index;
+
+    public SoleVoter(int self, int groups) {
+        leads = self == 0;
+        this.groups = leads ? groups : 0;
+    }
+
+    @Override
+    public void start(IntFunction<Machine> newMachine) {
+        machines = IntStream.range(0, groups).mapToObj(newMachine).toList();
+    }
+
+    @Override
+    public CompletableFuture<byte[]> propose(int group, byte[] entry) {
+        return CompletableFuture.completedFuture(machines.get(group).apply(++index, ByteBuffer.wrap(entry)));
+    }
+
+    @Override
+    public boolean leads(int group) {
+        return leads;
+    }
+
+    @Override
+    public OptionalInt leader(int group) {
+        return OptionalInt.of(0);
+    }
+
+    @Override
+    public List<Integer> replicas(int group) {
+        return List.of(0);
+    }
+
+    @Override
+    public List<String> problems() {
+        return List.of();
+    }
+
+    @Override
+    public void setRetiring(Set<Integer> servers) {}
+
+    @Override
+    public void setAvoided(Set<Integer> servers) {}
+
+    @Override
+    public void setWarmingUp(Set<Integer> servers) {}
+
+    @Override
+    public boolean holdsReplicas(int server) {
+        return server == 0;
+    }
+
+    @Override
+    public boolean ready() {
+        return true;
+    }
+}

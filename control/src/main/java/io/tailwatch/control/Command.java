@@ -1,0 +1,56 @@
+package io.tailwatch.control;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tailwatch.transport.Member;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A step of the control log, stored as JSON. Applying one twice does no harm, so proposers may retry. A change of a
+ * query has no effect if its id has been changed after version {@code unchangedSince}. That and the limit are null only
+ * in entries that the first release wrote.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "v1")
+@JsonSubTypes({
+    @JsonSubTypes.Type(Command.AddQueries.class), @JsonSubTypes.Type(Command.EndQuery.class),
+            @JsonSubTypes.Type(Command.Fix.class),
+    @JsonSubTypes.Type(Command.Name.class), @JsonSubTypes.Type(Command.Publish.class),
+            @JsonSubTypes.Type(Command.Plan.class),
+    @JsonSubTypes.Type(Command.SetBackfill.class), @JsonSubTypes.Type(Command.AddMember.class),
+            @JsonSubTypes.Type(Command.RetireMember.class),
+    @JsonSubTypes.Type(Command.RemoveMember.class), @JsonSubTypes.Type(Command.EndFeed.class)
+})
+public sealed interface Command {
+    /** Changes nothing; its place in the log tells a server when it has seen all earlier entries. */
+    Command NOTHING = new Fix(-1);
+
+    /** The queries are in {@link QueryCodec} form. The wall clock's tick, or -1, is fixed first. */
+    record AddQueries(
+            long nowTick,
+            byte[] queries,
+            @Nullable Long unchangedSince,
+            @Nullable QueryLimit limit) implements Command {}
+
+    record EndQuery(long nowTick, long id, @Nullable Long unchangedSince) implements Command {}
+
+    /** Ends the first so many of a feed's standing queries after that id. It leaves those that changed since. */
+    record EndFeed(long nowTick, String feed, long afterId, int most, long unchangedSince) implements Command {}
+
+    /** Fixes the queries of every tick up to this one. On the manual clock, that closes them. */
+    record Fix(long tick) implements Command {}
+
+    record Name(long tick) implements Command {}
+
+    record Publish(long tick) implements Command {}
+
+    /** A recovery map replaces all others, so that no tick waits for a lost server. */
+    record Plan(MapPlan plan, boolean recovery) implements Command {}
+
+    record SetBackfill(@Nullable Backfill backfill) implements Command {}
+
+    record AddMember(Member member) implements Command {}
+
+    record RetireMember(int id) implements Command {}
+
+    record RemoveMember(int id) implements Command {}
+}

@@ -1,0 +1,120 @@
+package io.tailwatch.control;
+
+import io.tailwatch.consensus.Groups;
+import io.tailwatch.consensus.Machine;
+import io.tailwatch.control.QueryBook.ChangeException;
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.model.wire.Json;
+import io.tailwatch.runtime.Loop;
+import io.tailwatch.runtime.Platform;
+import io.tailwatch.runtime.Priority;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Failures;
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Peers;
+import io.tailwatch.transport.Topic;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** The control group from any server: takes commands to its leader, and serves as a voter where this server is one. */
+public final class Control implements AutoCloseable {
+    private static final int MAX_PENDING = 4096;
+
+    private static final byte[] NOT_PROPOSED =
+            Json.write(CommandReply.refused(0, ChangeException.Kind.UNAVAILABLE, "not the leader"));
+
+    private final ControlState founding;
+    private final Surroundings here;
+    private final ControlView view;
+    private final ControlNews news;
+    private final Batcher<byte[], byte[]> entries;
+    private final AtomicInteger pending = new AtomicInteger();
+
+    public Control(Platform platform, ClusterConfig config, Peers peers, Liveness liveness, Groups groups) {
+        founding = ControlState.founding(config);
+        here = new Surroundings(platform, platform.newLoop("control"), peers, liveness, groups);
+        view = new ControlView(here, founding);
+        news = new ControlNews(here, founding);
+        entries = new Batcher<>(
+                here.loop(),
+                command -> command.length,
+                commands -> groups.propose(Groups.CONTROL, ControlEntry.join(commands))
+                        .thenApply(ControlEntry::split));
+        peers.serve(Topic.CONTROL_PROPOSE, (_, command) -> lead(command));
+        peers.serve(
+                Topic.CONTROL_SEEN,
+                (_, version) ->
+                        view.whenVersion(new ByteReader(version).unsigned()).thenApply(_ -> version));
+    }
+
+    public void start() {
+        view.start();
+    }
+
+    public ControlView view() {
+        return view;
+    }
+
+    Loop loop() {
+        return here.loop();
+    }
+
+    public Machine newMachine() {
+        return new ControlMachine(
+                founding,
+                here.platform().workers(Priority.CATCHING_UP),
+                (commands, state) -> here.loop().execute(() -> {
+                    view.offer(state);
+                    news.add(commands, state);
+                }));
+    }
+
+    /** Completes once the command has taken effect and this server's view shows it. Fails with a {@link ChangeException}. */
+    public CompletableFuture<Void> submit(Command command) {
+        return propose(Json.write(command)).thenAccept(_ -> {});
+    }
+
+    /** Like {@link #submit}, but also waits until every server that is up shows it, or has had ample time to. */
+    CompletableFuture<Void> submitToAll(Command command) {
+        return propose(Json.write(command)).thenCompose(reply -> {
+            byte[] version = new ByteWriter(0).unsigned(reply.version()).toArray();
+            return CompletableFuture.allOf(here.liveness().members().stream()
+                    .filter(member -> here.liveness().isUp(member.id()))
+                    .map(member -> here.peers()
+                            .call(member.id(), Topic.CONTROL_SEEN, version, Timing.CALL)
+                            .exceptionally(_ -> version))
+                    .toArray(CompletableFuture<?>[]::new));
+        });
+    }
+
+    /** For clients' changes, of which only so many may wait. The cluster's own commands are never refused for them. */
+    CompletableFuture<CommandReply> commit(Command command) {
+        CompletableFuture<CommandReply> outcome = pending.incrementAndGet() <= MAX_PENDING
+                ? propose(Json.write(command))
+                : CompletableFuture.failedFuture(
+                        new ChangeException(ChangeException.Kind.TOO_MANY, "too many query changes are waiting"));
+        return outcome.whenComplete((_, _) -> pending.decrementAndGet());
+    }
+
+    private CompletableFuture<CommandReply> propose(byte[] command) {
+        CompletableFuture<CommandReply> outcome = new CompletableFuture<>();
+        here.loop().execute(() -> Proposal.start(here, view, command, outcome));
+        return outcome;
+    }
+
+    private CompletableFuture<byte[]> lead(byte[] command) {
+        if (!here.liveness().hasMajority()) {
+            return CompletableFuture.completedFuture(NOT_PROPOSED);
+        }
+        return entries.add(command)
+                .exceptionallyCompose(failure -> Failures.cause(failure) instanceof Groups.NotProposedException
+                        ? CompletableFuture.completedFuture(NOT_PROPOSED)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    @Override
+    public void close() {
+        view.close();
+    }
+}

@@ -1,0 +1,105 @@
+package io.tailwatch.control;
+
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.runtime.Priority;
+import io.tailwatch.transport.Topic;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Passes what this server's voter has applied on to the servers that follow it. It runs on the control loop. */
+final class ControlNews {
+    /** A reply starts with one of these. The commands after the version asked for follow as blocks. */
+    static final int COMMANDS = 0;
+
+    static final int ASK_FOR_SNAPSHOT = 1;
+
+    /** A follower that is further behind than this needs a snapshot. */
+    private static final int RECENT_BYTES = 16 << 20;
+
+    private static final int BYTES_TO_HOLD_A_COMMAND = 80;
+
+    /** Replies share their connection with heartbeats. */
+    private static final int REPLY_BYTES = 256 << 10;
+
+    private record Follower(long version, CompletableFuture<byte[]> reply) {}
+
+    private final Surroundings here;
+    private final TreeMap<Long, byte[]> recent = new TreeMap<>();
+    private final List<Follower> waiting = new ArrayList<>();
+    private ControlState latest;
+    private int recentBytes;
+    private @Nullable CompletableFuture<byte[]> encoding;
+
+    ControlNews(Surroundings here, ControlState founding) {
+        this.here = here;
+        latest = founding;
+        here.peers().serve(Topic.CONTROL_FOLLOW, (_, request) -> {
+            Follower follower = new Follower(new ByteReader(request).unsigned(), new CompletableFuture<>());
+            here.loop().execute(() -> {
+                if (follower.version() < latest.version()) {
+                    answer(follower);
+                } else {
+                    waiting.add(follower);
+                }
+            });
+            return follower.reply();
+        });
+        here.peers()
+                .serve(
+                        Topic.CONTROL_SNAPSHOT,
+                        (_, request) -> CompletableFuture.completedFuture(request)
+                                .thenComposeAsync(_ -> snapshot(), here.loop()));
+        here.loop().every(Timing.CALL.dividedBy(2), this::answerAll);
+    }
+
+    void add(List<byte[]> commands, ControlState after) {
+        long version = after.version() - commands.size();
+        if (version != latest.version()) {
+            recent.clear();
+            recentBytes = 0;
+        }
+        latest = after;
+        for (byte[] command : commands) {
+            recent.put(++version, command);
+            recentBytes += command.length + BYTES_TO_HOLD_A_COMMAND;
+        }
+        while (recentBytes > RECENT_BYTES) {
+            recentBytes -= recent.pollFirstEntry().getValue().length + BYTES_TO_HOLD_A_COMMAND;
+        }
+        answerAll();
+    }
+
+    private void answerAll() {
+        waiting.forEach(this::answer);
+        waiting.clear();
+    }
+
+    private void answer(Follower follower) {
+        long version = follower.version();
+        // Replaying from the start would show a server every old map and list of members on the way.
+        boolean tooFarBehind = version < latest.version() && (version == 0 || !recent.containsKey(version + 1));
+        ByteWriter out = new ByteWriter(256).unsigned(tooFarBehind ? ASK_FOR_SNAPSHOT : COMMANDS);
+        if (!tooFarBehind) {
+            for (byte[] command : recent.tailMap(version, false).values()) {
+                if (out.block(command).size() >= REPLY_BYTES) {
+                    break;
+                }
+            }
+        }
+        follower.reply().complete(out.toArray());
+    }
+
+    /** Servers that start together share one. */
+    private CompletableFuture<byte[]> snapshot() {
+        if (encoding == null) {
+            encoding = CompletableFuture.supplyAsync(
+                    latest::snapshot, here.platform().workers(Priority.LIVE));
+            var _ = encoding.whenCompleteAsync((_, _) -> encoding = null, here.loop());
+        }
+        return encoding;
+    }
+}

@@ -1,0 +1,74 @@
+package io.tailwatch.control;
+
+import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.model.wire.Json;
+import io.tailwatch.transport.ClusterConfig;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/**
+ * What the control log adds up to. Immutable: a {@link Transition} gives the next one, which shares nearly all of it.
+ *
+ * @param version how many commands have been applied
+ * @param recentlyFixed wall clock: the last few values of {@link ClusterState#fixedThrough}, oldest first
+ */
+record ControlState(
+        boolean manual,
+        long version,
+        ClusterState layout,
+        List<Long> recentlyFixed,
+        RecentChanges changes,
+        QueryTable queries) {
+    private static final int FORMAT = 3;
+
+    /** It has no recent changes. */
+    private static final int OLDEST_FORMAT = 2;
+
+    static ControlState founding(ClusterConfig config) {
+        return new ControlState(
+                config.schedule().manual(),
+                0,
+                ClusterState.founding(config.members()),
+                List.of(),
+                RecentChanges.NONE,
+                QueryTable.EMPTY);
+    }
+
+    byte[] snapshot() {
+        ByteWriter out = new ByteWriter(4096 + 32 * (int) queries.load().held() + 10 * changes.size())
+                .unsigned(FORMAT)
+                .unsigned(version)
+                .block(Json.write(layout));
+        out.unsigned(recentlyFixed.size());
+        recentlyFixed.forEach(out::signed);
+        changes.write(out);
+        queries.write(out);
+        return out.toArray();
+    }
+
+    static long versionOf(byte[] snapshot) {
+        ByteReader in = new ByteReader(snapshot);
+        in.unsigned();
+        return in.unsigned();
+    }
+
+    static ControlState restore(byte[] snapshot, boolean manual) {
+        ByteReader in = new ByteReader(snapshot);
+        long format = in.unsigned();
+        if (format < OLDEST_FORMAT || format > FORMAT) {
+            throw new BadInputException("the control state has format %d; this release reads %d to %d"
+                    .formatted(format, OLDEST_FORMAT, FORMAT));
+        }
+        long version = in.unsigned();
+        ClusterState layout = Json.read(in.block(), ClusterState.class);
+        List<Long> recentlyFixed =
+                LongStream.range(0, in.unsignedInt()).mapToObj(_ -> in.signed()).toList();
+        RecentChanges changes = format == FORMAT ? RecentChanges.read(in) : RecentChanges.NONE;
+        QueryTable queries = format == FORMAT
+                ? QueryTable.read(in, layout.fixedThrough())
+                : QueryTable.readFormat2(in, layout.fixedThrough());
+        return new ControlState(manual, version, layout, recentlyFixed, changes, queries);
+    }
+}

@@ -1,0 +1,258 @@
+package io.tailwatch.control;
+
+import io.tailwatch.consensus.Groups;
+import io.tailwatch.log.ManualTicks;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.runtime.Priority;
+import io.tailwatch.transport.Topic;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This server's copy of the control state. It follows a voter outside Raft, so a cluster of any size costs the
+ * control group only a request for each server and change. Any thread may read it, with no lock. Listeners and futures
+ * run on the control loop.
+ *
+ * <pre>
+ * Idle      -> Asking     a voter is up
+ * Asking    -> Asking     commands came and were applied, or a snapshot is needed
+ * Asking    -> Restoring  the snapshot came
+ * Restoring -> Asking     a worker has decoded it
+ * any       -> Idle       something failed, or there is a better voter to ask
+ * </pre>
+ */
+public final class ControlView implements ManualTicks, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ControlView.class);
+    private static final int NOBODY = -1;
+
+    private sealed interface Stage {}
+
+    private record Idle() implements Stage {}
+
+    private record Asking(int voter, CompletableFuture<byte[]> call) implements Stage {}
+
+    private record Restoring() implements Stage {}
+
+    private final Surroundings here;
+    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private final Thresholds versions;
+    private final Thresholds fixedTicks;
+    private Stage stage = new Idle();
+    private boolean commandsFailed;
+    private boolean caughtUp;
+
+    /** Ahead of what is shown only at a start, when this server's own voter may be replaying the distant past. */
+    private ControlState newest;
+
+    private volatile ControlState shown;
+    private volatile boolean closed;
+
+    ControlView(Surroundings here, ControlState founding) {
+        this.here = here;
+        newest = founding;
+        shown = founding;
+        versions = new Thresholds(here.loop());
+        fixedTicks = new Thresholds(here.loop());
+    }
+
+    void start() {
+        here.loop().every(Timing.RECHECK, this::check);
+    }
+
+    ControlState state() {
+        return shown;
+    }
+
+    public ClusterState layout() {
+        return shown.layout();
+    }
+
+    /** The queries that cover a tick, which must be fixed. Nothing is copied. */
+    public QuerySet querySetAt(long tick) {
+        return new QuerySet(shown.queries(), tick);
+    }
+
+    /** The queries that cover a tick; final once it is fixed. */
+    public List<Query> queriesAt(long tick) {
+        return shown.queries().all(tick);
+    }
+
+    /** No query starts or ends between this tick and the one returned, as far as is known. */
+    public long nextTurn(long tick) {
+        return shown.queries().nextTurn(tick);
+    }
+
+    public QueryLoad queryLoad() {
+        return shown.queries().load();
+    }
+
+    public CompletableFuture<Void> whenFixed(long tick) {
+        return fixedTicks.whenReached(tick);
+    }
+
+    CompletableFuture<Void> whenVersion(long version) {
+        return versions.whenReached(version);
+    }
+
+    @Override
+    public long closed() {
+        return layout().fixedThrough();
+    }
+
+    @Override
+    public long published() {
+        return layout().published();
+    }
+
+    /** Called when the layout has changed, which a change of queries alone does not do. */
+    @Override
+    public void onChange(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    /** From this server's own voter. Taking it even at the same version leaves one table in memory, not two. */
+    void offer(ControlState state) {
+        if (state.version() >= newest.version()) {
+            newest = state;
+            if (caughtUp) {
+                show();
+            }
+        }
+    }
+
+    private void check() {
+        switch (stage) {
+            case Idle _ -> ask();
+            case Asking asking -> {
+                if (asking.voter() != bestVoter()) {
+                    asking.call().cancel(false);
+                }
+            }
+            case Restoring _ -> {}
+        }
+    }
+
+    /** The leader knows of a commit first, but any voter that is up has only committed commands. */
+    private int bestVoter() {
+        return IntStream.concat(
+                        here.groups().leader(Groups.CONTROL).stream(),
+                        here.groups().replicas(Groups.CONTROL).stream().mapToInt(Integer::intValue))
+                .filter(here.liveness()::isUp)
+                .findFirst()
+                .orElse(NOBODY);
+    }
+
+    private void ask() {
+        if (commandsFailed) {
+            askForSnapshot();
+        } else {
+            // One command back at first, so that a voter with nothing newer answers at once, and so confirms the rest.
+            long from = caughtUp ? newest.version() : Math.max(0, newest.version() - 1);
+            byte[] request = new ByteWriter(0).unsigned(from).toArray();
+            call(Topic.CONTROL_FOLLOW, request, Timing.CALL, news -> apply(from, news));
+        }
+    }
+
+    private void askForSnapshot() {
+        call(Topic.CONTROL_SNAPSHOT, new byte[0], Timing.SNAPSHOT, this::restore);
+    }
+
+    private void call(Topic topic, byte[] request, Duration timeout, Consumer<byte[]> next) {
+        int voter = bestVoter();
+        if (voter != NOBODY && !closed) {
+            CompletableFuture<byte[]> call = here.peers().call(voter, topic, request, timeout);
+            stage = new Asking(voter, call);
+            onceDone(call, next, failure -> LOG.debug("Could not follow server {}", voter, failure));
+        }
+    }
+
+    /** Whatever goes wrong, the stage is idle afterwards, and the next check starts again. */
+    private <T> void onceDone(CompletableFuture<T> step, Consumer<T> next, Consumer<Throwable> otherwise) {
+        var _ = step.whenCompleteAsync(
+                (result, failure) -> {
+                    stage = new Idle();
+                    if (failure != null) {
+                        otherwise.accept(failure);
+                        return;
+                    }
+                    try {
+                        next.accept(result);
+                    } catch (RuntimeException bug) {
+                        LOG.error("Could not apply the control group's commands; asking for a snapshot", bug);
+                        commandsFailed = true;
+                    }
+                },
+                here.loop());
+    }
+
+    private void apply(long from, byte[] reply) {
+        ByteReader news = new ByteReader(reply);
+        if (news.unsignedInt() == ControlNews.ASK_FOR_SNAPSHOT) {
+            if (newest.version() > from + 1) {
+                ask();
+            } else {
+                askForSnapshot();
+            }
+            return;
+        }
+        for (long version = from + 1; news.hasMore(); version++) {
+            byte[] command = news.block();
+            if (version == newest.version() + 1) {
+                newest = Transition.apply(newest, command).state();
+            }
+        }
+        followed();
+    }
+
+    private void restore(byte[] snapshot) {
+        if (!commandsFailed && ControlState.versionOf(snapshot) <= newest.version()) {
+            followed();
+            return;
+        }
+        stage = new Restoring();
+        boolean manual = newest.manual();
+        onceDone(
+                CompletableFuture.supplyAsync(
+                        () -> ControlState.restore(snapshot, manual),
+                        here.platform().workers(Priority.LIVE)),
+                restored -> {
+                    commandsFailed = false;
+                    newest = restored.version() > newest.version() ? restored : newest;
+                    followed();
+                },
+                failure -> LOG.error("Could not read the control group's snapshot", failure));
+    }
+
+    private void followed() {
+        caughtUp = true;
+        show();
+        ask();
+    }
+
+    private void show() {
+        boolean newLayout = !newest.layout().equals(shown.layout()) || shown.version() == 0;
+        shown = newest;
+        for (Runnable listener : newLayout ? listeners : List.<Runnable>of()) {
+            try {
+                listener.run();
+            } catch (RuntimeException failure) {
+                LOG.error("A listener of the control state failed", failure);
+            }
+        }
+        fixedTicks.reach(closed());
+        versions.reach(shown.version());
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+    }
+}

@@ -1,0 +1,65 @@
+package io.tailwatch.control;
+
+import io.tailwatch.transport.Member;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The cluster's servers.
+ *
+ * @param version counts the changes to {@code members}
+ * @param retiring members that are handing over their work
+ * @param retired ids that may not be used again
+ */
+public record Membership(long version, List<Member> members, Set<Integer> retiring, Set<Integer> retired) {
+    public boolean has(int id) {
+        return members.stream().anyMatch(member -> member.id() == id);
+    }
+
+    Membership adding(Member joiner) {
+        if (members.contains(joiner)) {
+            return this;
+        }
+        if (has(joiner.id()) || retired.contains(joiner.id())) {
+            throw new QueryBook.ChangeException(
+                    QueryBook.ChangeException.Kind.CONFLICT, "server id " + joiner.id() + " is or was in use");
+        }
+        List<Member> grown = Stream.concat(members.stream(), Stream.of(joiner))
+                .sorted(Comparator.comparingInt(Member::id))
+                .toList();
+        return new Membership(version + 1, grown, retiring, retired);
+    }
+
+    Membership startingToRetire(int id) {
+        if (retired.contains(id) || retiring.contains(id)) {
+            return this;
+        }
+        if (!has(id)) {
+            throw new QueryBook.ChangeException(QueryBook.ChangeException.Kind.NOT_FOUND, "there is no server " + id);
+        }
+        if (members.size() - retiring.size() <= 3) {
+            throw new QueryBook.ChangeException(
+                    QueryBook.ChangeException.Kind.CONFLICT,
+                    "retiring server " + id + " would leave fewer than three replicas; add a server first");
+        }
+        return new Membership(version, members, plus(retiring, id), retired);
+    }
+
+    Membership removing(int id) {
+        if (!retiring.contains(id)) {
+            return this;
+        }
+        return new Membership(
+                version + 1,
+                members.stream().filter(member -> member.id() != id).toList(),
+                retiring.stream().filter(other -> other != id).collect(Collectors.toUnmodifiableSet()),
+                plus(retired, id));
+    }
+
+    private static Set<Integer> plus(Set<Integer> ids, int id) {
+        return Stream.concat(ids.stream(), Stream.of(id)).collect(Collectors.toUnmodifiableSet());
+    }
+}

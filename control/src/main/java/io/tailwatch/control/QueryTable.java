@@ -1,0 +1,322 @@
+package io.tailwatch.control;
+
+import io.tailwatch.model.Query;
+import io.tailwatch.model.StandingQuery;
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The queries that stand, or ended so lately that their results can still be resumed. Immutable, so that readers and
+ * checkpoints need no lock. A change, and every read that is not of all queries, costs what it touches.
+ */
+final class QueryTable implements QuerySet.History {
+    static final int MAX_IDS = 2_000_000;
+
+    /**
+     * Ended queries are kept past their time while there are no more than this many. A subscriber that lags, as after
+     * one close of many ticks, then still gets a result for each of its ticks.
+     */
+    static final int SPARE_ENDED = 10_000;
+
+    private static final long NO_TICK = Long.MIN_VALUE;
+
+    private static final Comparator<StoredQuery> BY_ID =
+            (a, b) -> a.id() != b.id() ? Long.compare(a.id(), b.id()) : Integer.compare(a.generation(), b.generation());
+    private static final Comparator<StoredQuery> BY_FEED = (a, b) -> thenById(compareFeeds(a.feed(), b.feed()), a, b);
+    private static final Comparator<StoredQuery> BY_RIDER =
+            (a, b) -> thenById(Long.compare(a.rider(), b.rider()), a, b);
+    private static final Comparator<StoredQuery> BY_START =
+            (a, b) -> thenById(Long.compare(a.firstTick(), b.firstTick()), a, b);
+    private static final Comparator<StoredQuery> BY_END =
+            (a, b) -> thenById(Long.compare(a.lastTick(), b.lastTick()), a, b);
+
+    static final QueryTable EMPTY = new QueryTable(List.of(), -1, NO_TICK, NO_TICK);
+
+    // Assigned only in a copy that nobody else has seen yet.
+    private SortedTree<StoredQuery> byId;
+    private SortedTree<StoredQuery> byFeed;
+    private SortedTree<StoredQuery> byRider;
+    private SortedTree<StoredQuery> byStart;
+    /** Only those that have an end. */
+    private SortedTree<StoredQuery> byEnd;
+
+    private int ids;
+    private int withAnEnd;
+    private QueryLoad load = QueryLoad.NONE;
+    private long fixedThrough;
+    /** The last tick of the queries that are partly forgotten. */
+    private long forgetting;
+    /** No query that ended after this tick has been forgotten. */
+    private long forgottenThrough;
+
+    /** The lives of one id must be adjacent. */
+    private QueryTable(List<StoredQuery> all, long fixedThrough, long forgetting, long forgottenThrough) {
+        this.fixedThrough = fixedThrough;
+        this.forgetting = forgetting;
+        this.forgottenThrough = forgottenThrough;
+        byId = SortedTree.of(BY_ID, all);
+        byFeed = SortedTree.of(BY_FEED, all);
+        byRider = SortedTree.of(BY_RIDER, all);
+        byStart = SortedTree.of(BY_START, all);
+        byEnd = SortedTree.of(BY_END, all.stream().filter(StoredQuery::hasAnEnd).toList());
+        for (StoredQuery query : all) {
+            ids += query.generation() == 0 ? 1 : 0;
+            count(query, 1);
+        }
+    }
+
+    private QueryTable(QueryTable original) {
+        byId = original.byId;
+        byFeed = original.byFeed;
+        byRider = original.byRider;
+        byStart = original.byStart;
+        byEnd = original.byEnd;
+        ids = original.ids;
+        withAnEnd = original.withAnEnd;
+        load = original.load;
+        fixedThrough = original.fixedThrough;
+        forgetting = original.forgetting;
+        forgottenThrough = original.forgottenThrough;
+    }
+
+    private static int thenById(int order, StoredQuery a, StoredQuery b) {
+        return order != 0 ? order : BY_ID.compare(a, b);
+    }
+
+    private static int compareFeeds(String a, String b) {
+        return a.equals(b) ? 0 : a.compareTo(b);
+    }
+
+    private static int placeIn(long from, long through, long value) {
+        return value < from ? -1 : value > through ? 1 : 0;
+    }
+
+    int ids() {
+        return ids;
+    }
+
+    QueryLoad load() {
+        return load;
+    }
+
+    @Nullable
+    StoredQuery newest(long id) {
+        return byId.lastIn(query -> Long.compare(query.id(), id));
+    }
+
+    /** Oldest first. One that never had a tick is left out, unless it is the newest. */
+    List<StandingQuery> lives(long id) {
+        StoredQuery newest = newest(id);
+        return select(byId, query -> Long.compare(query.id(), id), query -> query.hasTicks() || query.equals(newest));
+    }
+
+    List<StandingQuery> ofFeed(String feed, long tick, int limit) {
+        return inFeed(feed, -1, limit, query -> query.covers(tick)).stream()
+                .map(StoredQuery::standing)
+                .toList();
+    }
+
+    /** The first so many of a feed's queries after that id that pass the test. */
+    List<StoredQuery> inFeed(String feed, long afterId, int limit, Predicate<StoredQuery> test) {
+        List<StoredQuery> found = new ArrayList<>();
+        byFeed.scan(
+                query -> query.feed().equals(feed)
+                        ? (query.id() > afterId ? 0 : -1)
+                        : query.feed().compareTo(feed),
+                query -> {
+                    if (test.test(query)) {
+                        found.add(query);
+                    }
+                    return found.size() < limit;
+                });
+        return found;
+    }
+
+    List<Query> all(long tick) {
+        return select(byId, _ -> 0, query -> query.covers(tick)).stream()
+                .map(StandingQuery::query)
+                .toList();
+    }
+
+    QueryChanges changesAt(long tick) {
+        return new QueryChanges(
+                select(byStart, query -> Long.compare(query.firstTick(), tick), StoredQuery::hasTicks),
+                select(byEnd, query -> Long.compare(query.lastTick(), tick - 1), StoredQuery::hasTicks));
+    }
+
+    /** The first tick after this one at which a query starts or has just ended; the largest long if there is none. */
+    long nextTurn(long tick) {
+        long[] next = {Long.MAX_VALUE};
+        byStart.scan(query -> query.firstTick() > tick ? 0 : -1, query -> {
+            next[0] = query.firstTick();
+            return false;
+        });
+        byEnd.scan(query -> query.lastTick() >= tick ? 0 : -1, query -> {
+            next[0] = Math.min(next[0], query.lastTick() + 1);
+            return false;
+        });
+        return next[0];
+    }
+
+    @Override
+    public List<Query> ofRider(long rider, long tick) {
+        List<Query> found = new ArrayList<>(0);
+        byRider.forEachIn(query -> Long.compare(query.rider(), rider), query -> {
+            if (query.covers(tick)) {
+                found.add(query.query());
+            }
+        });
+        return found;
+    }
+
+    @Override
+    public void forEachRider(long tick, LongConsumer riders) {
+        byRider.forEachIn(_ -> 0, query -> {
+            if (query.covers(tick)) {
+                riders.accept(query.rider());
+            }
+        });
+    }
+
+    @Override
+    public boolean forEachRiderChanged(long fromTick, long toTick, LongConsumer riders) {
+        if (fromTick <= forgottenThrough) {
+            return false;
+        }
+        Consumer<StoredQuery> visitor = query -> riders.accept(query.rider());
+        byStart.forEachIn(query -> placeIn(fromTick + 1, toTick, query.firstTick()), visitor);
+        byEnd.forEachIn(query -> placeIn(fromTick, toTick - 1, query.lastTick()), visitor);
+        return true;
+    }
+
+    private static List<StandingQuery> select(
+            SortedTree<StoredQuery> index, ToIntFunction<StoredQuery> range, Predicate<StoredQuery> test) {
+        List<StandingQuery> found = new ArrayList<>();
+        index.forEachIn(range, query -> {
+            if (test.test(query)) {
+                found.add(query.standing());
+            }
+        });
+        return found;
+    }
+
+    /** Queries whose last tick is fixed no longer count as standing. */
+    QueryTable fixing(long tick) {
+        if (tick <= fixedThrough) {
+            return this;
+        }
+        QueryTable next = new QueryTable(this);
+        next.fixedThrough = tick;
+        byEnd.forEachIn(
+                query -> placeIn(fixedThrough + 1, tick, query.lastTick()),
+                query -> next.load = next.load.plus(new QueryLoad(0, -1, -query.k())));
+        return next;
+    }
+
+    /** Begins a new life of the query's id. */
+    QueryTable adding(Query query, long firstTick) {
+        StoredQuery earlier = newest(query.id());
+        QueryTable next = new QueryTable(this);
+        next.ids += earlier == null ? 1 : 0;
+        next.put(StoredQuery.of(
+                query, earlier == null ? 0 : earlier.generation() + 1, firstTick, query.untilTick(), false));
+        return next;
+    }
+
+    /** Ends a query after the newest fixed tick, unless it has ended sooner. */
+    QueryTable deleting(StoredQuery query) {
+        QueryTable next = new QueryTable(this);
+        next.byEnd = query.hasAnEnd() ? byEnd.without(query) : byEnd;
+        next.count(query, -1);
+        next.put(query.deletedAfter(fixedThrough));
+        return next;
+    }
+
+    /** Forgets at most so many, and the spare ones only if they ended before the second tick. Those with the same last tick all go, so the next call takes up what is left of them. */
+    QueryTable forgettingEndedBefore(long tick, long spareTick, int most) {
+        QueryTable next = new QueryTable(this);
+        for (int left = most; left > 0; left--) {
+            StoredQuery oldest = next.byEnd.first();
+            if (oldest == null
+                    || (oldest.lastTick() != next.forgetting
+                            && oldest.lastTick() >= (next.withAnEnd <= SPARE_ENDED ? spareTick : tick))) {
+                next.forgetting = NO_TICK;
+                break;
+            }
+            next.forget(oldest);
+        }
+        return next;
+    }
+
+    private void put(StoredQuery query) {
+        byId = byId.with(query);
+        byFeed = byFeed.with(query);
+        byRider = byRider.with(query);
+        byStart = byStart.with(query);
+        byEnd = query.hasAnEnd() ? byEnd.with(query) : byEnd;
+        count(query, 1);
+    }
+
+    private void forget(StoredQuery query) {
+        byId = byId.without(query);
+        byFeed = byFeed.without(query);
+        byRider = byRider.without(query);
+        byStart = byStart.without(query);
+        byEnd = byEnd.without(query);
+        count(query, -1);
+        ids -= newest(query.id()) == null ? 1 : 0;
+        forgetting = query.lastTick();
+        forgottenThrough = Math.max(forgottenThrough, forgetting);
+    }
+
+    private void count(StoredQuery query, int sign) {
+        int standing = query.lastTick() > fixedThrough ? sign : 0;
+        load = load.plus(new QueryLoad(
+                sign,
+                standing,
+                (long) standing * query.k(),
+                sign * QueryLoad.extraBytesOf(query.feed(), query.exclude().length)));
+        withAnEnd += query.hasAnEnd() ? sign : 0;
+    }
+
+    /** This must come last, since it runs to the end of the bytes. */
+    void write(ByteWriter out) {
+        out.signed(forgetting).signed(forgottenThrough);
+        QueryCodec codec = new QueryCodec();
+        byId.forEachIn(_ -> 0, query -> {
+            codec.write(query.query(), out);
+            out.unsigned(query.firstTick()).signed(query.lastTick()).unsigned(query.deleted() ? 1 : 0);
+        });
+    }
+
+    static QueryTable read(ByteReader in, long fixedThrough) {
+        long forgetting = in.signed();
+        long forgottenThrough = in.signed();
+        return new QueryTable(readLives(in), fixedThrough, forgetting, forgottenThrough);
+    }
+
+    /** That format does not say what was forgotten, so any query that has ended may have been. */
+    static QueryTable readFormat2(ByteReader in, long fixedThrough) {
+        return new QueryTable(readLives(in), fixedThrough, NO_TICK, fixedThrough);
+    }
+
+    private static List<StoredQuery> readLives(ByteReader in) {
+        List<StoredQuery> all = new ArrayList<>();
+        QueryCodec codec = new QueryCodec();
+        while (in.hasMore()) {
+            Query query = codec.read(in);
+            boolean sameId = !all.isEmpty() && all.getLast().id() == query.id();
+            int generation = sameId ? all.getLast().generation() + 1 : 0;
+            all.add(StoredQuery.of(query, generation, in.unsigned(), in.signed(), in.unsigned() == 1));
+        }
+        return all;
+    }
+}

@@ -1,0 +1,157 @@
+package io.tailwatch.control;
+
+import io.tailwatch.model.Query;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.model.StandingQuery;
+import io.tailwatch.runtime.Platform;
+import io.tailwatch.transport.Liveness;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** The queries, changed through the control group and read from this server's view. */
+public final class ReplicatedQueryBook implements QueryBook {
+    private static final int ENDED_AT_ONCE = 2000;
+
+    private final Schedule schedule;
+    private final Liveness liveness;
+    private final Control control;
+    private final ControlView view;
+    private final Supplier<QueryLimit> limit;
+    private final Batcher<Command, Command> syncs;
+    private final Pauses pauses;
+
+    public ReplicatedQueryBook(
+            Platform platform, Schedule schedule, Liveness liveness, Control control, Supplier<QueryLimit> limit) {
+        this.schedule = schedule;
+        this.liveness = liveness;
+        this.control = control;
+        this.limit = limit;
+        view = control.view();
+        syncs = new Batcher<>(
+                control.loop(), _ -> 0, all -> control.submit(Command.NOTHING).thenApply(_ -> all));
+        pauses = new Pauses(
+                platform.newLoop("pauses"), platform::nanos, () -> view.state().version());
+    }
+
+    /** Through the log, since a leader that has been deposed without knowing it would give an old one. */
+    @Override
+    public CompletableFuture<Long> version() {
+        return sync().handle((_, failure) -> {
+            if (failure != null) {
+                throw new ChangeException(
+                        ChangeException.Kind.UNAVAILABLE, "the control group has no leader that this server can reach");
+            }
+            return view.state().version();
+        });
+    }
+
+    @Override
+    public OptionalLong versionBeforePause() {
+        return pauses.versionBefore();
+    }
+
+    @Override
+    public CompletableFuture<List<StandingQuery>> add(List<Query> queries, long unchangedSince) {
+        return control.commit(
+                        new Command.AddQueries(nowTick(), QueryCodec.encode(queries), unchangedSince, limit.get()))
+                .thenApply(reply -> IntStream.range(0, queries.size())
+                        .mapToObj(
+                                i -> new StandingQuery(queries.get(i), reply.ticks()[2 * i], reply.ticks()[2 * i + 1]))
+                        .toList());
+    }
+
+    @Override
+    public CompletableFuture<StandingQuery> end(long id, long unchangedSince) {
+        return control.commit(new Command.EndQuery(nowTick(), id, unchangedSince))
+                .thenApply(reply -> Objects.requireNonNull(reply.lastEnded()));
+    }
+
+    @Override
+    public CompletableFuture<EndedFeed> endFeed(String feed, long unchangedSince) {
+        return endFeed(feed, unchangedSince, -1, 0);
+    }
+
+    /** A few at a time, so that a large feed holds up no other entry. */
+    private CompletableFuture<EndedFeed> endFeed(String feed, long unchangedSince, long afterId, long endedBefore) {
+        return control.commit(new Command.EndFeed(nowTick(), feed, afterId, ENDED_AT_ONCE, unchangedSince))
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        endedBefore == 0
+                                ? failure
+                                : new ChangeException(
+                                        ChangeException.Kind.UNKNOWN,
+                                        "only some of the feed's queries were ended; repeat the request")))
+                .thenCompose(reply -> {
+                    long ended = endedBefore + reply.ended();
+                    StandingQuery last = reply.lastEnded();
+                    return last == null || reply.ended() < ENDED_AT_ONCE
+                            ? CompletableFuture.completedFuture(new EndedFeed(ended, fixedThrough()))
+                            : endFeed(feed, unchangedSince, last.query().id(), ended);
+                });
+    }
+
+    private long nowTick() {
+        return schedule.manual() || !liveness.hasMajority() ? -1 : schedule.tickAt(liveness.nowMillis());
+    }
+
+    @Override
+    public CompletableFuture<Void> sync() {
+        return syncs.add(Command.NOTHING).thenAccept(_ -> {});
+    }
+
+    @Override
+    public List<StandingQuery> lives(long id) {
+        return view.state().queries().lives(id);
+    }
+
+    @Override
+    public List<StandingQuery> ofFeed(String feed, long tick, int limit) {
+        return view.state().queries().ofFeed(feed, tick, limit);
+    }
+
+    @Override
+    public QueryChanges changesAt(long tick) {
+        return view.state().queries().changesAt(tick);
+    }
+
+    @Override
+    public QueryLoad load() {
+        return view.queryLoad();
+    }
+
+    @Override
+    public long fixedThrough() {
+        return view.layout().fixedThrough();
+    }
+
+    @Override
+    public CompletableFuture<Void> whenFixed(long tick) {
+        return view.whenFixed(tick);
+    }
+
+    @Override
+    public CompletableFuture<Void> nameTick(long tick) {
+        return control.submit(new Command.Name(tick));
+    }
+
+    @Override
+    public OptionalLong currentTick() {
+        ClusterState layout = view.layout();
+        long current = layout.fixedThrough() >= 0 ? layout.fixedThrough() + 1 : layout.firstNamed();
+        return current < 0 ? OptionalLong.empty() : OptionalLong.of(current);
+    }
+
+    @Override
+    public OptionalLong firstTick() {
+        long first = view.layout().firstNamed();
+        return first < 0 ? OptionalLong.empty() : OptionalLong.of(first);
+    }
+
+    @Override
+    public CompletableFuture<Void> close(long tick) {
+        return control.submitToAll(new Command.Fix(tick));
+    }
+}

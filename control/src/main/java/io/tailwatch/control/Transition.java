@@ -1,0 +1,251 @@
+package io.tailwatch.control;
+
+import io.tailwatch.control.QueryBook.ChangeException;
+import io.tailwatch.control.QueryBook.ChangeException.Kind;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.model.wire.Json;
+import io.tailwatch.transport.Member;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one command of the control log does: every legal change of the control state is here. It depends on nothing but
+ * the state and the command, and touches a bounded number of queries, so that no command holds up the next tick's.
+ */
+final class Transition {
+    record Outcome(ControlState state, CommandReply reply) {}
+
+    /** Ended queries are kept while a resumed stream or a recomputed tick may need them. */
+    private static final int ENDED_KEPT_TICKS = Schedule.KEPT_TICKS + 15;
+
+    /** On the wall clock, none is kept this much longer, however few there are: each names a rider. */
+    private static final int SPARE_KEPT_TICKS = 3600 - ENDED_KEPT_TICKS;
+
+    /** More than one command can add, so that forgetting keeps up. */
+    private static final int MOST_FORGOTTEN = Query.MAX_PER_REQUEST + 1;
+
+    private final long version;
+    private ClusterState layout;
+    private List<Long> recentlyFixed;
+    private RecentChanges changes;
+    private QueryTable queries;
+
+    private Transition(ControlState before) {
+        version = before.version() + 1;
+        layout = before.layout();
+        recentlyFixed = before.recentlyFixed();
+        changes = before.changes();
+        queries = before.queries();
+    }
+
+    static Outcome apply(ControlState before, byte[] command) {
+        Transition step = new Transition(before);
+        CommandReply reply;
+        try {
+            reply = step.execute(Json.read(command, Command.class));
+        } catch (ChangeException refused) {
+            reply = CommandReply.refused(step.version, refused.kind(), String.valueOf(refused.getMessage()));
+        }
+        step.forget(before.manual());
+        return new Outcome(
+                new ControlState(
+                        before.manual(), step.version, step.layout, step.recentlyFixed, step.changes, step.queries),
+                reply);
+    }
+
+    private CommandReply execute(Command command) {
+        switch (command) {
+            case Command.AddQueries add -> {
+                return add(add);
+            }
+            case Command.EndQuery end -> {
+                return end(end);
+            }
+            case Command.EndFeed end -> {
+                return end(end);
+            }
+            case Command.Fix(long tick) -> fix(tick);
+            case Command.Name(long tick) -> layout = layout.naming(tick);
+            case Command.Publish(long tick) -> layout = layout.publishing(tick);
+            case Command.Plan(MapPlan plan, boolean recovery) -> layout = layout.planning(plan, recovery);
+            case Command.SetBackfill set -> layout = layout.backfilling(set.backfill());
+            case Command.AddMember(Member member) ->
+                layout = layout.with(layout.membership().adding(member));
+            case Command.RetireMember(int id) ->
+                layout = layout.with(layout.membership().startingToRetire(id));
+            case Command.RemoveMember(int id) ->
+                layout = layout.with(layout.membership().removing(id));
+        }
+        return CommandReply.done(version);
+    }
+
+    private void fix(long tick) {
+        layout = layout.fixing(tick);
+        queries = queries.fixing(tick);
+    }
+
+    /** Adds all or none. */
+    private CommandReply add(Command.AddQueries command) {
+        List<Query> wanted = QueryCodec.decode(command.queries());
+        Long since = command.unchangedSince();
+        requireReached(since);
+        long earliestTick = Math.max(layout.fixedThrough(), command.nowTick()) + 1;
+        Collection<Query> fresh = notStanding(wanted, earliestTick);
+        for (Query query : fresh) {
+            if (changedSince(query.id(), since) || changedSince(RecentChanges.keyOf(query.feed()), since)) {
+                throw overtaken("query " + query.id(), since);
+            }
+        }
+        if (!fresh.isEmpty()) {
+            requireRoom(fresh, queries.fixing(command.nowTick()), command.limit());
+        }
+        fix(command.nowTick());
+        wanted.stream()
+                .filter(query -> query.fromTick() != Query.AT_ONCE)
+                .findFirst()
+                .ifPresent(query -> layout = layout.naming(query.fromTick()));
+        long currentTick = earliestTick > 0 ? earliestTick : Math.max(0, layout.firstNamed());
+        for (Query query : fresh) {
+            long firstTick = query.fromTick() == Query.AT_ONCE ? currentTick : Math.max(earliestTick, query.fromTick());
+            queries = queries.adding(query, firstTick);
+        }
+        long[] ticks = new long[2 * wanted.size()];
+        for (int i = 0; i < wanted.size(); i++) {
+            StoredQuery stored =
+                    Objects.requireNonNull(queries.newest(wanted.get(i).id()));
+            ticks[2 * i] = stored.firstTick();
+            ticks[2 * i + 1] = stored.lastTick();
+            noteChange(stored.id(), since);
+        }
+        return CommandReply.added(version, ticks);
+    }
+
+    private Collection<Query> notStanding(List<Query> wanted, long earliestTick) {
+        Long2ObjectMap<Query> fresh = new Long2ObjectLinkedOpenHashMap<>();
+        for (Query query : wanted) {
+            StoredQuery known = queries.newest(query.id());
+            Query rival = known != null && holdsItsId(known, query, earliestTick)
+                    ? known.query()
+                    : fresh.putIfAbsent(query.id(), query);
+            if (rival != null && !rival.equals(query)) {
+                throw new ChangeException(
+                        Kind.CONFLICT, "query " + query.id() + " already stands with a different body");
+            }
+        }
+        return fresh.values();
+    }
+
+    /** A query that ran out long ago gives way to another body, whether or not it is still kept. */
+    private static boolean holdsItsId(StoredQuery known, Query against, long earliestTick) {
+        return !known.deleted()
+                && (known.lastTick() >= earliestTick - Schedule.KEPT_TICKS
+                        || known.query().equals(against));
+    }
+
+    private static void requireRoom(Collection<Query> fresh, QueryTable table, @Nullable QueryLimit limit) {
+        if (table.ids() + fresh.size() > QueryTable.MAX_IDS) {
+            throw new ChangeException(
+                    Kind.TOO_MANY,
+                    "the query table is full: it holds %d queries, counting those that ended in the last %d ticks"
+                            .formatted(QueryTable.MAX_IDS, ENDED_KEPT_TICKS));
+        }
+        QueryLoad load = table.load();
+        QueryLoad more = fresh.stream().map(QueryLoad::of).reduce(QueryLoad.NONE, QueryLoad::plus);
+        if (limit != null && limit.bytesOf(load.plus(more)) > limit.maxBytes()) {
+            long room = limit.roomForEachOf(Math.ceilDiv(limit.bytesOf(more), fresh.size()), load);
+            throw new ChangeException(
+                    Kind.TOO_MANY,
+                    ("the memory for queries and their results is full: %d queries stand, whose k adds up to %d, and"
+                                    + " there is room for %d more like these; end some, lower k, or add servers")
+                            .formatted(load.standing(), load.sumOfK(), room));
+        }
+    }
+
+    private CommandReply end(Command.EndQuery command) {
+        long id = command.id();
+        Long since = command.unchangedSince();
+        requireReached(since);
+        fix(command.nowTick());
+        StoredQuery query = queries.newest(id);
+        if (query != null && !query.deleted()) {
+            if (changedSince(id, since)) {
+                throw overtaken("query " + id, since);
+            }
+            queries = queries.deleting(query);
+        }
+        // Also if there is no such query, since the request that adds it may still be on its way.
+        noteChange(id, since);
+        if (query == null) {
+            throw new ChangeException(Kind.NOT_FOUND, "there is no query " + id);
+        }
+        return CommandReply.ended(
+                version, 1, Objects.requireNonNull(queries.newest(id)).standing());
+    }
+
+    private CommandReply end(Command.EndFeed command) {
+        long since = command.unchangedSince();
+        requireReached(since);
+        if (changes.forgotten() > since) {
+            throw overtaken("the feed", since);
+        }
+        fix(command.nowTick());
+        noteChange(RecentChanges.keyOf(command.feed()), since);
+        List<StoredQuery> ending = queries.inFeed(
+                command.feed(),
+                command.afterId(),
+                command.most(),
+                query -> query.lastTick() > layout.fixedThrough() && !changedSince(query.id(), since));
+        ending.forEach(query -> queries = queries.deleting(query));
+        return ending.isEmpty()
+                ? CommandReply.done(version)
+                : CommandReply.ended(
+                        version,
+                        ending.size(),
+                        ending.getLast().deletedAfter(layout.fixedThrough()).standing());
+    }
+
+    /** A version from the future would hold nothing back. */
+    private void requireReached(@Nullable Long since) {
+        if (since != null && since >= version) {
+            throw new ChangeException(Kind.OVERTAKEN, "this cluster has not reached version " + since);
+        }
+    }
+
+    private boolean changedSince(long key, @Nullable Long since) {
+        return since != null && changes.changedSince(key, since);
+    }
+
+    /** A copy that comes after its own change, or a later one, notes nothing: it would turn away the next. */
+    private void noteChange(long key, @Nullable Long since) {
+        if (since != null && !changes.changedSince(key, since)) {
+            changes = changes.with(new RecentChanges.Change(key, version, layout.fixedThrough()));
+        }
+    }
+
+    private static ChangeException overtaken(String what, @Nullable Long since) {
+        return new ChangeException(Kind.OVERTAKEN, what + " may have been changed since version " + since);
+    }
+
+    /** On the wall clock an outage counts as one tick, since subscribers are still owed the ticks before it. */
+    private void forget(boolean manual) {
+        if (!manual && (recentlyFixed.isEmpty() || recentlyFixed.getLast() < layout.fixedThrough())) {
+            recentlyFixed = Stream.concat(recentlyFixed.stream(), Stream.of(layout.fixedThrough()))
+                    .skip(Math.max(0, recentlyFixed.size() - ENDED_KEPT_TICKS))
+                    .toList();
+        }
+        long before = manual
+                ? layout.published() - ENDED_KEPT_TICKS
+                : recentlyFixed.size() > ENDED_KEPT_TICKS ? recentlyFixed.getFirst() : Long.MIN_VALUE;
+        queries = queries.forgettingEndedBefore(
+                before,
+                before == Long.MIN_VALUE || manual ? Long.MIN_VALUE : before - SPARE_KEPT_TICKS,
+                MOST_FORGOTTEN);
+        changes = changes.forgettingBefore(before, MOST_FORGOTTEN);
+    }
+}

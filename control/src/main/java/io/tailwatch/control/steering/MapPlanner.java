@@ -1,0 +1,177 @@
+package io.tailwatch.control.steering;
+
+import io.tailwatch.control.ClusterState;
+import io.tailwatch.control.Command;
+import io.tailwatch.control.MapPlan;
+import io.tailwatch.engine.partition.Cadence;
+import io.tailwatch.paths.RegionMap;
+import io.tailwatch.paths.Window;
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Member;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Decides when there is a new region map: at once when a server is lost, and a little ahead for any other change. */
+final class MapPlanner {
+    /** The drawing of a map that has been decided on, for a worker. It may find the present one good enough. */
+    interface Making extends Supplier<Optional<Command.Plan>> {}
+
+    /** Regions may be this far behind, under the map of that time. */
+    static final int LAGGING_TICKS = 3;
+
+    /** A server that keeps coming and going must not drag paths to and fro. */
+    static final Duration JOIN_AFTER = Duration.ofSeconds(2);
+
+    /** A joiner that never keeps up is too slow for its share, which balancing can only correct once it has joined. */
+    static final int LONGEST_REHEARSAL_TICKS = 40;
+
+    /** Ticks from the last closed one to a planned map's first: enough for every region to hear of it and prepare. */
+    private static final int LEAD_TICKS = 2;
+
+    private final Liveness liveness;
+    private final MapMaker maker;
+    private final Window window;
+    private final Clocking clock;
+
+    private final Map<Integer, RegionReport> reports = new TreeMap<>();
+    private final Map<Integer, Long> upSinceNanos = new HashMap<>();
+    private long balancedTick = Long.MIN_VALUE;
+    private long rehearsedMap;
+    private long rehearsedSinceTick;
+
+    MapPlanner(Liveness liveness, MapMaker maker, Window window, Clocking clock) {
+        this.liveness = liveness;
+        this.maker = maker;
+        this.window = window;
+        this.clock = clock;
+    }
+
+    void report(int server, byte[] report) {
+        reports.put(server, RegionReport.decode(report));
+    }
+
+    /** The first of these that applies: the first map, a recovery, the end of a rehearsal, and balancing. */
+    Optional<Making> next(ClusterState layout, long nowNanos) {
+        int[] up = layout.membership().members().stream()
+                .mapToInt(Member::id)
+                .filter(liveness::isUp)
+                .toArray();
+        upSinceNanos.keySet().removeIf(server -> !liveness.isUp(server));
+        Arrays.stream(up).forEach(server -> upSinceNanos.putIfAbsent(server, nowNanos));
+        if (up.length == 0) {
+            return Optional.empty();
+        }
+        if (layout.plans().isEmpty()) {
+            boolean waitedEnough = up.length == layout.membership().members().size()
+                    || Arrays.stream(up).allMatch(server -> isSteady(server, nowNanos));
+            return waitedEnough ? Optional.of(() -> plan(layout, 0, maker.guess(up), true)) : Optional.empty();
+        }
+        long tick = clock.loadedTick(layout);
+        MapPlan settled = layout.planFor(MapPlan.REHEARSAL - 1).orElseThrow();
+        Set<Integer> silent = silentRegions(layout, tick);
+        if (silent.stream().anyMatch(this::isLost)) {
+            int[] staying = IntStream.concat(Arrays.stream(up), silent.stream().mapToInt(server -> server))
+                    .filter(server -> !isLost(server))
+                    .sorted()
+                    .toArray();
+            Map<Integer, RegionReport> known = new TreeMap<>(reports);
+            return Optional.of(() -> plan(layout, tick, maker.recover(settled.map(), known, staying), true));
+        }
+        if (!silent.isEmpty()) {
+            return Optional.empty();
+        }
+        long fromTick = Cadence.firstTick(window, tick + LEAD_TICKS);
+        if (layout.plans().getLast().rehearsal()) {
+            return afterRehearsal(layout.plans().getLast().map(), settled, tick)
+                    .map(map -> () -> plan(layout, fromTick, map, false));
+        }
+        int[] wanted = Arrays.stream(up)
+                .filter(server -> !layout.membership().retiring().contains(server)
+                        && (settled.includes(server) || isSteady(server, nowNanos)))
+                .toArray();
+        if (settled.fromTick() > tick
+                || wanted.length == 0
+                || (Arrays.equals(wanted, settled.map().servers())
+                        && !(takeFreshReports(settled) && hasSpareTime(settled.map())))) {
+            return Optional.empty();
+        }
+        boolean rehearse = !Arrays.stream(wanted).allMatch(settled::includes) && !joinsAtOnce(settled, tick);
+        Map<Integer, RegionReport> known = new TreeMap<>(reports);
+        return Optional.of(() -> maker.balance(settled.map(), known, wanted, Cadence.toleratedStrain(window, fromTick))
+                .flatMap(map -> plan(layout, rehearse ? MapPlan.REHEARSAL : fromTick, map, false)));
+    }
+
+    private static Optional<Command.Plan> plan(ClusterState layout, long fromTick, RegionMap map, boolean recovery) {
+        long number = layout.latestPlan().map(plan -> plan.map().number()).orElse(0L) + 1;
+        return Optional.of(new Command.Plan(new MapPlan(fromTick, map.renumbered(number)), recovery));
+    }
+
+    private boolean isLost(int server) {
+        return liveness.verdict(server) == Liveness.Verdict.LOST;
+    }
+
+    private Set<Integer> silentRegions(ClusterState layout, long tick) {
+        long oldestInUse =
+                layout.planFor(tick - LAGGING_TICKS).orElseThrow().map().number();
+        return layout.plans().stream()
+                .filter(plan -> !plan.rehearsal() && plan.map().number() >= oldestInUse)
+                .flatMapToInt(plan -> Arrays.stream(plan.map().servers()))
+                .filter(server -> !liveness.isUp(server))
+                .boxed()
+                .collect(Collectors.toSet());
+    }
+
+    /** With nothing at stake, or results stale already, a rehearsal would only hold up balancing. */
+    private boolean joinsAtOnce(MapPlan inForce, long tick) {
+        return !clock.hasDeadlines()
+                || MapMaker.isEmpty(inForce.map(), reports)
+                || Progress.lags(liveness, inForce.map(), tick - 2)
+                || Progress.countOverloaded(liveness, inForce.map()) > 0;
+    }
+
+    /** The rehearsed map once the joiners keep up, or the old one again if they fail. */
+    private Optional<RegionMap> afterRehearsal(RegionMap map, MapPlan inForce, long tick) {
+        if (rehearsedMap != map.number()) {
+            rehearsedMap = map.number();
+            rehearsedSinceTick = tick;
+        }
+        if (!Arrays.stream(map.servers()).allMatch(liveness::isUp)) {
+            return Optional.of(inForce.map());
+        }
+        boolean warm = Arrays.stream(map.servers())
+                .allMatch(server -> inForce.includes(server)
+                        || Progress.of(liveness, server).rehearsedMap() == map.number());
+        return warm || joinsAtOnce(inForce, tick) || tick - rehearsedSinceTick > LONGEST_REHEARSAL_TICKS
+                ? Optional.of(map)
+                : Optional.empty();
+    }
+
+    /** With most regions overloaded there is nowhere to move work to, and what moves has to be searched afresh. */
+    private boolean hasSpareTime(RegionMap map) {
+        return 2 * Progress.countOverloaded(liveness, map) <= map.servers().length;
+    }
+
+    private boolean isSteady(int server, long nowNanos) {
+        return nowNanos - upSinceNanos.getOrDefault(server, nowNanos) > JOIN_AFTER.toNanos();
+    }
+
+    /** Whether every region has reported since the last balancing, under the latest map. */
+    private boolean takeFreshReports(MapPlan latest) {
+        long oldest = Arrays.stream(latest.map().servers())
+                .mapToLong(server ->
+                        reports.containsKey(server) ? reports.get(server).tick() : Long.MIN_VALUE)
+                .min()
+                .orElseThrow();
+        boolean fresh = oldest > balancedTick && oldest >= latest.fromTick();
+        balancedTick = fresh ? oldest : balancedTick;
+        return fresh;
+    }
+}

@@ -1,0 +1,217 @@
+package io.tailwatch.control.steering;
+
+import io.tailwatch.consensus.Groups;
+import io.tailwatch.consensus.HostedGroups;
+import io.tailwatch.control.ClusterState;
+import io.tailwatch.control.Command;
+import io.tailwatch.control.QueryBook.ChangeException;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.paths.Window;
+import io.tailwatch.roads.distance.RoadIndex;
+import io.tailwatch.runtime.Loop;
+import io.tailwatch.runtime.Platform;
+import io.tailwatch.runtime.Priority;
+import io.tailwatch.transport.Failures;
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Peers;
+import io.tailwatch.transport.Topic;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/** Runs on every server and acts on the one that leads the control group. Others send it their reports. */
+public final class Steering {
+    /** {@code commit} completes once this server's {@code layout} shows the command. */
+    public record Parts(
+            Platform platform,
+            Schedule schedule,
+            RoadIndex roads,
+            Window window,
+            Peers peers,
+            Liveness liveness,
+            HostedGroups groups,
+            Supplier<ClusterState> layout,
+            Function<Command, CompletableFuture<Void>> commit) {}
+
+    /**
+     * FOLLOWING goes to TAKING_OVER when this server leads the group, and that to LEADING once its layout shows all that
+     * earlier leaders decided. Losing the lead, or a commit that fails, goes back to FOLLOWING.
+     */
+    private enum Role {
+        FOLLOWING,
+        TAKING_OVER,
+        LEADING
+    }
+
+    /** Each has one decision under way at most, and none waits for another's. */
+    private enum Duty {
+        TICKS,
+        MAPS,
+        BACKFILLS,
+        MEMBERS
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(Steering.class);
+
+    /** Between looks at heartbeats and leadership, which send no events. It adds to the time of a recovery. */
+    private static final Duration PERIOD = Duration.ofMillis(20);
+
+    /** Reports and requests are repeated, so one that is lost needs no handling. */
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    private static final CompletableFuture<byte[]> NOTED = CompletableFuture.completedFuture(new byte[0]);
+
+    private final Parts parts;
+    private final Loop loop;
+    private final Clocking clock;
+    private final MapPlanner maps;
+    private final BackfillPlanner backfills;
+    private final Set<Duty> busy = EnumSet.noneOf(Duty.class);
+    private Role role = Role.FOLLOWING;
+
+    public Steering(Parts parts) {
+        this.parts = parts;
+        loop = parts.platform.newLoop("steering");
+        clock = Clocking.of(parts.schedule, parts.liveness);
+        maps = new MapPlanner(parts.liveness, new MapMaker(parts.roads, parts.window), parts.window, clock);
+        backfills = new BackfillPlanner(parts.liveness, clock, loop.random(), parts.platform.nanos());
+        parts.peers.serve(Topic.REGION_REPORT, (server, report) -> note(() -> maps.report(server, report)));
+        parts.peers.serve(
+                Topic.BACKFILL,
+                (_, tick) -> note(() -> backfills.request(new ByteReader(tick).unsigned(), layout(), nanos())));
+    }
+
+    public void start() {
+        loop.every(PERIOD, this::step);
+    }
+
+    /** Every voter gets the report, so that one which takes over from a dead leader can share out its region well. */
+    public void report(RegionReport report) {
+        byte[] message = report.encode();
+        parts.groups.replicas(Groups.CONTROL).forEach(voter -> tell(voter, Topic.REGION_REPORT, message));
+    }
+
+    public void requestBackfill(long tick) {
+        parts.groups
+                .leader(Groups.CONTROL)
+                .ifPresent(leader -> tell(
+                        leader, Topic.BACKFILL, new ByteWriter(0).unsigned(tick).toArray()));
+    }
+
+    /** The newest tick whose results may have been published. For any thread. */
+    public long newestTick() {
+        return clock.newestTick(layout());
+    }
+
+    private void step() {
+        if (!parts.groups.leads(Groups.CONTROL) || !parts.liveness.hasMajority()) {
+            role = Role.FOLLOWING;
+            return;
+        }
+        switch (role) {
+            case FOLLOWING -> {
+                if (busy.isEmpty()) {
+                    role = Role.TAKING_OVER;
+                    attend(Duty.TICKS, () -> Optional.of(commit(Command.NOTHING)));
+                }
+            }
+            case TAKING_OVER -> {}
+            case LEADING -> lead(layout());
+        }
+    }
+
+    private void lead(ClusterState layout) {
+        attend(Duty.MAPS, () -> maps.next(layout, nanos()).map(this::makeMap));
+        attend(Duty.TICKS, () -> clock.advance(layout).map(this::commit));
+        attend(Duty.BACKFILLS, () -> backfills.next(layout, nanos()).map(this::commit));
+        attend(Duty.MEMBERS, () -> retired(layout).map(this::commit));
+    }
+
+    private void attend(Duty duty, Supplier<Optional<CompletableFuture<Void>>> decide) {
+        if (!busy.contains(duty)) {
+            decide.get().ifPresent(decision -> {
+                busy.add(duty);
+                var _ = decision.whenCompleteAsync((_, failure) -> decided(duty, Optional.ofNullable(failure)), loop);
+            });
+        }
+    }
+
+    private void decided(Duty duty, Optional<Throwable> failure) {
+        busy.remove(duty);
+        if (failure.isPresent()) {
+            Throwable cause = Failures.cause(failure.get());
+            LOG.atLevel(cause instanceof ChangeException ? Level.DEBUG : Level.ERROR)
+                    .setCause(cause)
+                    .log("A control decision was not committed");
+            role = Role.FOLLOWING;
+        } else if (role == Role.TAKING_OVER) {
+            role = Role.LEADING;
+            step();
+        }
+    }
+
+    /** A recovery may be next in line, so no map is made on a thread that can starve. */
+    private CompletableFuture<Void> makeMap(Supplier<Optional<Command.Plan>> making) {
+        return CompletableFuture.supplyAsync(making, parts.platform.workers(Priority.LIVE))
+                .thenComposeAsync(
+                        plan -> plan.map(this::commit).orElseGet(() -> CompletableFuture.completedFuture(null)), loop);
+    }
+
+    private CompletableFuture<Void> commit(Command command) {
+        return parts.commit.apply(command).thenRunAsync(() -> committed(command), loop);
+    }
+
+    private void committed(Command command) {
+        if (command instanceof Command.Plan plan && plan.recovery()) {
+            backfills.recovered(nanos());
+            LOG.info(
+                    "Regions are now on servers {}",
+                    Arrays.toString(plan.plan().map().servers()));
+        } else if (command instanceof Command.SetBackfill order && order.backfill() != null) {
+            LOG.info(
+                    "Computing ticks {} to {} again",
+                    order.backfill().fromTick(),
+                    order.backfill().toTick());
+        }
+    }
+
+    /** A retiring server is removed once it has no replica, and no region that anyone may still probe. */
+    private Optional<Command> retired(ClusterState layout) {
+        return layout.membership().retiring().stream()
+                .sorted()
+                .filter(server -> !parts.groups.holdsReplicas(server)
+                        && layout.planFor(clock.newestTick(layout) - MapPlanner.LAGGING_TICKS)
+                                .filter(plan -> !plan.includes(server))
+                                .isPresent()
+                        && !layout.plans().getLast().includes(server))
+                .findFirst()
+                .map(Command.RemoveMember::new);
+    }
+
+    private CompletableFuture<byte[]> note(Runnable news) {
+        loop.execute(news);
+        return NOTED;
+    }
+
+    private void tell(int server, Topic topic, byte[] message) {
+        var _ = parts.peers.call(server, topic, message, TIMEOUT);
+    }
+
+    private ClusterState layout() {
+        return parts.layout.get();
+    }
+
+    private long nanos() {
+        return parts.platform.nanos();
+    }
+}

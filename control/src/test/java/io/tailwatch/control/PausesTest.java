@@ -1,0 +1,30 @@
+package io.tailwatch.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.testkit.SimulatedTime;
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+
+class PausesTest {
+    private final SimulatedTime time = new SimulatedTime(1, Instant.EPOCH);
+    private long pausedNanos;
+    private long version = 1;
+
+    @Test
+    void theVersionFromBeforeAPauseHoldsUntilTheSocketsAreDrained() {
+        Pauses pauses = new Pauses(time.newLoop("test"), () -> time.nanos() + pausedNanos, () -> version);
+        version = 2;
+        time.advance(Duration.ofSeconds(1));
+        assertThat(pauses.versionBefore()).isEmpty();
+
+        pausedNanos += Duration.ofMillis(300).toNanos();
+        version = 9;
+        assertThat(pauses.versionBefore()).as("before any timer has run").hasValue(2);
+        time.advance(Duration.ofMillis(150));
+        assertThat(pauses.versionBefore()).hasValue(2);
+        time.advance(Duration.ofMillis(150));
+        assertThat(pauses.versionBefore()).isEmpty();
+    }
+}

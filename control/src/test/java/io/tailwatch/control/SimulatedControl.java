@@ -1,0 +1,179 @@
+package io.tailwatch.control;
+
+import io.tailwatch.consensus.Groups;
+import io.tailwatch.consensus.Machine;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.runtime.Loop;
+import io.tailwatch.testkit.SimulatedTime;
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Member;
+import io.tailwatch.transport.Peers;
+import io.tailwatch.transport.Topic;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/** Four servers' control packages in simulated time. The first three vote, and a proposal commits at once. */
+final class SimulatedControl {
+    private static final Duration HOP = Duration.ofMillis(1);
+
+    final SimulatedTime time = new SimulatedTime(1, Instant.ofEpochSecond(1000));
+    private final Loop network = time.newLoop("network");
+    private final List<Machine> voters = new ArrayList<>();
+    final List<Server> servers = IntStream.range(0, 4).mapToObj(Server::new).toList();
+    int leader;
+
+    /** Whether the leader has lost its voters, and does not know it yet. */
+    boolean deposed;
+
+    private long index;
+
+    SimulatedControl() {
+        servers.subList(0, 3).forEach(server -> voters.add(server.control.newMachine()));
+        servers.forEach(server -> server.control.start());
+    }
+
+    long entries() {
+        return index;
+    }
+
+    Machine voter(int id) {
+        return voters.get(id);
+    }
+
+    void advanceMillis(long millis) {
+        time.advance(Duration.ofMillis(millis));
+    }
+
+    <T> T await(CompletableFuture<T> future) {
+        return time.await(future, Duration.ofSeconds(20));
+    }
+
+    final class Server implements Peers, Liveness, Groups {
+        final int id;
+        final Control control;
+        final QueryBook book;
+        final Map<Topic, Handler> handlers = new EnumMap<>(Topic.class);
+        boolean up = true;
+
+        /** While this is set, its proposals wait here. */
+        List<Runnable> heldProposals;
+
+        UnaryOperator<byte[]> damageNews = UnaryOperator.identity();
+
+        Server(int id) {
+            this.id = id;
+            control = new Control(time, AppliedLog.config(Schedule.WALL), this, this, this);
+            book = new ReplicatedQueryBook(time, Schedule.WALL, this, control, () -> QueryLimit.NONE);
+        }
+
+        @Override
+        public int self() {
+            return id;
+        }
+
+        @Override
+        public void serve(Topic topic, Handler handler) {
+            handlers.put(topic, handler);
+        }
+
+        @Override
+        public CompletableFuture<byte[]> call(int server, Topic topic, byte[] request, Duration timeout) {
+            CompletableFuture<byte[]> reply = new CompletableFuture<>();
+            Server other = servers.get(server);
+            Runnable deliver = () -> {
+                var _ = other.handlers
+                        .get(topic)
+                        .handle(id, request)
+                        .thenAccept(answer -> network.after(HOP, () -> {
+                            if (up && other.up) {
+                                reply.complete(topic == Topic.CONTROL_FOLLOW ? damageNews.apply(answer) : answer);
+                            }
+                        }));
+            };
+            if (heldProposals != null && topic == Topic.CONTROL_PROPOSE) {
+                heldProposals.add(deliver);
+            } else {
+                network.after(HOP, deliver);
+            }
+            network.after(timeout, () -> reply.completeExceptionally(new TimeoutException()));
+            return reply;
+        }
+
+        @Override
+        public CompletableFuture<byte[]> propose(int group, byte[] entry) {
+            if (!leads(group)) {
+                return CompletableFuture.failedFuture(new NotProposedException("not the leader"));
+            }
+            if (deposed) {
+                return new CompletableFuture<>();
+            }
+            index++;
+            List<byte[]> replies = voters.stream()
+                    .map(voter -> voter.apply(index, ByteBuffer.wrap(entry)))
+                    .toList();
+            return CompletableFuture.completedFuture(replies.get(id));
+        }
+
+        @Override
+        public boolean leads(int group) {
+            return leader == id;
+        }
+
+        @Override
+        public OptionalInt leader(int group) {
+            return OptionalInt.of(leader);
+        }
+
+        @Override
+        public List<Integer> replicas(int group) {
+            return List.of(0, 1, 2);
+        }
+
+        @Override
+        public List<String> problems() {
+            return List.of();
+        }
+
+        @Override
+        public List<Member> members() {
+            return AppliedLog.MEMBERS;
+        }
+
+        @Override
+        public void setMembers(long version, List<Member> members) {}
+
+        @Override
+        public boolean hasMajority() {
+            return up;
+        }
+
+        @Override
+        public boolean isUp(int server) {
+            return up && servers.get(server).up;
+        }
+
+        @Override
+        public long nowMillis() {
+            return time.wall().millis();
+        }
+
+        @Override
+        public void announce(String subject, byte[] value) {}
+
+        @Override
+        public Optional<byte[]> announced(int server, String subject) {
+            return Optional.empty();
+        }
+    }
+}

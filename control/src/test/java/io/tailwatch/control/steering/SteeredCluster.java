@@ -1,0 +1,109 @@
+package io.tailwatch.control.steering;
+
+import io.tailwatch.consensus.SoleVoter;
+import io.tailwatch.control.ClusterState;
+import io.tailwatch.control.Command;
+import io.tailwatch.control.Control;
+import io.tailwatch.control.steering.Progress.Backfilled;
+import io.tailwatch.engine.partition.CostProfile;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.paths.Cut;
+import io.tailwatch.paths.RegionMap;
+import io.tailwatch.paths.Window;
+import io.tailwatch.roads.city.CityGenerator;
+import io.tailwatch.roads.distance.RoadIndex;
+import io.tailwatch.roads.distance.RoadIndexes;
+import io.tailwatch.testkit.SimulatedTime;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.SteppedNetwork;
+import io.tailwatch.transport.Topic;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
+
+/** Server 0's steering over the real control state, with regions that only say what the test tells them to. */
+final class SteeredCluster {
+    private static final RoadIndex ROADS = RoadIndexes.build(CityGenerator.generate(500, 1));
+    private static final int STEP_MILLIS = 10;
+
+    final SoleVoter groups = new SoleVoter(0, 1);
+    final List<Command> proposed = new ArrayList<>();
+    final SteppedNetwork network;
+    final Steering steering;
+
+    /** Such commands are not committed until {@link #release}. */
+    Predicate<Command> stalls = _ -> false;
+
+    IntFunction<Progress> progress = _ -> new Progress(closedTick() + 1, 0, false, Backfilled.NONE, 0);
+
+    private final SimulatedTime time = new SimulatedTime(1, Instant.ofEpochSecond(1000));
+    private final CompletableFuture<Void> released = new CompletableFuture<>();
+    private final Control control;
+
+    SteeredCluster(int servers) {
+        network = new SteppedNetwork(time, servers);
+        SteppedNetwork.End self = network.ends.getFirst();
+        ClusterConfig config = new ClusterConfig(1, "test", network.members, 1, 60, Schedule.WALL, "cost");
+        control = new Control(time, config, self, self, groups);
+        steering = new Steering(new Steering.Parts(
+                time, Schedule.WALL, ROADS, new Window(60), self, self, groups, this::layout, this::commit));
+        groups.start(_ -> control.newMachine());
+        control.start();
+        steering.start();
+    }
+
+    private CompletableFuture<Void> commit(Command command) {
+        proposed.add(command);
+        return stalls.test(command) ? released.thenCompose(_ -> control.submit(command)) : control.submit(command);
+    }
+
+    void release() {
+        released.complete(null);
+    }
+
+    ClusterState layout() {
+        return control.view().layout();
+    }
+
+    long nowMillis() {
+        return time.wall().millis();
+    }
+
+    long closedTick() {
+        return Schedule.WALL.lastClosedAt(nowMillis());
+    }
+
+    void advance(long millis) {
+        for (long left = millis; left > 0; left -= STEP_MILLIS) {
+            network.ends.forEach(end ->
+                    end.announce(Progress.SUBJECT, progress.apply(end.self()).encode()));
+            time.advance(Duration.ofMillis(STEP_MILLIS));
+        }
+    }
+
+    /** Each region reports its cost, in a hundred pieces at the start of its first range. */
+    void reportCosts(IntUnaryOperator millisOfServer) {
+        RegionMap map = layout().latestPlan().orElseThrow().map();
+        for (int server : map.servers()) {
+            List<Cut> bounds = map.boundsOf(server);
+            long[] keys = new long[100];
+            long[] costs = new long[keys.length];
+            int[] paths = new int[keys.length];
+            for (int piece = 0; piece < keys.length; piece++) {
+                keys[piece] = bounds.getFirst().key() + 1 + piece;
+                costs[piece] = 10_000L * millisOfServer.applyAsInt(server);
+                paths[piece] = 100;
+            }
+            CostProfile profile = new CostProfile(closedTick(), bounds, keys, new long[keys.length], costs, paths, 0);
+            var _ = network.ends
+                    .get(server)
+                    .call(0, Topic.REGION_REPORT, RegionReport.of(profile).encode(), Duration.ofSeconds(1));
+        }
+        advance(100);
+    }
+}

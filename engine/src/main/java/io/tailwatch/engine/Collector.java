@@ -1,0 +1,144 @@
+package io.tailwatch.engine;
+
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+
+/** Finds the paths whose floor is under a watch's guard, and makes them its sleepers. */
+final class Collector {
+    /** A collection keeps at least this many sleepers before it lowers the guard. */
+    private static final int LEAST_ROOM = 512;
+
+    private static final int USUAL_PAIRS = 96;
+    private static final int BATCH = 256;
+
+    private final PathStore paths;
+    private final PathIndex index;
+    private final Sketches sketches;
+    private final LongArrayList found = new LongArrayList();
+    private final IntOpenHashSet paired = new IntOpenHashSet();
+    private final Prefetch prefetch = new Prefetch();
+
+    // The paths whose sketches are about to be compared.
+    private final int[] slots = new int[BATCH];
+    private final long[] floors = new long[BATCH];
+    private int size;
+
+    private long guard;
+    private int room;
+
+    Collector(PathStore paths, PathIndex index) {
+        this.paths = paths;
+        this.index = index;
+        sketches = index.sketches();
+    }
+
+    /** Replaces the sleepers. The guard ends up lower than asked if too many paths are under it. */
+    void collect(Forecast forecast, long wantedGuard) {
+        forecast.sleepers.clear();
+        forecast.examined = 0;
+        forecast.gridsSeen = 0;
+        forecast.guard = wantedGuard;
+        admit(forecast);
+    }
+
+    /** Adds the paths of the grids that the watch has not yet seen. */
+    void admit(Forecast forecast) {
+        guard = forecast.guard;
+        room = LEAST_ROOM + 4 * forecast.pairs.size();
+        found.clear();
+        paired.clear();
+        paired.trim(USUAL_PAIRS);
+        for (; forecast.gridsSeen < index.grids().size(); forecast.gridsSeen++) {
+            scan(index.grids().get(forecast.gridsSeen), forecast);
+        }
+        examine(forecast);
+        if (!found.isEmpty()) {
+            Arrays.sort(found.elements(), 0, found.size());
+            forecast.sleepers.addAll(found);
+        }
+        forecast.guard = guard;
+    }
+
+    /** Works outwards from the rider's strip, so that a falling guard spares the far ones. */
+    private void scan(Grid grid, Forecast forecast) {
+        int y = Grid.y(forecast.sketch.centre());
+        int middle = grid.strip(y);
+        for (int step = 0; ; step++) {
+            int reach = sketches.reach(guard);
+            boolean above = middle + step <= grid.strip(y + reach);
+            boolean below = middle - step - 1 >= grid.strip(y - reach);
+            if (!above && !below) {
+                return;
+            }
+            if (above) {
+                scanStrip(grid, middle + step, reach, forecast);
+            }
+            if (below) {
+                scanStrip(grid, middle - step - 1, reach, forecast);
+            }
+        }
+    }
+
+    private void scanStrip(Grid grid, int strip, int reach, Forecast forecast) {
+        int x = Grid.x(forecast.sketch.centre());
+        int y = Grid.y(forecast.sketch.centre());
+        for (int i = grid.seek(strip, x - reach), end = grid.end(strip); i < end; i++) {
+            long entry = grid.entry(i);
+            int place = Grid.placeOf(entry);
+            if (Grid.x(place) > x + reach) {
+                return;
+            }
+            slots[size] = Grid.slotOf(entry);
+            size += (Math.abs(Grid.y(place) - y) - reach - 1) >>> 31;
+            if (size == BATCH) {
+                examine(forecast);
+            }
+        }
+    }
+
+    private void examine(Forecast forecast) {
+        forecast.examined += size;
+        prefetch.keep(sketches.touch(slots, size));
+        int kept = 0;
+        for (int i = 0; i < size; i++) {
+            long floor = sketches.floor(forecast.sketch, slots[i]);
+            slots[kept] = slots[i];
+            floors[kept] = floor;
+            kept += (int) ((floor - guard - 1) >>> 63);
+        }
+        for (int i = 0; i < kept; i++) {
+            if (paths.holds(slots[i]) && !isKnown(slots[i], forecast)) {
+                found.add(Sleepers.key(floors[i], slots[i]));
+            }
+        }
+        size = 0;
+        if (found.size() > 2 * room) {
+            lowerGuard();
+        }
+    }
+
+    /** Whether the path is a pair already, or the rider's own and left out. */
+    private boolean isKnown(int slot, Forecast forecast) {
+        Pairs pairs = forecast.pairs;
+        if (slot == forecast.rider.slot() && forecast.leavesOut(paths.vehicle(slot))) {
+            return true;
+        }
+        if (paired.isEmpty()) {
+            for (int pair = 0; pair < pairs.size(); pair++) {
+                paired.add(pairs.slot(pair));
+            }
+        }
+        return paired.contains(slot);
+    }
+
+    /** Keeps the lowest floors, and all that tie with the last of them. */
+    private void lowerGuard() {
+        Arrays.sort(found.elements(), 0, found.size());
+        guard = Sleepers.floorOf(found.getLong(room));
+        while (room < found.size() && Sleepers.floorOf(found.getLong(room)) == guard) {
+            room++;
+        }
+        found.size(room);
+    }
+}

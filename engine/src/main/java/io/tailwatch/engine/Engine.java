@@ -1,0 +1,65 @@
+package io.tailwatch.engine;
+
+import io.tailwatch.paths.PathSink;
+import io.tailwatch.paths.VehiclePath;
+import io.tailwatch.paths.Workers;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * One region's paths and the watches on them. Its owner alternates between changing it (a load, or {@link #plan}),
+ * with nothing else running, and reading it: then any number of threads may search, open and close watches.
+ */
+public interface Engine extends PathSink {
+    int ABSENT = -1;
+
+    /**
+     * Starts a load of the same tick again (paths come, go and are amended) or of the next; any tick if it has no paths.
+     */
+    void beginLoad(long tick);
+
+    void endLoad(Workers workers);
+
+    /**
+     * Prepares for the next tick, off the critical path, after any paths have changed owner for it. Answers are exact
+     * without it, so it gives up early when told to hurry. The loaded tick cannot be amended afterwards.
+     */
+    void plan(Workers workers, BooleanSupplier hurry);
+
+    /** A new watch, whose results leave out the given vehicles: the rider, and at most a query's excluded ids. */
+    Watch watch(int k, long[] leftOut);
+
+    /** Says that the caller is about to search these watches, on this thread, so that their work can overlap. */
+    default void expect(List<Watch> watches) {}
+
+    /** The slot of a vehicle's path, or {@link #ABSENT}. */
+    int slotOf(long vehicle);
+
+    /**
+     * A number below 2^32 that is close for paths that are close. Searching riders in this order is faster, as
+     * neighbours read the same paths and roads.
+     */
+    default long placeOf(int slot) {
+        return 0;
+    }
+
+    VehiclePath path(int slot);
+
+    int silentTicks(int slot);
+
+    int pathCount();
+
+    /**
+     * The CPU nanoseconds that each slot is predicted to cost in each coming tick; 0 for a free slot. A pair's cost
+     * falls on the candidate's slot, and a query's own upkeep on its rider's.
+     */
+    float[] predictedCosts();
+
+    /** The heap that it holds, by its own estimate. */
+    default long bytes() {
+        return 0;
+    }
+
+    /** Position-to-position distances read from the index so far. */
+    long lookups();
+}

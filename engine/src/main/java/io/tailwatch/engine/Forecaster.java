@@ -1,0 +1,88 @@
+package io.tailwatch.engine;
+
+import io.tailwatch.roads.distance.RoadIndex;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+
+/** Keeps a {@link Forecast} true as the index, the window and the rider move on. */
+final class Forecaster {
+    private final PathStore paths;
+    private final PathIndex index;
+    private final Horizon horizon;
+    private final TermReader reader;
+    private final Sketcher sketcher;
+    private final Collector collector;
+    private final double guardMargin;
+    private final Listing carried = new Listing();
+    private final Forecast[] alone = new Forecast[1];
+    private long[] scratch = {};
+
+    Forecaster(
+            RoadIndex roads, PathStore paths, PathIndex index, Horizon horizon, TermReader reader, double guardMargin) {
+        this.guardMargin = guardMargin;
+        this.paths = paths;
+        this.index = index;
+        this.horizon = horizon;
+        this.reader = reader;
+        sketcher = new Sketcher(roads, index.sketches().scale(), horizon.blocks(), horizon.keyTicks());
+        collector = new Collector(paths, index);
+    }
+
+    /** Carries the forecast over to the loaded tick. */
+    void catchUp(Forecast forecast) {
+        if (forecast.generation != index.generation()) {
+            alone[0] = forecast;
+            nextGeneration(alone, 1);
+        } else if (forecast.gridsSeen < index.grids().size() && forecast.guard != Forecast.UNKNOWN) {
+            collector.admit(forecast);
+        }
+    }
+
+    /** For forecasts that belong to an earlier build of the index. */
+    void nextGeneration(Forecast[] forecasts, int count) {
+        carried.clear();
+        for (int i = 0; i < count; i++) {
+            listCarried(forecasts[i]);
+        }
+        reader.readLastHeads(carried);
+        for (int i = 0; i < count; i++) {
+            Forecast forecast = forecasts[i];
+            scratch = LongArrays.grow(scratch, forecast.pairs.size());
+            forecast.pairs.nextEpoch(carried.pairs, carried.start(i), carried.end(i), scratch);
+            sketchRider(forecast);
+            forecast.generation = index.generation();
+            forecast.epoch = index.epoch();
+            forecast.sleepers.clear();
+            forecast.guard = Forecast.UNKNOWN;
+        }
+    }
+
+    @SuppressWarnings("ShortCircuitBoolean") // A branch here would often be mispredicted.
+    private void listCarried(Forecast forecast) {
+        Pairs pairs = forecast.pairs;
+        carried.reserve(pairs.size());
+        if (forecast.generation == index.generation() - 1 && forecast.epoch == index.epoch() - horizon.period()) {
+            long worthKeeping = forecast.above(forecast.expected, guardMargin);
+            for (int pair = 0; pair < pairs.size(); pair++) {
+                carried.pairs[carried.size] = pair;
+                boolean kept =
+                        pairs.keyRead(pair) & pairs.nextFloor(pair) <= worthKeeping & paths.holds(pairs.slot(pair));
+                carried.size += kept ? 1 : 0;
+            }
+        }
+        carried.close(forecast);
+    }
+
+    private void sketchRider(Forecast forecast) {
+        if (forecast.rider.slot() == Engine.ABSENT) {
+            forecast.rider.copy(index.tail(), horizon.keyTicks(), sketcher.points(), 0);
+            index.sketches().draw(forecast.sketch, index.epoch(), sketcher);
+        } else {
+            index.sketches().copy(forecast.rider.slot(), forecast.sketch);
+        }
+    }
+
+    /** Collects sleepers for a k-th score that the guard does not reach. */
+    void widen(Forecast forecast, long guess) {
+        collector.collect(forecast, forecast.above(guess, guardMargin));
+    }
+}

@@ -1,0 +1,122 @@
+package io.tailwatch.engine;
+
+import io.tailwatch.paths.Workers;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/** Slots by place: horizontal strips of equal height, each sorted by x. Never changed once it is in use. */
+final class Grid {
+    static final int SIDE = 1 << Short.SIZE;
+    /** An entry that the constructor leaves out. */
+    static final long NO_ENTRY = -1;
+
+    private static final int STRIPS_PER_TASK = 4;
+
+    private final int stripShift;
+    private final int[] stripStart;
+    private final long[] entries;
+
+    Grid(long[] unsorted, Workers workers) {
+        int stripBits = Math.max(0, (Integer.SIZE - Integer.numberOfLeadingZeros(unsorted.length) + 1) / 2 - 2);
+        int strips = 1 << stripBits;
+        stripShift = Short.SIZE - stripBits;
+        stripStart = new int[strips + 1];
+        for (long entry : unsorted) {
+            if (entry != NO_ENTRY) {
+                stripStart[strip(y(placeOf(entry))) + 1]++;
+            }
+        }
+        for (int strip = 0; strip < strips; strip++) {
+            stripStart[strip + 1] += stripStart[strip];
+        }
+        entries = new long[stripStart[strips]];
+        int[] next = stripStart.clone();
+        for (long entry : unsorted) {
+            if (entry != NO_ENTRY) {
+                entries[next[strip(y(placeOf(entry)))]++] = entry;
+            }
+        }
+        workers.run(Math.ceilDiv(strips, STRIPS_PER_TASK), task -> {
+            for (int strip = task * STRIPS_PER_TASK; strip < Math.min(strips, (task + 1) * STRIPS_PER_TASK); strip++) {
+                Arrays.sort(entries, stripStart[strip], stripStart[strip + 1]);
+            }
+        });
+    }
+
+    static int place(int x, int y) {
+        return x << Short.SIZE | y;
+    }
+
+    static int x(int place) {
+        return place >>> Short.SIZE;
+    }
+
+    static int y(int place) {
+        return place & (SIDE - 1);
+    }
+
+    /** On the axis where they differ more. */
+    static int apart(int place, int other) {
+        return Math.max(Math.abs(x(place) - x(other)), Math.abs(y(place) - y(other)));
+    }
+
+    /** The place's rank on a Z-shaped curve, along which neighbours are mostly near each other. */
+    static long curve(int place) {
+        return Long.expand(x(place), 0x5555_5555L) | Long.expand(y(place), 0xAAAA_AAAAL);
+    }
+
+    static long entry(int place, int slot) {
+        return Integer.toUnsignedLong(place) << PathStore.SLOT_BITS | slot;
+    }
+
+    static int placeOf(long entry) {
+        return (int) (entry >>> PathStore.SLOT_BITS);
+    }
+
+    static int slotOf(long entry) {
+        return (int) entry & ((1 << PathStore.SLOT_BITS) - 1);
+    }
+
+    /** The strip that holds this y, or the nearest one. */
+    int strip(int y) {
+        return Math.clamp(y, 0, SIDE - 1) >> stripShift;
+    }
+
+    /** The index of the strip's first entry at or beyond x. */
+    int seek(int strip, int x) {
+        long wanted = (long) x << (Short.SIZE + PathStore.SLOT_BITS);
+        int found = Arrays.binarySearch(entries, stripStart[strip], stripStart[strip + 1], wanted);
+        return found >= 0 ? found : -found - 1;
+    }
+
+    int[] slots() {
+        int[] slots = new int[size()];
+        Arrays.setAll(slots, i -> slotOf(entries[i]));
+        return slots;
+    }
+
+    int end(int strip) {
+        return stripStart[strip + 1];
+    }
+
+    long entry(int index) {
+        return entries[index];
+    }
+
+    int size() {
+        return stripStart[stripStart.length - 1];
+    }
+
+    void drop(BitSet slots) {
+        int kept = 0;
+        int i = 0;
+        for (int strip = 1; strip < stripStart.length; strip++) {
+            for (; i < stripStart[strip]; i++) {
+                if (!slots.get(slotOf(entries[i]))) {
+                    entries[kept++] = entries[i];
+                }
+            }
+            stripStart[strip] = kept;
+        }
+    }
+}

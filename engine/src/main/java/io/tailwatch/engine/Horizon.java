@@ -1,0 +1,45 @@
+package io.tailwatch.engine;
+
+import io.tailwatch.paths.Window;
+import java.util.stream.IntStream;
+
+/**
+ * How predictions divide the window. The <em>key</em> is {@code blocks} whole blocks of {@code period} ticks that end
+ * just before the epoch. The <em>tail</em> is the ticks before it, which leave one by one, and the <em>head</em> is
+ * those that have come since. The key stays in the window until the head holds {@code lastHead()} ticks.
+ */
+record Horizon(int window, int period, int blocks) {
+    static final int USUAL_WINDOW = 60;
+
+    /** A window of one tick has no past to predict from, so its key is the loaded tick itself. */
+    static Horizon of(Window window) {
+        return new Horizon(window.size(), window.period(), Math.max(1, window.keyTicks() / window.period()));
+    }
+
+    int keyTicks() {
+        return blocks * period;
+    }
+
+    /** The tail and the head together. */
+    int endTicks() {
+        return window - keyTicks();
+    }
+
+    int lastHead() {
+        return Math.min(period, endTicks());
+    }
+
+    /** The earliest epoch whose key lies in this tick's window. */
+    long epochFor(long tick) {
+        return Math.ceilDiv(tick + 1 - lastHead(), period) * period;
+    }
+
+    /** Where a block of the epoch's key, 0 being the oldest, sits in a ring of blocks. */
+    int ringPlace(long epoch, int block) {
+        return Math.floorMod(epoch / period + block, blocks);
+    }
+
+    int[] ringPlaces(long epoch) {
+        return IntStream.range(0, blocks).map(block -> ringPlace(epoch, block)).toArray();
+    }
+}

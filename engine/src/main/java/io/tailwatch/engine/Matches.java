@@ -1,0 +1,78 @@
+package io.tailwatch.engine;
+
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
+import java.util.Arrays;
+
+/** Vehicles in order of (score, id), each with the ticks since its latest position. */
+public record Matches(long[] vehicles, long[] scoresDm, int[] silentTicks) {
+    public static final Matches NONE = ofSize(0);
+
+    static Matches ofSize(int size) {
+        return new Matches(new long[size], new long[size], new int[size]);
+    }
+
+    /** Those that score at most the limit. */
+    Matches within(long limitDm) {
+        int count = size();
+        while (count > 0 && scoresDm[count - 1] > limitDm) {
+            count--;
+        }
+        return count == size()
+                ? this
+                : new Matches(
+                        Arrays.copyOf(vehicles, count),
+                        Arrays.copyOf(scoresDm, count),
+                        Arrays.copyOf(silentTicks, count));
+    }
+
+    public int size() {
+        return vehicles.length;
+    }
+
+    /** The k-th score, or the limit of the search if it found fewer. */
+    public long bar(int k, long limitDm) {
+        return size() == k ? scoresDm[k - 1] : limitDm;
+    }
+
+    /** The best k of both. Regions own disjoint paths, so none repeats. */
+    public Matches merge(Matches other, int k) {
+        if (other.size() == 0) {
+            return this;
+        }
+        Matches best = ofSize(Math.min(k, size() + other.size()));
+        int mine = 0;
+        int theirs = 0;
+        for (int i = 0; i < best.size(); i++) {
+            boolean keep = theirs == other.size() || (mine < size() && precedes(mine, other, theirs));
+            Matches source = keep ? this : other;
+            int at = keep ? mine++ : theirs++;
+            best.vehicles[i] = source.vehicles[at];
+            best.scoresDm[i] = source.scoresDm[at];
+            best.silentTicks[i] = source.silentTicks[at];
+        }
+        return best;
+    }
+
+    private boolean precedes(int mine, Matches other, int theirs) {
+        int order = Long.compare(scoresDm[mine], other.scoresDm[theirs]);
+        return order < 0 || (order == 0 && vehicles[mine] < other.vehicles[theirs]);
+    }
+
+    public void write(ByteWriter out) {
+        out.unsigned(size());
+        for (int i = 0; i < size(); i++) {
+            out.unsigned(vehicles[i]).unsigned(scoresDm[i]).unsigned(silentTicks[i]);
+        }
+    }
+
+    public static Matches read(ByteReader in) {
+        Matches read = ofSize(in.unsignedInt());
+        for (int i = 0; i < read.size(); i++) {
+            read.vehicles[i] = in.unsigned();
+            read.scoresDm[i] = in.unsigned();
+            read.silentTicks[i] = in.unsignedInt();
+        }
+        return read;
+    }
+}

@@ -1,0 +1,286 @@
+package io.tailwatch.engine;
+
+import io.tailwatch.paths.PathSink;
+import io.tailwatch.paths.VehiclePath;
+import io.tailwatch.roads.Point;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/** The paths themselves: for each slot a ring of points, in which a tick always has the same place. */
+final class PathStore implements PathSink {
+    static final int CHUNK_BITS = 13;
+    static final int CHUNK_SLOTS = 1 << CHUNK_BITS;
+    static final int SLOT_BITS = 26;
+    static final int MAX_CHUNKS = 1 << (SLOT_BITS - CHUNK_BITS);
+
+    // The directories never grow, so that one thread can append while another adds.
+    private final long[][] points = new long[MAX_CHUNKS][];
+    private final long[][] vehicles = new long[MAX_CHUNKS][];
+    private final char[][] silences = new char[MAX_CHUNKS][];
+
+    private final int window;
+    private final Long2IntOpenHashMap slotByVehicle = new Long2IntOpenHashMap();
+    /**
+     * Each slot's newest point again, or {@link Point#NONE} if it is free. Most reads want only that, and find it
+     * sooner in one small array. It takes in a load's additions at the end, when it is safe to grow.
+     */
+    private long[] latest = {};
+
+    /** The slots in use, small enough to stay in the cache. */
+    private final BitSet held = new BitSet();
+
+    private final IntArrayList free = new IntArrayList();
+    private final IntArrayList removedLately = new IntArrayList();
+    private final IntArrayList removedEarlier = new IntArrayList();
+    private IntArrayList added = new IntArrayList();
+    private final IntArrayList amended = new IntArrayList();
+
+    /** The slots that this load removed, or amended to another point, if it is a later load of its tick. */
+    private final BitSet revised = new BitSet();
+
+    private long firstLoadOfTick;
+    private int slotCount;
+    private long loads;
+    private long tick;
+    private int newest;
+
+    PathStore(int window) {
+        this.window = window;
+        slotByVehicle.defaultReturnValue(Engine.ABSENT);
+    }
+
+    static int chunk(int slot) {
+        return slot >>> CHUNK_BITS;
+    }
+
+    static int within(int slot) {
+        return slot & (CHUNK_SLOTS - 1);
+    }
+
+    void moveTo(long next) {
+        if (pathCount() > 0 && next != tick && next != tick + 1) {
+            throw new IllegalArgumentException("Tick " + next + " cannot follow tick " + tick);
+        }
+        if (loads == 0 || next != tick) {
+            firstLoadOfTick = loads + 1;
+        }
+        amended.clear();
+        revised.clear();
+        loads++;
+        tick = next;
+        newest = Math.floorMod(next, window);
+    }
+
+    @Override
+    public void remove(int slot) {
+        slotByVehicle.remove(vehicle(slot));
+        latest[slot] = Point.NONE;
+        held.clear(slot);
+        removedLately.add(slot);
+        if (reloaded()) {
+            revised.set(slot);
+        }
+    }
+
+    @Override
+    public int add(VehiclePath path) {
+        int slot = claim(path.vehicle());
+        long[] rings = points[chunk(slot)];
+        int ring = within(slot) * window;
+        System.arraycopy(path.points(), 0, rings, ring + newest + 1, window - newest - 1);
+        System.arraycopy(path.points(), window - newest - 1, rings, ring, newest + 1);
+        vehicles[chunk(slot)][within(slot)] = path.vehicle();
+        silences[chunk(slot)][within(slot)] = (char) path.silentTicks();
+        return slot;
+    }
+
+    private synchronized int claim(long vehicle) {
+        int slot = free.isEmpty() ? slotCount++ : free.popInt();
+        if (points[chunk(slot)] == null) {
+            points[chunk(slot)] = new long[CHUNK_SLOTS * window];
+            vehicles[chunk(slot)] = new long[CHUNK_SLOTS];
+            silences[chunk(slot)] = new char[CHUNK_SLOTS];
+        }
+        slotByVehicle.put(vehicle, slot);
+
+        added.add(slot);
+        return slot;
+    }
+
+    @Override
+    public void append(int[] slots, long[] newPoints, int count) {
+        int place = newest;
+        long[] latestPoints = latest;
+        for (int i = 0; i < count; i++) {
+            int slot = slots[i];
+            long point = newPoints[i];
+            silences[chunk(slot)][within(slot)] = (char) (point == Point.NONE ? silentTicks(slot) + 1 : 0);
+            point = point == Point.NONE ? latestPoints[slot] : point;
+            points[chunk(slot)][within(slot) * window + place] = point;
+            latestPoints[slot] = point;
+        }
+    }
+
+    @Override
+    public void amend(int[] slots, long[] newPoints, int count) {
+        IntArrayList moved = new IntArrayList(count);
+        for (int i = 0; i < count; i++) {
+            int slot = slots[i];
+            if (silentTicks(slot) == 0) {
+                throw new IllegalArgumentException("Vehicle " + vehicle(slot) + " already has a point in tick " + tick);
+            }
+            silences[chunk(slot)][within(slot)] = 0;
+            if (point(slot, window - 1) != newPoints[i]) {
+                points[chunk(slot)][within(slot) * window + newest] = newPoints[i];
+                moved.add(slot);
+            }
+        }
+        synchronized (amended) {
+            amended.addAll(moved);
+        }
+    }
+
+    /** Ends a load, and returns the slots that it added. */
+    IntArrayList endLoad() {
+        if (slotCount > latest.length) {
+            latest = Arrays.copyOf(latest, slotCount + slotCount / 8);
+        }
+        for (int i = 0; i < added.size(); i++) {
+            latest[added.getInt(i)] = point(added.getInt(i), window - 1);
+            held.set(added.getInt(i));
+        }
+        for (int i = 0; i < amended.size(); i++) {
+            latest[amended.getInt(i)] = point(amended.getInt(i), window - 1);
+            revised.set(amended.getInt(i));
+        }
+        IntArrayList taken = added;
+        added = new IntArrayList();
+        return taken;
+    }
+
+    /**
+     * Frees the slots removed before the previous call. It is called when the index is rebuilt, and a watch remembers
+     * slots across one rebuild at most, so no watch can take a slot's new path for its old one.
+     */
+    void recycle() {
+        free.addAll(removedEarlier);
+        removedEarlier.clear();
+        removedEarlier.addAll(removedLately);
+        removedLately.clear();
+    }
+
+    /** Copies {@code count} points of a path, starting at {@code from}, where 0 is the window's oldest tick. The oldest follows the newest. */
+    void copy(int slot, int from, int count, long[] out, int at) {
+        long[] rings = points[chunk(slot)];
+        int ring = within(slot) * window;
+        int place = place(from);
+        int straight = Math.min(count, window - place);
+        System.arraycopy(rings, ring + place, out, at, straight);
+        if (straight < count) {
+            System.arraycopy(rings, ring, out, at + straight, count - straight);
+        }
+    }
+
+    long point(int slot, int index) {
+        return points[chunk(slot)][within(slot) * window + place(index)];
+    }
+
+    private int place(int index) {
+        int place = newest + 1 + index;
+        return place >= window ? place - window : place;
+    }
+
+    VehiclePath path(int slot) {
+        long[] path = new long[window];
+        copy(slot, 0, window, path, 0);
+        return new VehiclePath(vehicle(slot), path, silentTicks(slot));
+    }
+
+    int silentTicks(int slot) {
+        return silences[chunk(slot)][within(slot)];
+    }
+
+    long vehicle(int slot) {
+        return vehicles[chunk(slot)][within(slot)];
+    }
+
+    int slotOf(long vehicle) {
+        return slotByVehicle.get(vehicle);
+    }
+
+    boolean holds(int slot) {
+        return held.get(slot);
+    }
+
+    /** Copies the slots' newest points, {@link Point#NONE} for a removed path. */
+    void latest(int[] slots, int count, long[] out) {
+        for (int i = 0; i < count; i++) {
+            out[i] = latest[slots[i]];
+        }
+    }
+
+    long latest(int slot) {
+        return latest[slot];
+    }
+
+    /** See {@link Prefetch}. The slot may be {@link Engine#ABSENT}. */
+    long touchLatest(int slot) {
+        return slot < 0 ? 0 : latest[slot];
+    }
+
+    /** Reads the slots' points at two ticks of the window; see {@link Prefetch}. */
+    long touch(int[] slots, int count, int index, int otherIndex) {
+        int place = place(index);
+        int otherPlace = place(otherIndex);
+        long words = 0;
+        for (int i = 0; i < count; i++) {
+            long[] rings = points[chunk(slots[i])];
+            int ring = within(slots[i]) * window;
+            words += rings[ring + place] + rings[ring + otherPlace];
+        }
+        return words;
+    }
+
+    /** Whether the last load was a later one of its tick. */
+    boolean reloaded() {
+        return loads > firstLoadOfTick;
+    }
+
+    long firstLoadOfTick() {
+        return firstLoadOfTick;
+    }
+
+    /** The slots that the last load amended to another point. */
+    IntArrayList amended() {
+        return amended;
+    }
+
+    /** Whether the last load, a later one of its tick, removed this path or amended it to another point. */
+    boolean revised(int slot) {
+        return revised.get(slot);
+    }
+
+    /** The newest point of a held path as it was before the last load. An amended one was a repeat. */
+    long latestBeforeLoad(int slot) {
+        return revised(slot) ? point(slot, window - 2) : latest[slot];
+    }
+
+    int pathCount() {
+        return slotByVehicle.size();
+    }
+
+    /** One more than the highest slot ever used. */
+    int slotCount() {
+        return slotCount;
+    }
+
+    long loads() {
+        return loads;
+    }
+
+    long tick() {
+        return tick;
+    }
+}

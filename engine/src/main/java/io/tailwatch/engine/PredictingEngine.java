@@ -1,0 +1,255 @@
+package io.tailwatch.engine;
+
+import io.tailwatch.model.Query;
+import io.tailwatch.paths.VehiclePath;
+import io.tailwatch.paths.Window;
+import io.tailwatch.paths.Workers;
+import io.tailwatch.roads.distance.RoadIndex;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Matches by lower-bound prediction. Once an epoch each watch collects the few paths that could enter its result
+ * before the next, each with a floor under its score. In each tick it reads distances only for those whose floor the
+ * k-th score has reached. Riders that this does not suit are searched for in a {@link Forest}.
+ * docs/matching.md has the whole argument.
+ */
+public final class PredictingEngine implements Engine {
+    /** How far above its expected k-th score a watch sets its guard. */
+    private static final double GUARD = 0.25;
+
+    private static final int WATCHES_PER_TASK = 64;
+
+    private final RoadIndex roads;
+    private final Horizon horizon;
+    private final PathStore paths;
+    private final PathIndex index;
+    private final Forest forest;
+    private final long farthestDm;
+    private final Trackers trackers;
+    private final LongAdder lookups = new LongAdder();
+
+    /** Not a ThreadLocal, through which a pool's threads would keep a dropped engine's paths in memory. */
+    private final Map<Thread, SearchBatch> convoys = new ConcurrentHashMap<>();
+
+    public PredictingEngine(RoadIndex roads, Window window) {
+        this(roads, window, Search.FARTHEST_DM);
+    }
+
+    /** With a negative distance it predicts nothing, and searches the forest for every rider. */
+    PredictingEngine(RoadIndex roads, Window window, long farthestDm) {
+        this.farthestDm = farthestDm;
+        horizon = Horizon.of(window);
+        paths = new PathStore(window.size());
+        index = new PathIndex(roads, horizon, paths);
+        forest = new Forest(roads, paths, index, horizon);
+        trackers = new Trackers(paths, horizon);
+        this.roads = roads;
+    }
+
+    private SearchBatch ownConvoy() {
+        SearchBatch convoy = convoys.get(Thread.currentThread());
+        if (convoy == null) {
+            convoys.keySet().removeIf(thread -> !thread.isAlive());
+            convoy = new SearchBatch(paths, index, new Search(roads, paths, index, forest, GUARD, farthestDm));
+            convoys.put(Thread.currentThread(), convoy);
+        }
+        return convoy;
+    }
+
+    @Override
+    public void beginLoad(long tick) {
+        paths.moveTo(tick);
+    }
+
+    @Override
+    public void remove(int slot) {
+        paths.remove(slot);
+    }
+
+    @Override
+    public int add(VehiclePath path) {
+        return paths.add(path);
+    }
+
+    @Override
+    public void append(int[] slots, long[] points, int count) {
+        paths.append(slots, points, count);
+    }
+
+    @Override
+    public void amend(int[] slots, long[] points, int count) {
+        paths.amend(slots, points, count);
+    }
+
+    @Override
+    public void endLoad(Workers workers) {
+        index.update(workers);
+        forest.follow(workers);
+        if (paths.reloaded()) {
+            Tracker[] all = trackers.all();
+            inRuns(all.length, workers, (convoy, from, to) -> convoy.followLoad(all, from, to));
+        }
+    }
+
+    @Override
+    public void plan(Workers workers, BooleanSupplier hurry) {
+        if (hurry.getAsBoolean() || !index.advance(workers)) {
+            return;
+        }
+        forest.follow(workers);
+        Tracker[] active = Arrays.stream(trackers.all())
+                .filter(tracker -> tracker.searchedTick() == paths.tick())
+                .toArray(Tracker[]::new);
+        long[] order = new long[active.length];
+        Arrays.setAll(order, i -> planOrder(active[i].forecast()) << 30 | i);
+        Arrays.sort(order);
+        Tracker[] ordered = new Tracker[active.length];
+        Arrays.setAll(ordered, i -> active[(int) order[i] & ((1 << 30) - 1)]);
+        inRuns(ordered.length, workers, (convoy, from, to) -> convoy.plan(ordered, from, to, hurry));
+    }
+
+    /**
+     * Riders in the forest come last, as planning one is a whole extra search, which a hurried plan had better leave out.
+     * Neighbours look at the same paths and roads, which are then still in the cache.
+     */
+    private long planOrder(Forecast forecast) {
+        int slot = forecast.rider.slot();
+        if (forecast.trail == null) {
+            return Grid.curve(forecast.sketch.centre());
+        }
+        return 1L << Integer.SIZE | (slot == ABSENT ? 0 : placeOf(slot));
+    }
+
+    private interface Run {
+        void take(SearchBatch convoy, int from, int to);
+    }
+
+    private void inRuns(int count, Workers workers, Run run) {
+        workers.run(Math.ceilDiv(count, WATCHES_PER_TASK), task -> {
+            SearchBatch convoy = ownConvoy();
+            run.take(convoy, task * WATCHES_PER_TASK, Math.min(count, (task + 1) * WATCHES_PER_TASK));
+            lookups.add(convoy.search().takeLookups());
+        });
+    }
+
+    @Override
+    public Watch watch(int k, long[] leftOut) {
+        if (k < 1 || k > Query.MAX_K || k + leftOut.length > ParkedCrowds.SHOWN) {
+            throw new IllegalArgumentException("Cannot watch for " + k + " matches leaving out " + leftOut.length);
+        }
+        return new SharedWatch(trackers.open(k, leftOut));
+    }
+
+    @Override
+    public void expect(List<Watch> watches) {
+        Tracker[] coming = new Tracker[watches.size()];
+        for (int i = 0; i < coming.length; i++) {
+            coming[i] = ((SharedWatch) watches.get(i)).tracker;
+        }
+        SearchBatch convoy = ownConvoy();
+        convoy.searchAhead(coming);
+        lookups.add(convoy.search().takeLookups());
+    }
+
+    @Override
+    public int slotOf(long vehicle) {
+        return paths.slotOf(vehicle);
+    }
+
+    @Override
+    public long placeOf(int slot) {
+        return Grid.curve(index.sketches().centre(slot));
+    }
+
+    @Override
+    public VehiclePath path(int slot) {
+        return paths.path(slot);
+    }
+
+    @Override
+    public int silentTicks(int slot) {
+        return paths.silentTicks(slot);
+    }
+
+    @Override
+    public int pathCount() {
+        return paths.pathCount();
+    }
+
+    @Override
+    public float[] predictedCosts() {
+        return Costs.predict(paths, horizon, trackers.all(), forest);
+    }
+
+    @Override
+    public long bytes() {
+        return Costs.bytes(paths, index, trackers.all()) + forest.bytes();
+    }
+
+    @Override
+    public long lookups() {
+        return lookups.sum();
+    }
+
+    private final class SharedWatch implements Watch {
+        private final Tracker tracker;
+        private boolean closed;
+
+        // The last completed search.
+        private long answeredLoad = Forecast.UNKNOWN;
+        private long bar;
+
+        SharedWatch(Tracker tracker) {
+            this.tracker = tracker;
+        }
+
+        @Override
+        public Matches search(int riderSlot, long limitDm) {
+            return search(riderSlot, Rider.NO_POINTS, limitDm);
+        }
+
+        @Override
+        public Matches search(long[] riderPoints, long limitDm) {
+            return search(ABSENT, riderPoints, limitDm);
+        }
+
+        private Matches search(int riderSlot, long[] riderPoints, long limitDm) {
+            SearchBatch convoy = ownConvoy();
+            Matches matches = riderSlot == ABSENT ? null : convoy.take(tracker, riderSlot);
+            if (matches == null) {
+                matches = tracker.search(convoy.search(), riderSlot, riderPoints, limitDm);
+                lookups.add(convoy.search().takeLookups());
+            } else {
+                matches = matches.within(limitDm);
+            }
+            answeredLoad = paths.loads();
+            bar = matches.bar(tracker.k(), Math.min(limitDm, Forecast.HIGHEST));
+            return matches;
+        }
+
+        @Override
+        public int extraNanos() {
+            ForestCursor trail = tracker.forecast().trail;
+            return trail == null ? 0 : trail.nanos;
+        }
+
+        @Override
+        public boolean stands() {
+            return answeredLoad >= paths.firstLoadOfTick()
+                    && (answeredLoad == paths.loads() || bar < tracker.standsBelow());
+        }
+
+        @Override
+        public void close() {
+            if (!closed) {
+                closed = true;
+                trackers.close(tracker);
+            }
+        }
+    }
+}

@@ -1,0 +1,294 @@
+package io.tailwatch.engine;
+
+import io.tailwatch.roads.distance.Distances;
+import io.tailwatch.roads.distance.RoadIndex;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's means of answering watches. A search guesses the k-th score, scores everything whose floor is at or
+ * under the guess, and is done if the k-th score found is too. If not it guesses higher, so a bad guess costs only time.
+ *
+ * <p>That suits a rider with neighbours, whose key holds most of every score. It gives way to the {@link ForestSearch}
+ * for one that leaps, or whose k-th path is far away, or that has gathered too many pairs.
+ */
+final class Search {
+    /** As many forecasts as keep each other's state in the cache. */
+    static final int MOST_TOGETHER = 32;
+
+    /** The mean distance to the k-th path up to which prediction is used. */
+    static final long FARTHEST_DM = 15_000;
+
+    /** How much a k-th score is expected to rise in a tick. */
+    private static final double RISE = 0.02;
+    /** Each later guess is higher by this share and, as scores can be 0, by this much for each tick of the window. */
+    private static final double STEP = 0.25;
+
+    private static final long STEP_DM = 50;
+    /** A cold watch guesses no more than this many steps. */
+    private static final int MAX_COLD_STEPS = 60;
+    /** A round wakes at most this many sleepers more than it has pairs, in case its guess is far too high. */
+    private static final int LEAST_WAKE = 64;
+
+    /** A forecast that needs more is searched alone, with longer steps. */
+    private static final int MOST_ROUNDS_TOGETHER = 4;
+
+    private final PathIndex index;
+    private final long stepDm;
+    private final long farthest;
+    private final RiderBounds outline;
+    private final ForestSearch forestSearch;
+    private final TermReader reader;
+    private final Forecaster forecaster;
+    private final Reviser reviser;
+    private final Ranking ranking;
+    private final LongArrayList unread = new LongArrayList();
+    private final Listing due = new Listing();
+    private final Listing keys = new Listing();
+    private final Forecast[] unplanned = new Forecast[MOST_TOGETHER];
+    private final long[] guesses = new long[MOST_TOGETHER];
+    private final int[] unanswered = new int[MOST_TOGETHER];
+    /** The last k-th score that this thread found. Riders come in order of place, so it is a cold watch's best guess. */
+    private long neighbourScore;
+
+    Search(RoadIndex roads, PathStore paths, PathIndex index, Forest forest, double guardMargin, long farthestDm) {
+        this.index = index;
+        Horizon horizon = index.horizon();
+        stepDm = STEP_DM * horizon.window();
+        farthest = farthestDm * horizon.window();
+        ranking = new Ranking(paths);
+        Distances distances = roads.newDistances();
+        reader = new TermReader(paths, index, horizon, distances);
+        forecaster = new Forecaster(roads, paths, index, horizon, reader, guardMargin);
+        reviser = new Reviser(paths, index, reader, forecaster);
+        outline = new RiderBounds(roads.landmarks(), index, horizon);
+        forestSearch = new ForestSearch(roads, paths, index, forest, distances, outline);
+    }
+
+    /** Does the part of the next search that needs no new point, for {@link Forecast#ordinary} forecasts of an earlier epoch. */
+    void planTogether(Forecast[] forecasts, int count) {
+        forecaster.nextGeneration(forecasts, count);
+        due.clear();
+        for (int i = 0; i < count; i++) {
+            listDue(forecasts[i], forecasts[i].expected);
+        }
+        reader.readEnds(due);
+    }
+
+    /**
+     * Searches several {@link Forecast#ordinary} forecasts at once, round by round, so that their cache misses overlap.
+     * Gives the k best of each, or null where they are not under its guard.
+     */
+    void runTogether(Forecast[] forecasts, int count, @Nullable Matches[] answers) {
+        Arrays.fill(answers, null);
+        int behind = 0;
+        for (int i = 0; i < count; i++) {
+            unplanned[behind] = forecasts[i];
+            behind += forecasts[i].generation == index.generation() ? 0 : 1;
+        }
+        if (behind > 0) {
+            planTogether(unplanned, behind);
+        }
+        for (int i = 0; i < count; i++) {
+            forecaster.catchUp(forecasts[i]);
+            guesses[i] = firstGuess(forecasts[i]);
+            unanswered[i] = i;
+        }
+        int open = count;
+        for (int round = 0; round < MOST_ROUNDS_TOGETHER && open > 0; round++) {
+            due.clear();
+            for (int owner = 0; owner < open; owner++) {
+                int i = unanswered[owner];
+                guesses[i] = listDue(forecasts[i], Math.min(guesses[i], forecasts[i].guard));
+            }
+            reader.readEnds(due);
+            open = 0;
+            for (int owner = 0; owner < due.ownerCount(); owner++) {
+                int i = unanswered[owner];
+                rank(owner, guesses[i], Forecast.HIGHEST);
+                if (ranking.bar() <= guesses[i]) {
+                    answers[i] = conclude(forecasts[i]);
+                } else if (guesses[i] < forecasts[i].guard) {
+                    guesses[i] = Math.min(ranking.bar(), forecasts[i].above(guesses[i], 2 * RISE) + 1);
+                    unanswered[open++] = i;
+                }
+            }
+        }
+    }
+
+    /** See {@link Reviser#followLoad}. */
+    long followLoad(Forecast forecast) {
+        return reviser.followLoad(forecast);
+    }
+
+    /** For a remote rider whose newest point has changed since it was searched for in this tick. */
+    void followRider(Forecast forecast, long before) {
+        if (forecast.generation == index.generation() && index.head() > 0) {
+            reviser.followRider(forecast, before, false);
+        } else {
+            forecast.forget();
+        }
+    }
+
+    Matches run(Forecast forecast, long limitDm) {
+        long limit = Math.min(limitDm, Forecast.HIGHEST);
+        ForestCursor trail = forecast.trail;
+        // A rider that prediction gave up stays in the forest to the end of the epoch.
+        if (trail == null || trail.generation != index.generation()) {
+            Matches predicted = predict(forecast, limit);
+            if (predicted != null) {
+                return predicted;
+            }
+        }
+        if (trail == null) {
+            trail = new ForestCursor(index.horizon());
+            forecast.trail = trail;
+        }
+        Matches found = forestSearch.run(forecast, trail, limit);
+        forecast.generation = Forecast.UNKNOWN;
+        forecast.expected = found.bar(forecast.k, limit);
+        return found;
+    }
+
+    /** Does the same as {@link #planTogether} for a forecast with a trail, which may then have none. */
+    void planAlone(Forecast forecast) {
+        ForestCursor before = forecast.trail;
+        int nanos = before == null ? 0 : before.nanos;
+        run(forecast, forecast.above(forecast.expected, RISE));
+        ForestCursor trail = forecast.trail;
+        if (trail != null) {
+            trail.nanos = Math.max(1, nanos);
+        }
+    }
+
+    /** Null if prediction does not suit the rider. A steady one is never inspected for leaps. */
+    private @Nullable Matches predict(Forecast forecast, long limit) {
+        long guess = Math.min(limit, firstGuess(forecast));
+        boolean inspected = !forecast.ordinary();
+        if (guess > farthest || (inspected && outline.leaps(forecast.rider))) {
+            return null;
+        }
+        forecaster.catchUp(forecast);
+        while (guess <= farthest && !forecast.overgrown()) {
+            due.clear();
+            long settled = listDue(forecast, guess);
+            reader.readEnds(due);
+            rank(0, settled, limit);
+            long bar = ranking.bar();
+            long unsettled = bar <= settled ? Pairs.NEVER : lowestFloorAbove(forecast, settled);
+            if (unsettled > bar) {
+                return conclude(forecast);
+            }
+            guess = Math.min(bar, Math.max(unsettled, step(settled)));
+            if (!inspected && bar > step(forecast.guard)) {
+                inspected = true;
+                if (outline.leaps(forecast.rider)) {
+                    break;
+                }
+            }
+        }
+        return null;
+    }
+
+    private Matches conclude(Forecast forecast) {
+        forecast.expected = ranking.bar();
+        forecast.trail = null;
+        neighbourScore = ranking.bar();
+        return ranking.matches();
+    }
+
+    private long step(long guess) {
+        return Math.min(Forecast.HIGHEST, guess + (long) (guess * STEP) + stepDm);
+    }
+
+    private long firstGuess(Forecast forecast) {
+        return forecast.expected == Forecast.UNKNOWN
+                ? Math.clamp(neighbourScore, stepDm, MAX_COLD_STEPS * stepDm)
+                : forecast.above(forecast.expected, RISE);
+    }
+
+    /**
+     * Lists the pairs and sleepers whose floor is at most the guess, or at most some lower score if too many come due
+     * at once. Returns that score.
+     */
+    private long listDue(Forecast forecast, long guess) {
+        Pairs pairs = forecast.pairs;
+        Sleepers sleepers = forecast.sleepers;
+        if (guess > forecast.guard && sleepers.floor(0) > forecast.guard) {
+            forecaster.widen(forecast, guess);
+        }
+        long bar = Math.min(Math.min(guess, forecast.guard), sleepers.floor(LEAST_WAKE + pairs.size()));
+        int woken = 0;
+        while (sleepers.floor(woken) <= bar) {
+            woken++;
+        }
+        due.reserve(pairs.size() + woken);
+        pairs.listDue(index.head(), bar, due);
+        pairs.reserve(woken);
+        for (; woken > 0; woken--, sleepers.removeFirst()) {
+            due.pairs[due.size++] = pairs.add(sleepers.slot(0), sleepers.floor(0));
+        }
+        due.close(forecast);
+        return bar;
+    }
+
+    /** Ranks one owner's due pairs, reading the keys of those that can still enter, lowest floor first. */
+    private void rank(int owner, long settled, long limit) {
+        Forecast forecast = due.owner(owner);
+        Pairs pairs = forecast.pairs;
+        int head = index.head();
+        ranking.reset(forecast.k, limit);
+        unread.clear();
+        for (int i = due.start(owner); i < due.end(owner); i++) {
+            int pair = due.pairs[i];
+            if (pair == Listing.STRUCK) {
+                continue;
+            }
+            long floor = pairs.floor(pair, head);
+            if (pairs.keyRead(pair)) {
+                ranking.offer(pairs.vehicle(pair), pairs.slot(pair), floor);
+            } else if (floor <= settled) {
+                unread.add(Sleepers.key(floor, pair));
+            }
+        }
+        Arrays.sort(unread.elements(), 0, unread.size());
+        // Few at a time, so that the bar falls as soon as it can.
+        for (int next = 0; next < unread.size(); ) {
+            int most = Math.max(1, ranking.vacancies());
+            keys.clear();
+            keys.reserve(most);
+            while (keys.size < most
+                    && next < unread.size()
+                    && Sleepers.floorOf(unread.getLong(next)) <= ranking.bar()) {
+                keys.pairs[keys.size++] = Sleepers.slotOf(unread.getLong(next++));
+            }
+            if (keys.size == 0) {
+                return;
+            }
+            keys.close(forecast);
+            reader.readKeys(keys);
+            for (int i = 0; i < keys.size; i++) {
+                ranking.offer(
+                        pairs.vehicle(keys.pairs[i]), pairs.slot(keys.pairs[i]), pairs.floor(keys.pairs[i], head));
+            }
+        }
+    }
+
+    /** A floor for every path that the round left unsettled. */
+    private long lowestFloorAbove(Forecast forecast, long settled) {
+        long lowest = Math.min(forecast.guard + 1, forecast.sleepers.floor(0));
+        Pairs pairs = forecast.pairs;
+        int head = index.head();
+        for (int pair = 0; pair < pairs.size(); pair++) {
+            long floor = pairs.floor(pair, head);
+            lowest = floor > settled ? Math.min(lowest, floor) : lowest;
+        }
+        return lowest;
+    }
+
+    /** The distances read since the last call. */
+    long takeLookups() {
+        return reader.takeLookups() + forestSearch.takeLookups();
+    }
+}

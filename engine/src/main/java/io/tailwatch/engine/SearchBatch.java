@@ -1,0 +1,129 @@
+package io.tailwatch.engine;
+
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's means of taking many trackers through a search or a plan together. Alone, each would wait for half a
+ * dozen cache misses, one after another. Together, each kind of miss is waited for once.
+ */
+final class SearchBatch {
+    private final PathStore paths;
+    private final PathIndex index;
+    private final Search search;
+    private final Prefetch prefetch = new Prefetch();
+
+    // Those under way.
+    private final Forecast[] forecasts = new Forecast[Search.MOST_TOGETHER];
+    private final @Nullable Matches[] found = new Matches[Search.MOST_TOGETHER];
+
+    // By seat, since the last call to searchAhead.
+    private Tracker[] seated = {};
+    private int[] riderSlots = {};
+    private @Nullable Matches[] answers = {};
+    private long answersLoad;
+
+    SearchBatch(PathStore paths, PathIndex index, Search search) {
+        this.paths = paths;
+        this.index = index;
+        this.search = search;
+    }
+
+    Search search() {
+        return search;
+    }
+
+    /** Answers those that it can for the riders they had last, and keeps the answers for {@link #take}. */
+    void searchAhead(Tracker[] trackers) {
+        int count = 0;
+        for (Tracker tracker : trackers) {
+            trackers[count] = tracker;
+            count += tracker.awaitsSearch() ? 1 : 0;
+        }
+        touch(trackers, 0, count, index.head());
+        seated = trackers;
+        riderSlots = new int[count];
+        answers = new Matches[count];
+        answersLoad = paths.loads();
+        for (int next = 0, first = 0; next < count; ) {
+            int size = 0;
+            for (; next < count && size < forecasts.length; next++) {
+                Tracker tracker = trackers[next];
+                if (tracker.joinConvoy()) {
+                    tracker.seat = first + size;
+                    seated[tracker.seat] = tracker;
+                    riderSlots[tracker.seat] = tracker.forecast().rider.slot();
+                    forecasts[size++] = tracker.forecast();
+                }
+            }
+            try {
+                search.runTogether(forecasts, size, found);
+                System.arraycopy(found, 0, answers, first, size);
+            } finally {
+                for (; size > 0; size--) {
+                    seated[first++].leaveConvoy();
+                }
+            }
+        }
+    }
+
+    /** The tracker's k best matches for this local rider, if {@link #searchAhead} found them since the last load. */
+    @SuppressWarnings("ReferenceEquality")
+    @Nullable
+    Matches take(Tracker tracker, int riderSlot) {
+        int seat = tracker.seat;
+        boolean found = seat < answers.length && seated[seat] == tracker && riderSlots[seat] == riderSlot;
+        return found && answersLoad == paths.loads() ? answers[seat] : null;
+    }
+
+    /** For trackers that were searched in the loaded tick, the last of its epoch. */
+    void plan(Tracker[] trackers, int from, int to, BooleanSupplier hurry) {
+        touch(trackers, from, to, 0);
+        long words = 0;
+        for (int i = from; i < to; i++) {
+            Forecast forecast = trackers[i].forecast();
+            words += forecast.pairs.touchBlocks() + index.sketches().touchWhole(forecast.rider.slot());
+        }
+        prefetch.keep(words);
+        for (int next = from; next < to && !hurry.getAsBoolean(); ) {
+            int size = 0;
+            for (; next < to && size < forecasts.length; next++) {
+                Tracker tracker = trackers[next];
+                Forecast forecast = tracker.forecast();
+                tracker.leaveEpoch();
+                if (!forecast.rider.gone() && forecast.ordinary()) {
+                    forecasts[size++] = forecast;
+                } else if (!forecast.rider.gone() && forecast.expected != Forecast.UNKNOWN && !hurry.getAsBoolean()) {
+                    search.planAlone(forecast);
+                }
+            }
+            search.planTogether(forecasts, size);
+        }
+    }
+
+    /** For a tick that has just been loaded again. */
+    void followLoad(Tracker[] trackers, int from, int to) {
+        long words = 0;
+        for (int i = from; i < to; i++) {
+            words += trackers[i].forecast().pairs.touchSlots()
+                    + trackers[i].forecast().rider.slot();
+        }
+        prefetch.keep(words);
+        for (int i = from; i < to; i++) {
+            trackers[i].followLoad(search);
+        }
+    }
+
+    /** Starts loading the trackers' state. Each loop follows one step of the way to it, for all of them. */
+    private void touch(Tracker[] trackers, int from, int to, int head) {
+        long words = 0;
+        for (int i = from; i < to; i++) {
+            words += trackers[i].touch();
+        }
+        for (int i = from; i < to; i++) {
+            Forecast forecast = trackers[i].forecast();
+            words += forecast.pairs.touch(head) + paths.touchLatest(forecast.rider.slot());
+        }
+        prefetch.keep(words);
+    }
+}

@@ -1,0 +1,74 @@
+package io.tailwatch.engine;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+
+/** The paths under a watch's guard for which no distance has been read, lowest floor first. */
+final class Sleepers {
+    private static final long MAX_FLOOR = Long.MAX_VALUE >>> PathStore.SLOT_BITS;
+
+    private long[] keys = {};
+    private int first;
+    private int end;
+
+    /** Keys sort by floor. Capping leaves a floor a floor. */
+    static long key(long floor, int slot) {
+        return Math.min(floor, MAX_FLOOR) << PathStore.SLOT_BITS | slot;
+    }
+
+    static long floorOf(long key) {
+        return key >>> PathStore.SLOT_BITS;
+    }
+
+    static int slotOf(long key) {
+        return (int) key & ((1 << PathStore.SLOT_BITS) - 1);
+    }
+
+    void clear() {
+        first = 0;
+        end = 0;
+    }
+
+    /** Merges in keys that are already sorted. */
+    void addAll(LongArrayList sorted) {
+        int kept = size();
+        int total = kept + sorted.size();
+        if (first + total > keys.length || keys.length > 8 * total + 1024) {
+            keys = Arrays.copyOfRange(keys, first, first + total + total / 4 + 4);
+            first = 0;
+        }
+        end = first + total;
+        int old = first + kept - 1;
+        int at = end - 1;
+        for (int i = sorted.size() - 1; i >= 0; at--) {
+            keys[at] = old >= first && keys[old] > sorted.getLong(i) ? keys[old--] : sorted.getLong(i--);
+        }
+    }
+
+    /** The floor of the sleeper with this many before it, or {@link Pairs#NEVER} if there are not so many. */
+    long floor(int rank) {
+        return rank < size() ? floorOf(keys[first + rank]) : Pairs.NEVER;
+    }
+
+    /** See {@link Prefetch}. Safe while another thread searches. */
+    long touch() {
+        long[] seen = keys;
+        return seen.length == 0 ? 0 : seen[Math.min(first, seen.length - 1)];
+    }
+
+    int slot(int rank) {
+        return slotOf(keys[first + rank]);
+    }
+
+    void removeFirst() {
+        first++;
+    }
+
+    long bytes() {
+        return (long) keys.length * Long.BYTES;
+    }
+
+    int size() {
+        return end - first;
+    }
+}

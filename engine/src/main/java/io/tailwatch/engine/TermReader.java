@@ -1,0 +1,248 @@
+package io.tailwatch.engine;
+
+import io.tailwatch.roads.Point;
+import io.tailwatch.roads.distance.Distances;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+
+/**
+ * Reads a pair's terms: the distances between the rider and a path, tick by tick. It gathers the points of many pairs
+ * before it asks for any distance, so that their cache misses overlap.
+ */
+final class TermReader {
+    // What a pair lacks: its tail or not, and above that how many head terms.
+    private static final int LACKS_TAIL = 1;
+    private static final int ONE_TERM = 2;
+
+    private final PathStore paths;
+    private final PathIndex index;
+    private final Horizon horizon;
+    private final Distances distances;
+    private final Prefetch prefetch = new Prefetch();
+    private long[] riderPoints = new long[1024];
+    private long[] pathPoints = new long[1024];
+    private long[] terms = new long[1024];
+
+    // By listed pair.
+    private int[] slots = {};
+    private int[] owners = {};
+    private int[] lacks = {};
+    private long[] latest = {};
+
+    /** The listed pairs that lack only the newest term, and those that lack more. */
+    private int[] current = {};
+
+    private int[] behind = {};
+    private int currentCount;
+    private int behindCount;
+
+    /** The paths whose rings are about to be read. */
+    private int[] rings = {};
+
+    private int queued;
+    private long lookups;
+
+    TermReader(PathStore paths, PathIndex index, Horizon horizon, Distances distances) {
+        this.paths = paths;
+        this.index = index;
+        this.horizon = horizon;
+        this.distances = distances;
+    }
+
+    /** Brings the listed pairs' heads and tails up to the loaded tick, and strikes those whose paths were removed. */
+    void readEnds(Listing due) {
+        int head = index.head();
+        int tail = index.tail();
+        int window = horizon.window();
+        survey(due, head, LACKS_TAIL);
+        paths.latest(slots, due.size, latest);
+        for (int i = 0; i < due.size; i++) {
+            if (latest[i] == Point.NONE) {
+                due.pairs[i] = Listing.STRUCK;
+                lacks[i] = 0;
+            }
+        }
+        sortByLack(due.size, ONE_TERM);
+        // In a ring the head and the tail are next to each other.
+        touchRings(due, window - Math.max(1, head), Math.max(0, tail - 1));
+        reserve(currentCount + behindCount * (head + tail));
+        for (int n = 0; n < currentCount; n++) {
+            riderPoints[n] = due.owner(owners[current[n]]).rider.latest();
+            pathPoints[n] = latest[current[n]];
+        }
+        queued = currentCount;
+        for (int n = 0; n < behindCount; n++) {
+            int i = behind[n];
+            int missing = lacks[i] / ONE_TERM;
+            queue(due.owner(owners[i]), slots[i], window - missing, missing + (lacks[i] & LACKS_TAIL) * tail);
+        }
+        read();
+        for (int n = 0; n < currentCount; n++) {
+            due.owner(owners[current[n]]).pairs.extendHead(due.pairs[current[n]], 1, terms[n]);
+        }
+        for (int n = 0, at = currentCount; n < behindCount; n++) {
+            int i = behind[n];
+            at = takeHead(due, i, at);
+            if ((lacks[i] & LACKS_TAIL) != 0) {
+                due.owner(owners[i]).pairs.setTail(due.pairs[i], head, terms, at, tail);
+                at += tail;
+            }
+        }
+    }
+
+    /** Completes the heads of pairs left from the epoch before, which are now the key's newest block. */
+    void readLastHeads(Listing carried) {
+        int end = index.tail() + horizon.keyTicks();
+        survey(carried, horizon.period(), 0);
+        sortByLack(carried.size, 0);
+        touchRings(carried, end - horizon.period(), end - 1);
+        reserve(behindCount * horizon.period());
+        for (int n = 0; n < behindCount; n++) {
+            int i = behind[n];
+            queue(carried.owner(owners[i]), slots[i], end - lacks[i] / ONE_TERM, lacks[i] / ONE_TERM);
+        }
+        read();
+        for (int n = 0, at = 0; n < behindCount; n++) {
+            at = takeHead(carried, behind[n], at);
+        }
+    }
+
+    /** For one owner's pairs. It also names their vehicles. */
+    void readKeys(Listing unread) {
+        Forecast forecast = unread.owner(0);
+        survey(unread, 0, 0);
+        touchKeys(unread);
+        reserve(unread.size * horizon.keyTicks());
+        for (int i = 0; i < unread.size; i++) {
+            queue(forecast, slots[i], index.tail(), horizon.keyTicks());
+        }
+        read();
+        for (int i = 0; i < unread.size; i++) {
+            long vehicle = forecast.leavesOut(paths.vehicle(slots[i])) ? Pairs.LEFT_OUT : paths.vehicle(slots[i]);
+            forecast.pairs.setKey(unread.pairs[i], vehicle, terms, i * horizon.keyTicks(), horizon.period());
+        }
+    }
+
+    /** Corrects the listed pairs' newest terms, which were read before the last load, from this point of the rider. */
+    void correctNewest(Forecast forecast, int[] listed, int count, long riderBefore, boolean pathsToo) {
+        Pairs pairs = forecast.pairs;
+        reserve(2 * count);
+        for (int i = 0; i < count; i++) {
+            int slot = pairs.slot(listed[i]);
+            riderPoints[i] = riderBefore;
+            pathPoints[i] = pathsToo ? paths.latestBeforeLoad(slot) : paths.latest(slot);
+            riderPoints[count + i] = forecast.rider.latest();
+            pathPoints[count + i] = paths.latest(slot);
+        }
+        queued = 2 * count;
+        read();
+        for (int i = 0; i < count; i++) {
+            pairs.correctHead(listed[i], terms[count + i] - terms[i]);
+        }
+    }
+
+    /** Notes each listed pair's slot and owner, and what it lacks of a head this long and, if wanted, of its tail. */
+    private void survey(Listing listing, int head, int tailWanted) {
+        int room = listing.size + listing.ownerCount() + 1;
+        if (room > slots.length) {
+            slots = new int[2 * room];
+            owners = new int[2 * room];
+            lacks = new int[2 * room];
+            latest = new long[2 * room];
+            current = new int[2 * room];
+            behind = new int[2 * room];
+            rings = new int[2 * room];
+        }
+        for (int owner = 0; owner < listing.ownerCount(); owner++) {
+            Pairs pairs = listing.owner(owner).pairs;
+            for (int i = listing.start(owner); i < listing.end(owner); i++) {
+                int pair = listing.pairs[i];
+                slots[i] = pairs.slot(pair);
+                owners[i] = owner;
+                lacks[i] = (head - pairs.headRead(pair)) * ONE_TERM + (pairs.tailRead(pair) ? 0 : tailWanted);
+            }
+        }
+    }
+
+    /** Without branches, as they would often be mispredicted. */
+    private void sortByLack(int count, int lackOfCurrent) {
+        int currents = 0;
+        int behinds = 0;
+        for (int i = 0; i < count; i++) {
+            int differs = -(lacks[i] ^ lackOfCurrent) >>> 31;
+            current[currents] = i;
+            behind[behinds] = i;
+            currents += 1 - differs;
+            behinds += differs & -lacks[i] >>> 31;
+        }
+        currentCount = currents;
+        behindCount = behinds;
+    }
+
+    private void touchRings(Listing listing, int first, int last) {
+        if (behindCount > 0) {
+            for (int n = 0; n < behindCount; n++) {
+                rings[n] = slots[behind[n]];
+            }
+            prefetch.keep(paths.touch(rings, withRiders(listing, behindCount), first, last));
+        }
+    }
+
+    private void touchKeys(Listing unread) {
+        long words = 0;
+        for (int i = 0; i < unread.size; i++) {
+            rings[i] = slots[i];
+            words += paths.vehicle(slots[i]);
+        }
+        int count = withRiders(unread, unread.size);
+        for (int at = 0; at < horizon.window(); at += 2 * Prefetch.LONGS_PER_LINE) {
+            words += paths.touch(rings, count, at, Math.min(at + Prefetch.LONGS_PER_LINE, horizon.window() - 1));
+        }
+        prefetch.keep(words);
+    }
+
+    /** Adds the owners' riders to this many {@link #rings}, and returns the new number. */
+    private int withRiders(Listing listing, int count) {
+        for (int owner = 0; owner < listing.ownerCount(); owner++) {
+            rings[count] = listing.owner(owner).rider.slot();
+            count += rings[count] == Engine.ABSENT ? 0 : 1;
+        }
+        return count;
+    }
+
+    private int takeHead(Listing listing, int i, int at) {
+        int missing = lacks[i] / ONE_TERM;
+        long sum = 0;
+        for (int term = at; term < at + missing; term++) {
+            sum += terms[term];
+        }
+        listing.owner(owners[i]).pairs.extendHead(listing.pairs[i], missing, sum);
+        return at + missing;
+    }
+
+    private void queue(Forecast forecast, int slot, int from, int count) {
+        forecast.rider.copy(from, count, riderPoints, queued);
+        paths.copy(slot, from, count, pathPoints, queued);
+        queued += count;
+    }
+
+    private void reserve(int count) {
+        if (queued + count > terms.length) {
+            riderPoints = LongArrays.grow(riderPoints, queued + count);
+            pathPoints = Arrays.copyOf(pathPoints, riderPoints.length);
+            terms = new long[riderPoints.length];
+        }
+    }
+
+    private void read() {
+        distances.between(riderPoints, 0, pathPoints, 0, queued, terms);
+        lookups += queued;
+        queued = 0;
+    }
+
+    long takeLookups() {
+        long taken = lookups;
+        lookups = 0;
+        return taken;
+    }
+}

@@ -1,0 +1,34 @@
+package io.tailwatch.engine;
+
+/**
+ * One query's predictions about one region's paths. They only save time: any sequence of calls gives exact answers,
+ * whether ticks are skipped or repeated, the limit changes, or the rider starts a new trip. One thread at a time.
+ */
+public interface Watch {
+    long NO_LIMIT = Long.MAX_VALUE;
+
+    /**
+     * The k best matches at the loaded tick, among those that score at most the limit, for a rider whose path this
+     * region holds.
+     */
+    Matches search(int riderSlot, long limitDm);
+
+    /** The same for a rider whose path another region holds: its points at the loaded tick, oldest first. */
+    Matches search(long[] riderPoints, long limitDm);
+
+    /** About how many CPU nanoseconds its next search will take, if that is far more than an ordinary rider's; else 0. */
+    default int extraNanos() {
+        return 0;
+    }
+
+    /**
+     * True only if repeating this watch's last completed search of the loaded tick, with the same rider slot or points
+     * and the same limit, is certain to give the same vehicles and scores after the loads made since. Far cheaper than a search.
+     */
+    default boolean stands() {
+        return false;
+    }
+
+    /** Forgets the query. */
+    void close();
+}

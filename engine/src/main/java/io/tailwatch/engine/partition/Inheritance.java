@@ -1,0 +1,43 @@
+package io.tailwatch.engine.partition;
+
+import io.tailwatch.engine.partition.MapBuilder.Run;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Shares the ranges of lost servers among the others, and moves nothing else. */
+final class Inheritance {
+    /** More heirs would each load less, but their scraps would be so small that most queries in them span regions. */
+    private static final int HEIRS_PER_SERVER = 8;
+
+    private Inheritance() {}
+
+    /** Costs that were guessed may all lie in one corner of a range, so then the heirs take thin stripes in turn. */
+    static void share(MapBuilder draft, int lostServers, boolean guessed) {
+        double estate = orphans(draft).mapToDouble(Run::cost).sum();
+        List<Integer> heirs = IntStream.range(0, draft.serverCount())
+                .boxed()
+                .sorted(Comparator.comparingDouble(draft::strain))
+                .limit((long) HEIRS_PER_SERVER * lostServers)
+                .toList();
+        // Equal parts whatever the heirs hold now: the load is urgent, and ends when the slowest heir has its part.
+        int parts = heirs.size() * (guessed ? Math.ceilDiv(CostPicture.GUESSED_PIECES, heirs.size()) : 1);
+        double given = 0;
+        for (int i = 0; i < parts; i++) {
+            double due = i == parts - 1 ? Double.POSITIVE_INFINITY : estate * (i + 1) / parts;
+            for (Run orphan : orphans(draft).toList()) {
+                Run part = draft.end(orphan, true, due - given);
+                draft.give(part, heirs.get(i % heirs.size()));
+                given += part.cost();
+                if (part.to() < orphan.to()) {
+                    break;
+                }
+            }
+        }
+    }
+
+    private static Stream<Run> orphans(MapBuilder draft) {
+        return draft.runs().stream().filter(run -> run.owner() == MapBuilder.NOBODY);
+    }
+}

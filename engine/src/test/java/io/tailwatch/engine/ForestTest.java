@@ -1,0 +1,143 @@
+package io.tailwatch.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.model.PositionBatch;
+import io.tailwatch.paths.Workers;
+import io.tailwatch.roads.GraphBuilder;
+import io.tailwatch.roads.Point;
+import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.roads.city.CityGenerator;
+import io.tailwatch.roads.distance.Distances;
+import io.tailwatch.roads.distance.RoadIndex;
+import io.tailwatch.roads.distance.RoadIndexes;
+import io.tailwatch.simulator.Scenario;
+import io.tailwatch.simulator.Traffic;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Comparator;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ForestTest {
+    private static final RoadGraph GRAPH = CityGenerator.generate(6000, 9);
+    private static final RoadIndex ROADS = RoadIndexes.build(GRAPH);
+
+    /** Most paths are smooth, as the first tree's are. The rest stand far away for a while, or for one tick. */
+    @ParameterizedTest
+    @CsvSource({"60, 1, false", "60, 2, true", "29, 3, true", "12, 4, false", "7, 5, true", "69, 6, false"})
+    void equalsTheOracleAmongSplitWindowsAndWildPoints(int window, int seed, boolean forestOnly) {
+        Traffic traffic = new Traffic(GRAPH, Scenario.STEADY, 2500, 6, seed);
+        SplittableRandom random = new SplittableRandom(seed);
+        Seats seats = new Seats(traffic.riders());
+        int[] awayEdges = new int[5000];
+        int[] awayUntil = new int[5000];
+        Trial trial = new Trial(ROADS, window, traffic.riders(), seed, forestOnly);
+        (seed % 3 == 0 ? trial : trial.drafting()).run(window + 35, tick -> {
+            PositionBatch batch = traffic.next(tick);
+            for (int i = 0; i < batch.size(); i++) {
+                int seat = seats.of(batch, i);
+                if (random.nextInt(seat < 5 ? 2 * window : 10 * window) == 0) {
+                    awayEdges[seat] = GRAPH.edgeId(random.nextInt(GRAPH.edgeCount()));
+                    awayUntil[seat] = (int) tick + (random.nextBoolean() ? 1 : random.nextInt(window));
+                }
+                if (tick < awayUntil[seat]) {
+                    batch.edgeIds()[i] = awayEdges[seat];
+                    batch.offsetsDm()[i] = 0;
+                }
+            }
+            return batch;
+        });
+    }
+
+    /** With lanes that wrapped at 84 km, every path was read. */
+    @ParameterizedTest
+    @ValueSource(ints = {30, 90, 300, 3000})
+    void aLonelyRiderReadsFewPathsOnAMapOfAnySize(int kilometres) {
+        int lengthDm = kilometres * 10_000;
+        GraphBuilder road = new GraphBuilder();
+        road.addEdge(0, road.addNode(0, 0, 0), road.addNode(1, 0, kilometres * 1.2 / 111.4), lengthDm / 5 * 6);
+        TwoRegions regions = new TwoRegions(RoadIndexes.build(road.build()), 60);
+        PositionBatch.Builder batch = new PositionBatch.Builder(0);
+        for (int vehicle = 0; vehicle <= 5000; vehicle++) {
+            batch.add(vehicle, 0, vehicle == 0 ? 0 : lengthDm + vehicle * (lengthDm / 25_000));
+        }
+        regions.advance(batch.build(), _ -> false);
+        Engine engine = regions.engine(0);
+        Watch watch = engine.watch(3, new long[] {0});
+        assertThat(watch.search(engine.slotOf(0), Watch.NO_LIMIT).vehicles()).containsExactly(1, 2, 3);
+        assertThat(engine.lookups()).isLessThan(30 * 60);
+        assertThat(watch.extraNanos()).isBetween(1, 100 * Costs.BOX * Tree.LEAF_SIZE);
+    }
+
+    /** Else a late region would look dearer than it is, and lose paths that it then takes back. */
+    @Test
+    void aLonelyRiderMeasuresOneNewBlockAnEpochAndCostsTheSamePlannedOrNot() {
+        GraphBuilder road = new GraphBuilder();
+        road.addEdge(0, road.addNode(0, 0, 0), road.addNode(1, 0, 0.3), 360_000);
+        RoadIndex roads = RoadIndexes.build(road.build());
+        float[] costs = new float[2];
+        for (int planned = 0; planned < 2; planned++) {
+            TwoRegions regions = new TwoRegions(roads, 60);
+            Engine engine = regions.engine(0);
+            Watch watch = engine.watch(3, new long[] {0});
+            long before = 0;
+            for (int tick = 0; tick <= 20; tick++) {
+                PositionBatch.Builder batch = new PositionBatch.Builder(tick);
+                for (int vehicle = 0; vehicle <= 50; vehicle++) {
+                    batch.add(vehicle, 0, vehicle == 0 ? 0 : 300_000 + vehicle * 1000);
+                }
+                regions.advance(batch.build(), _ -> false);
+                assertThat(watch.search(engine.slotOf(0), Watch.NO_LIMIT).vehicles())
+                        .containsExactly(1, 2, 3);
+                before = tick == 19 ? engine.lookups() : before;
+                boolean hurried = planned == 0;
+                engine.plan(Workers.INLINE, () -> hurried);
+            }
+            // A block for each match and for the rider itself, and the matches' ends in each search.
+            assertThat(engine.lookups() - before).isEqualTo(4 * 10 + 3 * 10 * (1 + planned));
+            costs[planned] = engine.predictedCosts()[engine.slotOf(0)];
+        }
+        assertThat(costs[0] / costs[1]).isBetween(0.9f, 1.1f);
+    }
+
+    @Test
+    void aSplitRiderIsChargedForAndTheForestSleepsWhenItHasGone() {
+        Traffic traffic = new Traffic(GRAPH, Scenario.STEADY, 6000, 2, 1);
+        TwoRegions regions = new TwoRegions(ROADS, 12);
+        Engine engine = regions.engine(0);
+        long rider = traffic.riders()[0];
+        Watch watch = engine.watch(3, new long[] {rider});
+        long[] bytes = new long[100];
+        float[] costs = new float[bytes.length];
+        for (int tick = 0; tick < bytes.length; tick++) {
+            PositionBatch batch = traffic.next(tick);
+            if (tick == 15) {
+                int at = new LongArrayList(batch.vehicles()).indexOf(rider);
+                batch.edgeIds()[at] = GRAPH.edgeId(farthestEdge(GRAPH.point(batch.edgeIds()[at], 0)));
+                batch.offsetsDm()[at] = 0;
+            }
+            regions.advance(batch, _ -> false);
+            watch.search(engine.slotOf(rider), Watch.NO_LIMIT);
+            engine.plan(Workers.INLINE, () -> false);
+            bytes[tick] = engine.bytes();
+            costs[tick] = engine.predictedCosts()[engine.slotOf(rider)];
+            if (tick < 15 || tick > 30) {
+                assertThat(watch.extraNanos()).isZero();
+            }
+        }
+        assertThat(costs[20]).isGreaterThan(3 * costs[14]);
+        assertThat(bytes[80] - bytes[99]).isGreaterThan(6000L * 20);
+    }
+
+    private static int farthestEdge(long from) {
+        Distances distances = ROADS.newDistances();
+        return IntStream.range(0, GRAPH.edgeCount())
+                .boxed()
+                .max(Comparator.comparingLong(edge -> distances.between(from, Point.of(edge, 0))))
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,331 @@
+package io.tailwatch.engine.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.model.wire.Json;
+import io.tailwatch.paths.Curve;
+import io.tailwatch.paths.Cut;
+import io.tailwatch.paths.RegionMap;
+import io.tailwatch.paths.RegionView;
+import io.tailwatch.paths.Window;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class BalancerTest {
+    private static final int PATHS = 40_000;
+
+    @Test
+    void reachesBalanceFromAnEvenMapInTwoStepsAndThenRests() {
+        for (int servers : new int[] {2, 5, 40}) {
+            City city = new City(servers, servers);
+            city.step();
+            city.step();
+            assertThat(city.busiest()).isLessThan(1.08);
+            city.step();
+            RegionMap settled = city.map;
+            IntStream.range(0, 10).forEach(_ -> city.step());
+            assertThat(city.map).isEqualTo(settled);
+            assertThat(settled.owners().length).isLessThanOrEqualTo(3 * servers);
+        }
+    }
+
+    @Test
+    void aRentKeepsEveryRegionWithinItsRoomForPaths() {
+        City city = new City(5, 12).settled();
+        long room = PATHS / 3;
+        assertThat(city.mostPaths()).isGreaterThan(room * 5 / 4);
+        Map<Integer, PathRent> rents = new HashMap<>();
+        for (int step = 0; step < 40; step++) {
+            Map<Integer, CostProfile> profiles = city.profiles(city.map);
+            profiles.replaceAll((server, profile) ->
+                    rents.computeIfAbsent(server, _ -> new PathRent()).addTo(profile, room));
+            city.adopt(city.balancer.next(city.map, profiles, city.map.servers()));
+            assertThat(city.mostPaths()).isLessThan(step < 5 ? 2 * room : room);
+        }
+        // Equal counts would give over 3.
+        assertThat(city.busiest()).isLessThan(2);
+    }
+
+    @Test
+    void givesASlowServerLess() {
+        City city = new City(5, 1);
+        city.slowness[2] = 2;
+        IntStream.range(0, 10).forEach(_ -> city.step());
+        assertThat(city.busiest()).isLessThan(1.08);
+    }
+
+    @Test
+    void doesNotOscillateOnNoisyMeasurementsOrProfilesFromTheMapBefore() {
+        City city = new City(10, 2).settled();
+        city.noise = 0.03;
+        city.heat(5000, 3000, 3);
+        RegionMap older = city.map;
+        int moved = 0;
+        for (int step = 0; step < 30; step++) {
+            Map<Integer, CostProfile> profiles = city.profiles(older);
+            older = city.map;
+            int movedNow = city.adopt(city.balancer.next(city.map, profiles, city.map.servers()));
+            moved += step < 4 ? 0 : movedNow;
+            assertThat(city.busiest()).isLessThan(step < 2 ? 1.3 : 1.1);
+        }
+        assertThat(moved).isLessThan(PATHS / 10);
+    }
+
+    @Test
+    void followsAMovingCrowdWithFewMovesAndFewRanges() {
+        City city = new City(20, 3).settled();
+        int moved = 0;
+        for (int step = 0; step < 60; step++) {
+            city.heat(500 * step, 2000, 1.15);
+            moved += city.step();
+            assertThat(city.busiest()).isLessThan(1.1);
+            assertThat(city.map.owners().length).isLessThanOrEqualTo(4 * 20);
+        }
+        assertThat(moved / 60).isLessThan(PATHS / 25);
+    }
+
+    @Test
+    void aSmallImbalanceWaitsForTheNextEpochAndALargeOneDoesNot() {
+        Window window = new Window(60);
+        assertThat(LongStream.range(20, 30)
+                        .filter(Cadence::reportsAfter)
+                        .map(tick -> Cadence.firstTick(window, tick + 2)))
+                .containsExactly(23L, 30L);
+        City city = new City(5, 10).settled();
+        city.heat(20_000, 200, 1.7);
+        assertThat(city.busiest()).isBetween(1.06, 1.14);
+        int[] servers = city.map.servers();
+        assertThat(city.balancer.next(city.map, city.profiles(city.map), servers, Cadence.toleratedStrain(window, 23)))
+                .isEmpty();
+        assertThat(city.balancer.next(city.map, city.profiles(city.map), servers, Cadence.toleratedStrain(window, 30)))
+                .isPresent();
+        city.heat(20_000, 200, 3);
+        assertThat(city.busiest()).isBetween(1.2, 1.9);
+        assertThat(city.balancer.next(city.map, city.profiles(city.map), servers, Cadence.toleratedStrain(window, 33)))
+                .isEmpty();
+        double inLongEpoch = Cadence.toleratedStrain(new Window(600), 33);
+        assertThat(city.balancer.next(city.map, city.profiles(city.map), servers, inLongEpoch))
+                .isPresent();
+        city.heat(20_000, 200, 5);
+        assertThat(city.balancer.next(city.map, city.profiles(city.map), servers, Cadence.toleratedStrain(window, 33)))
+                .isPresent();
+    }
+
+    @Test
+    void cutsWhereTheCostIsGoingToBe() {
+        City city = new City(10, 11).settled();
+        for (int step = 0; step < 5; step++) {
+            Cut[] held = city.places.clone();
+            IntStream.range(20_000, 22_000).forEach(i -> city.places[i] = new Cut(held[i].key() + Curve.END / 2000, i));
+            Map<Integer, CostProfile> profiles = city.profiles(city.map, held);
+            assertThat(city.busiest()).isGreaterThan(1.3);
+            city.adopt(city.balancer.next(city.map, profiles, city.map.servers()));
+            assertThat(city.busiest()).isLessThan(1.1);
+        }
+    }
+
+    @Test
+    void splitsOnePointByVehicleId() {
+        City city = new City(8, 4);
+        Arrays.setAll(city.places, i -> new Cut(77, 1_000_003L * i));
+        city.step();
+        city.step();
+        assertThat(city.busiest()).isLessThan(1.08);
+    }
+
+    @Test
+    void leavesAPathThatIsTooHeavyForAnyServerAlone() {
+        City city = new City(5, 5);
+        city.costs[123] = 1e9f;
+        RegionMap settled = city.settled().map;
+        IntStream.range(0, 5).forEach(_ -> city.step());
+        assertThat(city.map).isEqualTo(settled);
+    }
+
+    @Test
+    void aLostServersPathsSpreadAndNothingElseMoves() {
+        for (boolean withProfiles : new boolean[] {true, false}) {
+            City city = new City(5, 6).settled();
+            int[] survivors = {0, 1, 3, 4};
+            RegionMap after = new Balancer()
+                    .next(city.map, withProfiles ? city.profiles(city.map) : Map.of(), survivors)
+                    .orElseThrow();
+            Set<Integer> heirs = new HashSet<>();
+            for (Cut place : city.places) {
+                int before = city.map.owner(place.key(), place.vehicle());
+                int now = after.owner(place.key(), place.vehicle());
+                if (before == 2) {
+                    heirs.add(now);
+                } else {
+                    assertThat(now).isEqualTo(before);
+                }
+            }
+            assertThat(after.number()).isEqualTo(city.map.number() + 1);
+            assertThat(after.servers()).isEqualTo(survivors);
+            assertThat(heirs).hasSizeGreaterThanOrEqualTo(withProfiles ? 4 : 2);
+            city.map = after;
+            assertThat(city.busiest()).isLessThan(withProfiles ? 1.08 : 1.5);
+        }
+    }
+
+    @Test
+    void growsFromFiveServersToFortyOneAtATime() {
+        City city = new City(5, 7).settled();
+        for (int servers = 6; servers <= 40; servers++) {
+            int[] ids = IntStream.range(0, servers).toArray();
+            city.adopt(city.balancer.next(city.map, city.profiles(city.map), ids));
+            assertThat(city.map.servers()).isEqualTo(ids);
+        }
+        city.step();
+        assertThat(city.busiest()).isLessThan(1.08);
+        assertThat(Arrays.stream(city.loads(city.map)).limit(40).min().orElseThrow())
+                .isGreaterThan(0.7 * city.mean());
+    }
+
+    @Test
+    void anEmptyClusterKeepsItsMapButStillChangesServers() {
+        City city = new City(3, 8);
+        Arrays.fill(city.costs, 0);
+        assertThat(city.balancer.next(city.map, city.profiles(city.map), new int[] {0, 1, 2}))
+                .isEmpty();
+        assertThat(city.balancer
+                        .next(city.map, Map.of(), new int[] {0, 1, 2, 3})
+                        .orElseThrow()
+                        .servers())
+                .hasSize(4);
+        assertThat(city.balancer
+                        .next(city.map, Map.of(), new int[] {9})
+                        .orElseThrow()
+                        .owners())
+                .containsOnly(9);
+    }
+
+    @Test
+    void aProfileIsSmallKeepsTheTotalAndSurvivesJson() {
+        City city = new City(1, 9);
+        CostProfile profile = Objects.requireNonNull(city.profiles(city.map).get(0));
+        byte[] json = Json.write(profile);
+        assertThat(json.length).isLessThan(5000);
+        assertThat(Json.read(json, CostProfile.class))
+                .usingRecursiveComparison()
+                .isEqualTo(profile);
+        assertThat(profile.predictedNanos() / city.mean()).isBetween(0.998, 1.002);
+    }
+
+    /** Paths along a tenth of the curve, of which those downtown cost fifty times the others. */
+    private static final class City {
+        final Cut[] places = new Cut[PATHS];
+        final float[] costs = new float[PATHS];
+        final double[] slowness = new double[40];
+        final Balancer balancer = new Balancer();
+        final SplittableRandom random;
+        RegionMap map;
+        double noise;
+        private long tick;
+
+        City(int servers, long seed) {
+            random = new SplittableRandom(seed);
+            map = RegionMap.even(1, IntStream.range(0, servers).toArray());
+            long[] keys = random.longs(PATHS, Curve.END / 3, Curve.END / 3 + Curve.END / 10)
+                    .sorted()
+                    .toArray();
+            for (int i = 0; i < PATHS; i++) {
+                places[i] = new Cut(keys[i], random.nextLong(Long.MAX_VALUE));
+                costs[i] = (float) (random.nextDouble(50, 150) * (i > 20_000 && i < 22_000 ? 50 : 1));
+            }
+            Arrays.fill(slowness, 1);
+        }
+
+        City settled() {
+            IntStream.range(0, 4).forEach(_ -> step());
+            return this;
+        }
+
+        void heat(int firstPath, int count, double factor) {
+            for (int i = firstPath; i < firstPath + count; i++) {
+                costs[i] = (float) (costs[i] * factor);
+            }
+        }
+
+        /** Balances once, and returns the paths moved. */
+        int step() {
+            return adopt(balancer.next(map, profiles(map), map.servers()));
+        }
+
+        int adopt(Optional<RegionMap> next) {
+            RegionMap old = map;
+            map = next.orElse(old);
+            return (int) IntStream.range(0, PATHS)
+                    .filter(i -> owner(old, i) != owner(map, i))
+                    .count();
+        }
+
+        Map<Integer, CostProfile> profiles(RegionMap under) {
+            return profiles(under, places);
+        }
+
+        /** From the regions that hold the paths while they are at the given places. */
+        Map<Integer, CostProfile> profiles(RegionMap under, Cut[] held) {
+            tick += 10;
+            Map<Integer, List<Integer>> owned = IntStream.range(0, PATHS)
+                    .boxed()
+                    .collect(Collectors.groupingBy(i -> under.owner(held[i].key(), held[i].vehicle())));
+            Map<Integer, CostProfile> profiles = new HashMap<>();
+            for (int server : under.servers()) {
+                List<Integer> paths = new ArrayList<>(owned.getOrDefault(server, List.of()));
+                Collections.shuffle(paths, random);
+                float[] slotCosts = new float[paths.size()];
+                IntStream.range(0, slotCosts.length).forEach(slot -> slotCosts[slot] = costs[paths.get(slot)]);
+                double load = paths.stream().mapToDouble(i -> costs[i]).sum() * slowness[server];
+                long measured = (long) (3 * load * (1 + noise * random.nextGaussian()));
+                profiles.put(
+                        server,
+                        CostSampler.profile(
+                                slotCosts,
+                                slot -> places[paths.get(slot)],
+                                new RegionView(tick, tick, under),
+                                under.boundsOf(server),
+                                measured));
+            }
+            return profiles;
+        }
+
+        double[] loads(RegionMap under) {
+            double[] loads = new double[slowness.length];
+            IntStream.range(0, PATHS).forEach(i -> loads[owner(under, i)] += costs[i] * slowness[owner(under, i)]);
+            return loads;
+        }
+
+        long mostPaths() {
+            return Collections.max(IntStream.range(0, PATHS)
+                    .boxed()
+                    .collect(Collectors.groupingBy(i -> owner(map, i), Collectors.counting()))
+                    .values());
+        }
+
+        double mean() {
+            return Arrays.stream(loads(map)).sum() / map.servers().length;
+        }
+
+        double busiest() {
+            return Arrays.stream(loads(map)).max().orElseThrow() / mean();
+        }
+
+        private int owner(RegionMap under, int path) {
+            return under.owner(places[path].key(), places[path].vehicle());
+        }
+    }
+}

@@ -1,0 +1,159 @@
+package io.tailwatch.gateway.http;
+
+import io.tailwatch.gateway.http.QueryTokens.Grant;
+import io.tailwatch.gateway.http.Tokens.Right;
+import io.tailwatch.model.StandingQuery;
+import io.vertx.core.Handler;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.ext.web.RoutingContext;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Decides who may make a request. In a cluster without tokens everyone may. */
+final class Access {
+    /** With a grant, the caller holds only that query's token, and this is the token that gave it out. */
+    record Caller(Tokens.Token token, @Nullable Grant grant) {}
+
+    /** For browsers' EventSource, which can send no header. Only a query's token is taken from a URL. */
+    static final String TOKEN_PARAMETER = "access_token";
+
+    private static final String CALLER = "caller";
+    private static final String BEARER = "Bearer ";
+    private static final long DEFAULT_SECONDS = 900;
+    private static final long MAX_SECONDS = 4 * 3600;
+    private static final Pattern ORIGIN = Pattern.compile("[a-z][a-z0-9+.-]{0,31}://[a-z0-9.:\\[\\]-]{1,260}");
+
+    private final Gateway.Parts parts;
+    private final AuditLog audit;
+
+    Access(Gateway.Parts parts, AuditLog audit) {
+        this.parts = parts;
+        this.audit = audit;
+    }
+
+    static @Nullable Caller callerOf(RoutingContext request) {
+        return request.get(CALLER);
+    }
+
+    static @Nullable Grant grantOf(RoutingContext request) {
+        Caller caller = callerOf(request);
+        return caller == null ? null : caller.grant();
+    }
+
+    Handler<RoutingContext> with(Right right, Handler<RoutingContext> handler) {
+        return guarded(List.of(right), false, handler);
+    }
+
+    Handler<RoutingContext> withAnyRight(Handler<RoutingContext> handler) {
+        return guarded(List.of(), false, handler);
+    }
+
+    /** The handler must keep a caller with a {@link #grantOf grant} to what that allows. */
+    Handler<RoutingContext> withQueryTokenOr(Right right, Handler<RoutingContext> handler) {
+        return guarded(List.of(right), true, handler);
+    }
+
+    /** Answers a browser that asks whether it may resume a stream from another site. */
+    void preflight(RoutingContext request) {
+        request.response()
+                .putHeader("Access-Control-Allow-Headers", "Last-Event-ID, Cache-Control")
+                .setStatusCode(204)
+                .end();
+    }
+
+    private Handler<RoutingContext> guarded(List<Right> needed, boolean takesGrant, Handler<RoutingContext> handler) {
+        Supplier<Tokens> tokens = parts.tokens();
+        if (tokens == null) {
+            return handler;
+        }
+        return request -> {
+            Caller caller = identify(request.request(), tokens.get());
+            request.put(CALLER, caller);
+            Grant grant = caller.grant();
+            if (grant != null) {
+                admit(request, grant, takesGrant);
+            } else if (!caller.token().rights().containsAll(needed)) {
+                throw forbidden(
+                        request,
+                        "this needs a token with the right '"
+                                + needed.getFirst().label() + "'");
+            }
+            handler.handle(request);
+        };
+    }
+
+    private Caller identify(HttpServerRequest request, Tokens tokens) {
+        String header = Objects.requireNonNullElse(request.getHeader("Authorization"), "");
+        boolean inHeader = header.regionMatches(true, 0, BEARER, 0, BEARER.length());
+        String text = inHeader ? header.substring(BEARER.length()).strip() : request.getParam(TOKEN_PARAMETER);
+        if (text == null) {
+            throw new Refusal(401, "this needs a token: send Authorization: Bearer TOKEN");
+        }
+        return tokens.find(text)
+                .filter(_ -> inHeader)
+                .map(token -> new Caller(token, null))
+                .or(() -> new QueryTokens(tokens, parts.config().clusterId())
+                        .verify(text)
+                        .map(signed -> new Caller(signed.issuer(), signed.grant())))
+                .orElseThrow(() -> new Refusal(
+                        401,
+                        inHeader
+                                ? "the token is not one of this cluster's"
+                                : TOKEN_PARAMETER + " takes only a token for one query"));
+    }
+
+    private void admit(RoutingContext request, Grant grant, boolean takesGrant) {
+        String origin = request.request().getHeader("Origin");
+        request.response().putHeader("Vary", "Origin").putHeader("Cache-Control", "no-store");
+        if (origin != null && origin.equals(grant.origin())) {
+            request.response().putHeader("Access-Control-Allow-Origin", origin);
+        }
+        // Only the majority's time can tell whether it has expired.
+        Refusal.requireMajority(parts.liveness());
+        if (grant.millisLeftAt(parts.liveness().nowMillis()) <= 0) {
+            throw new Refusal(401, "the token has expired; ask for a new one");
+        }
+        if (origin != null && !origin.equals(grant.origin())) {
+            throw forbidden(request, "this token was not made for pages of " + Numbers.quote(origin));
+        }
+        if (!takesGrant) {
+            throw forbidden(request, "a token for one query reads only its results and its matches' paths");
+        }
+    }
+
+    private Refusal forbidden(RoutingContext request, String message) {
+        audit.note(request, 403);
+        return new Refusal(403, message);
+    }
+
+    /** Gives out a token for the newest query with the request's id. */
+    CompletableFuture<?> issue(RoutingContext request, QueryRoutes queries) {
+        long id = QueryRoutes.id(request);
+        long seconds = Numbers.whole(
+                "seconds", request.request().getParam("seconds", Long.toString(DEFAULT_SECONDS)), 1, MAX_SECONDS);
+        String origin = request.request().getParam("origin");
+        if (origin != null && !ORIGIN.matcher(origin).matches()) {
+            throw new Refusal(400, "origin must be like https://app.example, in lower case and with no path");
+        }
+        Caller caller = callerOf(request);
+        Supplier<Tokens> tokens = parts.tokens();
+        if (caller == null || tokens == null) {
+            throw new Refusal(400, "this cluster has no tokens, so it can give out none");
+        }
+        return queries.sync().thenApply(_ -> {
+            StandingQuery query = queries.find(id);
+            AuditLog.concerns(request, List.of(query.query()));
+            Grant grant = Grant.of(query, Math.ceilDiv(parts.liveness().nowMillis(), 1000) + seconds, origin);
+            return Map.of(
+                    "token",
+                    new QueryTokens(tokens.get(), parts.config().clusterId()).issue(caller.token(), grant),
+                    "expires_ms",
+                    grant.exp() * 1000);
+        });
+    }
+}

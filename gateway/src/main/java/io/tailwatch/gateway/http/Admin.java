@@ -1,0 +1,14 @@
+package io.tailwatch.gateway.http;
+
+import io.tailwatch.transport.Member;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Changes to the cluster's membership. A future that fails with {@code BadInputException} or {@code
+ * QueryBook.ChangeException} is answered with the matching HTTP status.
+ */
+public interface Admin {
+    CompletableFuture<Void> addMember(Member member);
+
+    CompletableFuture<Void> retireMember(int id);
+}

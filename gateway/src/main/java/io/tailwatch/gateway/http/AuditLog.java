@@ -1,0 +1,156 @@
+package io.tailwatch.gateway.http;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.micrometer.core.instrument.Counter;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.wire.Json;
+import io.tailwatch.runtime.Loop;
+import io.tailwatch.transport.Failures;
+import io.vertx.core.Handler;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.ext.web.RoutingContext;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Records who changed or read what through this gateway. A slow or full disk costs lines, and never a request. */
+final class AuditLog {
+    private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
+    private static final int FORMAT = 1;
+    private static final String CONCERNS = "audit";
+    private static final Duration FLUSH = Duration.ofSeconds(1);
+
+    /** A line counts once, and again for each query that it lists. */
+    private static final long MAX_WAITING = 200_000;
+
+    /** The parameters that say what was read. Others may be secret, or of any length. */
+    private static final List<String> PARAMETERS = List.of("from", "until", "seconds", "origin");
+
+    private static final int MAX_TEXT_CHARS = 500;
+
+    record Concern(long query, long rider, String feed) {}
+
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    record Line(
+            int format,
+            String time,
+            @Nullable String token,
+            @Nullable String tokenForQuery,
+            String address,
+            String request,
+            Map<String, String> parameters,
+            @Nullable Integer status,
+            List<Concern> queries) {}
+
+    private final Gateway.Parts parts;
+    private final AuditFiles files;
+    private final Loop loop;
+    private final Counter lost;
+    private final AtomicLong waiting = new AtomicLong();
+    private boolean failing;
+
+    AuditLog(Gateway.Parts parts) {
+        this.parts = parts;
+        files = new AuditFiles(parts.auditFolder(), AuditFiles.FILE_BYTES);
+        lost = Counter.builder("tailwatch.audit.failures")
+                .description("Times that the audit log could not be written, each of which may have lost lines")
+                .register(parts.registry());
+        // It waits for the disk, so it shares its loop with nothing.
+        loop = parts.platform().newLoop("audit");
+        loop.every(
+                FLUSH, () -> attempt(() -> files.flush(parts.platform().wall().instant())));
+    }
+
+    /** Names the riders that a request is about, for its line. */
+    static void concerns(RoutingContext request, List<Query> queries) {
+        request.put(CONCERNS, queries);
+    }
+
+    /** Records the outcome, even if the client has left by then. */
+    Replies.Endpoint of(Replies.Endpoint endpoint) {
+        return request -> endpoint.answer(request)
+                .whenComplete((_, failure) -> note(
+                        request,
+                        failure == null
+                                ? 200
+                                : Refusal.of(Failures.cause(failure)).status()));
+    }
+
+    /** For a stream, which may never end: records that it was asked for. */
+    Handler<RoutingContext> ofStream(Handler<RoutingContext> handler) {
+        return request -> {
+            note(request, null);
+            handler.handle(request);
+        };
+    }
+
+    void note(RoutingContext context, @Nullable Integer status) {
+        List<Query> queries = context.get(CONCERNS, List.of());
+        int weight = 1 + queries.size();
+        if (waiting.addAndGet(weight) > MAX_WAITING) {
+            waiting.addAndGet(-weight);
+            lost.increment();
+            return;
+        }
+        HttpServerRequest request = context.request();
+        Access.Caller caller = Access.callerOf(context);
+        QueryTokens.Grant grant = Access.grantOf(context);
+        Map<String, String> parameters = new TreeMap<>();
+        PARAMETERS.stream()
+                .filter(request.params()::contains)
+                .forEach(name -> parameters.put(name, cut(request.getParam(name, ""))));
+        Instant now = parts.platform().wall().instant();
+        Line line = new Line(
+                FORMAT,
+                now.toString(),
+                caller == null ? null : caller.token().name(),
+                grant == null ? null : grant.query(),
+                String.valueOf(request.remoteAddress()),
+                request.method() + " " + cut(context.normalizedPath()),
+                parameters,
+                status,
+                queries.stream()
+                        .map(query -> new Concern(query.id(), query.rider(), query.feed()))
+                        .toList());
+        loop.execute(() -> {
+            waiting.addAndGet(-weight);
+            attempt(() -> files.append(now, Json.write(line)));
+        });
+    }
+
+    /** Completes once the lines so far are in their file. */
+    CompletableFuture<Void> close() {
+        return CompletableFuture.runAsync(() -> attempt(files::close), loop);
+    }
+
+    private static String cut(String text) {
+        return text.substring(0, Math.min(text.length(), MAX_TEXT_CHARS));
+    }
+
+    private interface Step {
+        void run() throws IOException;
+    }
+
+    private void attempt(Step step) {
+        try {
+            step.run();
+        } catch (IOException e) {
+            lost.increment();
+            if (!failing) {
+                LOG.warn(
+                        "Cannot write the audit log in {}: {}. Further failures are only counted.",
+                        parts.auditFolder(),
+                        e.toString());
+            }
+            failing = true;
+        }
+    }
+}

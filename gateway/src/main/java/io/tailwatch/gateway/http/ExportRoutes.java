@@ -1,0 +1,143 @@
+package io.tailwatch.gateway.http;
+
+import io.tailwatch.log.PositionLog.TickPositions;
+import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.model.wire.PositionBatchCodec;
+import io.tailwatch.roads.Point;
+import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.runtime.Priority;
+import io.vertx.core.Context;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerResponse;
+import io.vertx.ext.web.RoutingContext;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Streams the saved positions of sealed ticks. An export holds one shard's part of one tick at a time. */
+final class ExportRoutes {
+    static final int MOST_AT_ONCE = 4;
+
+    private static final long MAJORITY_CHECK_MILLIS = 250;
+
+    private final Gateway.Parts parts;
+    private final AtomicInteger open = new AtomicInteger();
+
+    ExportRoutes(Gateway.Parts parts) {
+        this.parts = parts;
+    }
+
+    void get(RoutingContext request) {
+        long from = Numbers.tick("from", request.request().getParam("from"));
+        long until = Numbers.whole(
+                "until", request.request().getParam("until", Long.toString(Numbers.MAX_TICK)), from, Numbers.MAX_TICK);
+        Refusal.requireMajority(parts.liveness());
+        if (open.incrementAndGet() > MOST_AT_ONCE) {
+            open.decrementAndGet();
+            throw new Refusal(429, "this server already has " + MOST_AT_ONCE + " exports open; use another");
+        }
+        new Export(request, from, until).start();
+    }
+
+    /** Batches that a cluster would take, and after a tick's last an empty one, which says that the tick is whole. */
+    private byte[] encode(long tick, TickPositions saved, boolean endsTick) {
+        RoadGraph graph = parts.roads().graph();
+        int[] edgeIds = Arrays.stream(saved.points())
+                .mapToInt(point -> graph.edgeId(Point.edge(point)))
+                .toArray();
+        int[] offsetsDm = Arrays.stream(saved.points()).mapToInt(Point::offset).toArray();
+        PositionBatch all = new PositionBatch(tick, saved.vehicles(), edgeIds, offsetsDm);
+        ByteWriter out = new ByteWriter(PositionBatchCodec.RECORD_BYTES * (all.size() + 2));
+        for (int from = 0; from < all.size(); from += PositionBatch.MAX_SIZE) {
+            byte[] batch = PositionBatchCodec.encode(all, from, Math.min(all.size(), from + PositionBatch.MAX_SIZE));
+            out.raw(batch, 0, batch.length);
+        }
+        if (endsTick) {
+            out.raw(PositionBatchCodec.encode(all, 0, 0), 0, PositionBatchCodec.HEADER_BYTES);
+        }
+        return out.toArray();
+    }
+
+    /** On its connection's event loop. */
+    private final class Export {
+        private final RoutingContext request;
+        private final HttpServerResponse response;
+        private final Context eventLoop;
+        private final long until;
+        private long tick;
+        private int shard;
+        private CompletableFuture<?> reading = CompletableFuture.completedFuture(null);
+
+        Export(RoutingContext request, long from, long until) {
+            this.request = request;
+            this.until = until;
+            response = request.response();
+            eventLoop = request.vertx().getOrCreateContext();
+            tick = from;
+        }
+
+        /** The head waits for the first positions, so that a tick which has left the log is refused in words. */
+        void start() {
+            long checks = request.vertx().setPeriodic(MAJORITY_CHECK_MILLIS, _ -> {
+                if (!parts.liveness().hasMajority()) {
+                    fail(Refusal.noMajority());
+                }
+            });
+            request.addEndHandler(_ -> {
+                request.vertx().cancelTimer(checks);
+                reading.cancel(false);
+                open.decrementAndGet();
+            });
+            readNext();
+        }
+
+        private void readNext() {
+            if (response.closed() || response.ended()) {
+                return;
+            }
+            if (tick > until) {
+                response.end();
+                return;
+            }
+            long wanted = tick;
+            CompletableFuture<TickPositions> read = parts.log().readTick(shard, wanted);
+            reading = read;
+            shard = (shard + 1) % parts.config().shards();
+            boolean endsTick = shard == 0;
+            tick += endsTick ? 1 : 0;
+            var _ = read.thenApplyAsync(
+                            saved -> encode(wanted, saved, endsTick),
+                            parts.platform().workers(Priority.CATCHING_UP))
+                    .whenComplete((bytes, failure) -> eventLoop.runOnContext(_ -> {
+                        if (failure == null) {
+                            write(bytes);
+                        } else {
+                            fail(failure);
+                        }
+                    }));
+        }
+
+        private void write(byte[] bytes) {
+            if (response.closed() || response.ended()) {
+                return;
+            }
+            if (!response.headWritten()) {
+                response.setChunked(true).putHeader("Content-Type", PositionBatchCodec.MEDIA_TYPE);
+            }
+            response.write(Buffer.buffer(bytes)).onSuccess(_ -> readNext());
+        }
+
+        /** Once the head has gone, only a broken connection tells that the export is not whole. */
+        private void fail(Throwable failure) {
+            if (response.closed() || response.ended()) {
+                return;
+            }
+            if (response.headWritten()) {
+                ResponseSink.breakOff(request.request());
+            } else {
+                request.fail(failure);
+            }
+        }
+    }
+}

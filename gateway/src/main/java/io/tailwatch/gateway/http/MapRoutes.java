@@ -1,0 +1,87 @@
+package io.tailwatch.gateway.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.gateway.map.Bounds;
+import io.tailwatch.gateway.map.RegionGrid;
+import io.tailwatch.gateway.map.RoadTiles;
+import io.tailwatch.model.wire.Json;
+import io.tailwatch.paths.RegionMap;
+import io.tailwatch.paths.Window;
+import io.tailwatch.roads.distance.RoadIndex;
+import io.vertx.ext.web.RoutingContext;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** What the live map draws. All of it is worked out on one thread, so that viewers never take more than a core. */
+final class MapRoutes {
+    private static final int MAX_WAITING = 256;
+
+    private record Atlas(Bounds bounds, RoadTiles tiles, RegionGrid regions) {}
+
+    private final Gateway.Parts parts;
+
+    // With no core thread it needs no closing: its thread ends when idle.
+    private final Executor drawer = new ThreadPoolExecutor(
+            0,
+            1,
+            5,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(MAX_WAITING),
+            Thread.ofPlatform().daemon().name("gateway-map").factory(),
+            (_, _) -> {
+                throw new Refusal(429, "too many map requests are waiting");
+            });
+
+    /** Made for the first viewer, on the drawer's thread. */
+    private volatile @Nullable Atlas atlas;
+
+    MapRoutes(Gateway.Parts parts) {
+        this.parts = parts;
+    }
+
+    CompletableFuture<byte[]> bounds() {
+        return draw(Atlas::bounds);
+    }
+
+    CompletableFuture<byte[]> roads(RoutingContext request) {
+        int zoom = (int) Numbers.whole("z", request.pathParam("z"), 0, RoadTiles.MAX_ZOOM);
+        int column = (int) Numbers.whole("x", request.pathParam("x"), 0, (1L << zoom) - 1);
+        int row = (int) Numbers.whole("y", request.pathParam("y"), 0, (1L << zoom) - 1);
+        return draw(atlas -> atlas.tiles().tile(zoom, column, row));
+    }
+
+    CompletableFuture<byte[]> regions() {
+        return draw(atlas -> {
+            JsonNode status = Json.MAPPER.valueToTree(parts.status().get());
+            JsonNode map = status.path("map");
+            return Map.of(
+                    "owners",
+                    map.isObject()
+                            ? atlas.regions().owners(Json.MAPPER.convertValue(map, RegionMap.class))
+                            : List.of());
+        });
+    }
+
+    private CompletableFuture<byte[]> draw(Function<Atlas, Object> drawing) {
+        return CompletableFuture.supplyAsync(() -> Json.write(drawing.apply(atlas())), drawer);
+    }
+
+    private Atlas atlas() {
+        Atlas known = atlas;
+        if (known == null) {
+            RoadIndex roads = parts.roads();
+            Bounds bounds = Bounds.of(roads.graph());
+            Window window = new Window(parts.config().window());
+            known = new Atlas(bounds, new RoadTiles(roads.graph()), new RegionGrid(roads, window, bounds));
+            atlas = known;
+        }
+        return known;
+    }
+}

@@ -1,0 +1,90 @@
+package io.tailwatch.gateway.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tailwatch.model.wire.Json;
+import io.tailwatch.transport.Member;
+import io.vertx.ext.web.RoutingContext;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Health, status, metrics, the manual clock and the cluster's members. */
+final class OperatorRoutes {
+    private static final int MAX_MEMBER_BYTES = 4096;
+
+    private final Gateway.Parts parts;
+    private final Bodies bodies;
+    private final LoadBoard loads;
+
+    OperatorRoutes(Gateway.Parts parts, Bodies bodies, LoadBoard loads) {
+        this.parts = parts;
+        this.bodies = bodies;
+        this.loads = loads;
+    }
+
+    static CompletableFuture<?> health() {
+        return CompletableFuture.completedFuture(Map.of("alive", true));
+    }
+
+    CompletableFuture<?> readiness() {
+        Refusal.requireMajority(parts.liveness());
+        if (!parts.ready().getAsBoolean()) {
+            throw new Refusal(503, "this server is not ready yet; /v1/status says what it is waiting for");
+        }
+        return CompletableFuture.completedFuture(Map.of("ready", true));
+    }
+
+    CompletableFuture<?> status() {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    ObjectNode status = Json.MAPPER.valueToTree(parts.status().get());
+                    return Json.write(status.putPOJO("loads", loads.read()));
+                },
+                bodies.executor(true));
+    }
+
+    void metrics(RoutingContext request) {
+        Replies.whenDone(
+                request,
+                CompletableFuture.supplyAsync(parts.registry()::scrape, bodies.executor(true)),
+                text -> request.response()
+                        .putHeader("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
+                        .end(text));
+    }
+
+    CompletableFuture<?> closeTick(RoutingContext request) {
+        long tick = Numbers.tick("the tick", request.pathParam("tick"));
+        if (!parts.config().schedule().manual()) {
+            throw new Refusal(400, "ticks close by the wall clock here; only a cluster with --clock manual takes this");
+        }
+        Refusal.requireMajority(parts.liveness());
+        return parts.book().close(tick).thenApply(_ -> Map.of("tick", tick));
+    }
+
+    CompletableFuture<?> addMember(RoutingContext request) {
+        return bodies.read(request, MAX_MEMBER_BYTES, json -> {
+            Refusal.requireMajority(parts.liveness());
+            Member member = member(QueryJson.tree(json));
+            return parts.admin().addMember(member).thenApply(_ -> member);
+        });
+    }
+
+    CompletableFuture<?> retireMember(RoutingContext request) {
+        int id = (int) Numbers.whole("the server id", request.pathParam("id"), 0, Integer.MAX_VALUE);
+        Refusal.requireMajority(parts.liveness());
+        return parts.admin().retireMember(id).thenApply(_ -> Map.of("id", id));
+    }
+
+    private static Member member(JsonNode object) {
+        JsonNode host = object.path("host");
+        if (!host.isTextual() || host.textValue().isBlank()) {
+            throw new Refusal(400, "host must be the server's name or address");
+        }
+        int id = (int) Numbers.whole("id", Numbers.text(object.path("id")), 0, Integer.MAX_VALUE);
+        return new Member(id, host.textValue(), port(object, "http_port"), port(object, "peer_port"));
+    }
+
+    private static int port(JsonNode object, String name) {
+        return (int) Numbers.whole(name, Numbers.text(object.path(name)), 1, 65_535);
+    }
+}

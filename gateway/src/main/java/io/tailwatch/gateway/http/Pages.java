@@ -1,0 +1,66 @@
+package io.tailwatch.gateway.http;
+
+import io.vertx.core.buffer.Buffer;
+import io.vertx.ext.web.Router;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** The live map's files and the OpenAPI document. They hold no data, so they need no token. */
+final class Pages {
+    private static final String LEAFLET = "/META-INF/resources/webjars/leaflet/1.9.4/dist";
+    private static final List<String> OWN_FILES = List.of(
+            "openapi.yaml",
+            "style.css",
+            "icon.svg",
+            "app.js",
+            "api.js",
+            "dom.js",
+            "roads.js",
+            "rider.js",
+            "trails.js",
+            "verdict.js",
+            "cluster.js");
+    private static final Map<String, String> MEDIA_TYPES = Map.of(
+            "html", "text/html",
+            "css", "text/css",
+            "js", "text/javascript",
+            "svg", "image/svg+xml",
+            "yaml", "application/yaml");
+
+    private final Map<String, Page> byPath = new LinkedHashMap<>();
+
+    private record Page(String mediaType, Buffer content) {}
+
+    Pages() {
+        load("/", "/web/index.html");
+        load("/leaflet.js", LEAFLET + "/leaflet.js");
+        load("/leaflet.css", LEAFLET + "/leaflet.css");
+        OWN_FILES.forEach(name -> load("/" + name, "/web/" + name));
+    }
+
+    void addTo(Router router) {
+        byPath.forEach((path, page) -> router.get(path)
+                .handler(request -> request.response()
+                        .putHeader("Content-Type", page.mediaType() + "; charset=utf-8")
+                        .putHeader(
+                                "Content-Security-Policy",
+                                "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'")
+                        .putHeader("X-Content-Type-Options", "nosniff")
+                        .putHeader("Cache-Control", "no-cache")
+                        .end(page.content())));
+    }
+
+    private void load(String path, String resource) {
+        String mediaType = Objects.requireNonNull(MEDIA_TYPES.get(resource.substring(resource.lastIndexOf('.') + 1)));
+        try (InputStream in = Objects.requireNonNull(Pages.class.getResourceAsStream(resource), resource)) {
+            byPath.put(path, new Page(mediaType, Buffer.buffer(in.readAllBytes())));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,177 @@
+package io.tailwatch.gateway.http;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Timer;
+import io.tailwatch.log.PositionLog;
+import io.tailwatch.model.Outcome;
+import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.model.wire.Json;
+import io.tailwatch.model.wire.PositionBatchCodec;
+import io.tailwatch.roads.Point;
+import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.roads.Snapper;
+import io.tailwatch.runtime.Priority;
+import io.vertx.ext.web.RoutingContext;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Saves positions and shows a vehicle's saved path. */
+final class PositionRoutes {
+    private static final int MAX_TICKS_AHEAD = 2;
+    private static final int MAX_JSON_BYTES = 32 << 20;
+    private static final int MAX_BINARY_BYTES =
+            PositionBatchCodec.HEADER_BYTES + PositionBatch.MAX_SIZE * PositionBatchCodec.RECORD_BYTES;
+
+    // Below these sizes a body takes well under a millisecond, and is handled on its event loop.
+    private static final int SMALL_JSON_BYTES = 4 << 10;
+    private static final int SMALL_BINARY_BYTES = 64 << 10;
+    private static final int SMALL_REPLY_POSITIONS = 4096;
+
+    record Receipt(long tick, int accepted, List<Rejection> rejected) {}
+
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record Rejection(int index, String reason, @Nullable String detail) {}
+
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record SavedPosition(
+            long tick,
+            int edge,
+            double offsetM,
+            @Nullable Double lat,
+            @Nullable Double lon) {}
+
+    private final Gateway.Parts parts;
+    private final Bodies bodies;
+    private final EdgeEnds ends;
+    private final Snapper snapper;
+    private final Counter[] byOutcome = new Counter[Outcome.values().length];
+    private final Timer acknowledgement;
+    private final ArrivalDelays delays = new ArrivalDelays();
+
+    PositionRoutes(Gateway.Parts parts, Bodies bodies) {
+        this.parts = parts;
+        this.bodies = bodies;
+        ends = new EdgeEnds(parts.roads().graph());
+        snapper = new Snapper(parts.roads().graph());
+        for (Outcome outcome : Outcome.values()) {
+            byOutcome[outcome.code()] = Counter.builder("tailwatch.positions")
+                    .description("Positions that this gateway answered for")
+                    .tag("outcome", outcome.reason())
+                    .register(parts.registry());
+        }
+        parts.registry().getPrometheusRegistry().register(delays);
+        acknowledgement = Timer.builder("tailwatch.ack")
+                .description("From a batch's arrival until its outcomes are known")
+                .serviceLevelObjectives(LongStream.of(2, 5, 10, 25, 50, 100, 250, 500, 1000, 2500)
+                        .mapToObj(Duration::ofMillis)
+                        .toArray(Duration[]::new))
+                .register(parts.registry());
+    }
+
+    CompletableFuture<byte[]> post(RoutingContext request) {
+        long startNanos = System.nanoTime();
+        String type = Objects.requireNonNullElse(request.request().getHeader("Content-Type"), "");
+        boolean binary = type.toLowerCase(Locale.ROOT).startsWith(PositionBatchCodec.MEDIA_TYPE);
+        return bodies.read(request, binary ? MAX_BINARY_BYTES : MAX_JSON_BYTES, bytes -> {
+            Refusal.requireMajority(parts.liveness());
+            boolean big = bytes.length > (binary ? SMALL_BINARY_BYTES : SMALL_JSON_BYTES);
+            return CompletableFuture.completedFuture(bytes)
+                    .thenComposeAsync(
+                            body -> answer(binary ? readBinary(body) : readJson(body), startNanos),
+                            bodies.executor(big, Priority.SAVING));
+        });
+    }
+
+    CompletableFuture<?> path(RoutingContext request) {
+        long vehicle = Numbers.id("the vehicle id", request.pathParam("id"));
+        boolean coordinates = Boolean.parseBoolean(request.request().getParam("coordinates"));
+        Refusal.requireMajority(parts.liveness());
+        return Refusal.unavailableIfFails(parts.log().recent(vehicle), "read the vehicle's path")
+                .thenApply(saved -> Map.of(
+                        "positions",
+                        saved.stream().map(one -> describe(one, coordinates)).toList()));
+    }
+
+    private PositionsJson.Body readJson(byte[] json) {
+        return PositionsJson.read(json, ends, snapper);
+    }
+
+    private PositionsJson.Body readBinary(byte[] bytes) {
+        PositionBatch batch = PositionBatchCodec.decode(bytes);
+        long tick = Numbers.tick("tick", Long.toString(batch.tick()));
+        return new PositionsJson.Body(tick, CheckedPositions.of(batch, ends));
+    }
+
+    private CompletableFuture<byte[]> answer(PositionsJson.Body body, long startNanos) {
+        CheckedPositions positions = body.positions();
+        return save(body.tick(), positions)
+                .thenApplyAsync(
+                        outcomes -> {
+                            acknowledgement.record(Duration.ofNanos(System.nanoTime() - startNanos));
+                            return Json.write(receipt(body.tick(), positions, outcomes));
+                        },
+                        bodies.executor(positions.size() > SMALL_REPLY_POSITIONS, Priority.SAVING));
+    }
+
+    private CompletableFuture<byte[]> save(long tick, CheckedPositions positions) {
+        Schedule schedule = parts.config().schedule();
+        boolean early =
+                !schedule.manual() && tick > schedule.tickAt(parts.liveness().nowMillis()) + MAX_TICKS_AHEAD;
+        if (early || !positions.anyValid()) {
+            byte[] outcomes = new byte[positions.size()];
+            for (int i = 0; i < outcomes.length; i++) {
+                outcomes[i] = (positions.detail(i) == null ? Outcome.EARLY : Outcome.INVALID).code();
+            }
+            return CompletableFuture.completedFuture(outcomes);
+        }
+        if (!schedule.manual()) {
+            delays.record(parts.liveness().nowMillis() - (tick + 1) * schedule.tickMillis(), positions.size());
+        }
+        if (schedule.manual() && parts.book().currentTick().isEmpty()) {
+            return Refusal.unavailableIfFails(parts.book().nameTick(tick), "start the manual clock")
+                    .thenCompose(_ -> parts.log().save(tick, positions.vehicles(), positions.points()));
+        }
+        return parts.log().save(tick, positions.vehicles(), positions.points());
+    }
+
+    private Receipt receipt(long tick, CheckedPositions positions, byte[] outcomes) {
+        int[] counts = new int[byOutcome.length];
+        List<Rejection> rejected = new ArrayList<>();
+        byte accepted = Outcome.ACCEPTED.code();
+        for (int i = 0; i < outcomes.length; i++) {
+            counts[outcomes[i]]++;
+            if (outcomes[i] != accepted) {
+                rejected.add(new Rejection(i, Outcome.ofCode(outcomes[i]).reason(), positions.detail(i)));
+            }
+        }
+        for (int code = 0; code < counts.length; code++) {
+            byOutcome[code].increment(counts[code]);
+        }
+        return new Receipt(tick, counts[accepted], rejected);
+    }
+
+    private SavedPosition describe(PositionLog.Saved saved, boolean coordinates) {
+        RoadGraph graph = parts.roads().graph();
+        int edge = Point.edge(saved.point());
+        int offsetDm = Point.offset(saved.point());
+        double share = offsetDm / (double) Math.max(1, graph.lengthDm(edge));
+        int from = graph.from(edge);
+        int to = graph.to(edge);
+        // Ten digits at most, so the double prints as the exact decimal.
+        return new SavedPosition(
+                saved.tick(),
+                graph.edgeId(edge),
+                offsetDm / 10.0,
+                coordinates ? graph.lat(from) + share * (graph.lat(to) - graph.lat(from)) : null,
+                coordinates ? graph.lon(from) + share * (graph.lon(to) - graph.lon(from)) : null);
+    }
+}

@@ -1,0 +1,75 @@
+package io.tailwatch.gateway.http;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.StandingQuery;
+import io.tailwatch.model.wire.Json;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Queries as the API states them. */
+final class QueryJson {
+
+    /** The answer to adding a query. */
+    record Added(long query, long firstTick) {
+        static Added of(StandingQuery standing) {
+            return new Added(standing.query().id(), standing.firstTick());
+        }
+    }
+
+    /** A standing query. A tick that was not given, or is not known yet, is left out. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record Shown(
+            long query,
+            long rider,
+            int k,
+            String feed,
+            List<Long> exclude,
+            @Nullable Long fromTick,
+            @Nullable Long untilTick,
+            long firstTick,
+            @Nullable Long lastTick) {
+        static Shown of(StandingQuery standing) {
+            Query query = standing.query();
+            return new Shown(
+                    query.id(),
+                    query.rider(),
+                    query.k(),
+                    query.feed(),
+                    query.exclude(),
+                    query.fromTick() == Query.AT_ONCE ? null : query.fromTick(),
+                    query.untilTick() == Query.FOREVER ? null : query.untilTick(),
+                    standing.firstTick(),
+                    standing.lastTick() == Query.FOREVER ? null : standing.lastTick());
+        }
+    }
+
+    private QueryJson() {}
+
+    static JsonNode tree(byte[] json) {
+        try {
+            return Json.MAPPER
+                    .reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                    .readTree(json);
+        } catch (IOException e) {
+            throw Refusal.badJson(e);
+        }
+    }
+
+    /** A feed's name must fit in one segment of a path. */
+    static String feedName(@Nullable String name) {
+        if (name == null
+                || name.isEmpty()
+                || name.getBytes(StandardCharsets.UTF_8).length > Query.MAX_FEED_BYTES
+                || name.equals(".")
+                || name.equals("..")) {
+            throw new Refusal(
+                    400, "feed must be a name of 1 to " + Query.MAX_FEED_BYTES + " bytes in UTF-8, other than . or ..");
+        }
+        return name;
+    }
+}

@@ -1,0 +1,147 @@
+package io.tailwatch.gateway.http;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import io.tailwatch.model.Query;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads queries token by token and stops at the first mistake, so that no body costs more than its valid part. */
+final class QueryParser {
+    /** Far beyond any valid name or value. */
+    private static final int MAX_TEXT_CHARS = 4096;
+
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxStringLength(MAX_TEXT_CHARS)
+                    .maxNameLength(MAX_TEXT_CHARS)
+                    .build())
+            .build();
+
+    private static final long NO_ID = -1;
+
+    private final JsonParser json;
+
+    private QueryParser(JsonParser json) {
+        this.json = json;
+    }
+
+    static Query readOne(long id, byte[] body) {
+        return read(body, id).getFirst();
+    }
+
+    static List<Query> readMany(byte[] body) {
+        return read(body, NO_ID);
+    }
+
+    private static List<Query> read(byte[] body, long idInPath) {
+        try (JsonParser json = FACTORY.createParser(body)) {
+            QueryParser parser = new QueryParser(json);
+            json.nextToken();
+            List<Query> queries = idInPath == NO_ID ? parser.array() : List.of(parser.query(idInPath));
+            if (json.nextToken() != null) {
+                throw new Refusal(400, "the body is not valid JSON: more follows its end");
+            }
+            return queries;
+        } catch (IOException e) {
+            throw Refusal.badJson(e);
+        }
+    }
+
+    private List<Query> array() throws IOException {
+        if (!json.isExpectedStartArrayToken()) {
+            throw new Refusal(400, "the body must be a JSON array of queries");
+        }
+        List<Query> queries = new ArrayList<>();
+        while (json.nextToken() != JsonToken.END_ARRAY) {
+            if (queries.size() == Query.MAX_PER_REQUEST) {
+                throw new Refusal(413, "a request takes at most " + Query.MAX_PER_REQUEST + " queries");
+            }
+            try {
+                queries.add(query(NO_ID));
+            } catch (Refusal refusal) {
+                throw new Refusal(refusal.status(), "at index " + queries.size() + ": " + refusal.getMessage());
+            }
+        }
+        return queries;
+    }
+
+    private Query query(long idInPath) throws IOException {
+        if (!json.isExpectedStartObjectToken()) {
+            throw new Refusal(400, "a query must be a JSON object with at least rider");
+        }
+        String id = null;
+        String rider = null;
+        int k = Query.DEFAULT_K;
+        String feed = Query.DEFAULT_FEED;
+        List<Long> exclude = List.of();
+        long fromTick = Query.AT_ONCE;
+        long untilTick = Query.FOREVER;
+        for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+            json.nextToken();
+            switch (name) {
+                case "query" -> id = scalar(name);
+                case "rider" -> rider = scalar(name);
+                case "k" -> k = (int) whole(name, 1, Query.MAX_K, k);
+                case "feed" -> feed = feed();
+                case "exclude" -> exclude = exclude();
+                case "from_tick" -> fromTick = whole(name, 0, Numbers.MAX_TICK, fromTick);
+                case "until_tick" -> untilTick = whole(name, 0, Long.MAX_VALUE, untilTick);
+                default ->
+                    throw new Refusal(
+                            400,
+                            "a query has no field " + Numbers.quote(name)
+                                    + "; it takes query, rider, k, feed, exclude, from_tick and until_tick");
+            }
+        }
+        long stated = id == null && idInPath != NO_ID ? idInPath : Numbers.id("query", id);
+        if (idInPath != NO_ID && stated != idInPath) {
+            throw new Refusal(400, "the body names query %d, but the path names %d".formatted(stated, idInPath));
+        }
+        if (untilTick < fromTick) {
+            throw new Refusal(400, "until_tick %d is before from_tick %d".formatted(untilTick, fromTick));
+        }
+        return new Query(stated, Numbers.id("rider", rider), k, feed, exclude, fromTick, untilTick);
+    }
+
+    private @Nullable String scalar(String name) throws IOException {
+        if (!json.currentToken().isScalarValue()) {
+            throw new Refusal(400, name + " must be a whole number, not an array or object");
+        }
+        return json.hasToken(JsonToken.VALUE_NULL) ? null : json.getText();
+    }
+
+    private long whole(String name, long min, long max, long otherwise) throws IOException {
+        String text = scalar(name);
+        return text == null ? otherwise : Numbers.whole(name, text, min, max);
+    }
+
+    private String feed() throws IOException {
+        return switch (json.currentToken()) {
+            case VALUE_NULL -> Query.DEFAULT_FEED;
+            case VALUE_STRING -> QueryJson.feedName(json.getText());
+            default -> throw new Refusal(400, "feed must be a string");
+        };
+    }
+
+    private List<Long> exclude() throws IOException {
+        if (json.hasToken(JsonToken.VALUE_NULL)) {
+            return List.of();
+        }
+        List<Long> ids = new ArrayList<>();
+        boolean array = json.isExpectedStartArrayToken();
+        while (array && ids.size() <= Query.MAX_EXCLUDED && json.nextToken() != JsonToken.END_ARRAY) {
+            ids.add(Numbers.id("an id in exclude", scalar("an id in exclude")));
+        }
+        if (!array || ids.size() > Query.MAX_EXCLUDED) {
+            throw new Refusal(400, "exclude must be an array of at most " + Query.MAX_EXCLUDED + " vehicle ids");
+        }
+        return List.copyOf(ids);
+    }
+}

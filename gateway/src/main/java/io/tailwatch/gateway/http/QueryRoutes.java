@@ -1,0 +1,140 @@
+package io.tailwatch.gateway.http;
+
+import io.tailwatch.control.QueryBook;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.model.StandingQuery;
+import io.tailwatch.model.wire.Json;
+import io.vertx.ext.web.RoutingContext;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/** Adds, shows and ends standing queries. */
+final class QueryRoutes {
+    private static final int MAX_BYTES = 32 << 20;
+    private static final int SMALL_BYTES = 4 << 10;
+    private static final int DEFAULT_LISTED = 100;
+    private static final long FURTHEST_START_MILLIS = Duration.ofDays(366).toMillis();
+
+    private final Gateway.Parts parts;
+    private final QueryBook book;
+    private final Bodies bodies;
+
+    QueryRoutes(Gateway.Parts parts, Bodies bodies) {
+        this.parts = parts;
+        this.book = parts.book();
+        this.bodies = bodies;
+    }
+
+    CompletableFuture<?> put(RoutingContext request) {
+        long id = id(request);
+        return add(
+                request, json -> List.of(QueryParser.readOne(id, json)), added -> QueryJson.Added.of(added.getFirst()));
+    }
+
+    CompletableFuture<?> post(RoutingContext request) {
+        return add(
+                request,
+                QueryParser::readMany,
+                added -> added.stream().map(QueryJson.Added::of).toList());
+    }
+
+    CompletableFuture<?> get(RoutingContext request) {
+        long id = id(request);
+        return sync().thenApply(_ -> QueryJson.Shown.of(find(id)));
+    }
+
+    CompletableFuture<?> delete(RoutingContext request) {
+        long id = id(request);
+        Refusal.requireMajority(parts.liveness());
+        return new ChangeOrder(book, request).make(since -> book.end(id, since)).thenApply(QueryJson.Shown::of);
+    }
+
+    CompletableFuture<?> deleteFeed(RoutingContext request) {
+        String feed = QueryJson.feedName(request.pathParam("feed"));
+        Refusal.requireMajority(parts.liveness());
+        return new ChangeOrder(book, request).makeUnlessPaused(since -> book.endFeed(feed, since));
+    }
+
+    CompletableFuture<?> version() {
+        Refusal.requireMajority(parts.liveness());
+        return book.version().thenApply(version -> Map.of("version", version));
+    }
+
+    /** The first of the feed's queries that cover the newest tick known. */
+    CompletableFuture<?> ofFeed(RoutingContext request) {
+        String feed = QueryJson.feedName(request.pathParam("feed"));
+        String limitText = request.request().getParam("limit", Integer.toString(DEFAULT_LISTED));
+        int limit = (int) Numbers.whole("limit", limitText, 1, Query.MAX_PER_REQUEST);
+        return sync().thenApplyAsync(
+                        _ -> Json.write(book.ofFeed(feed, book.fixedThrough() + 1, limit).stream()
+                                .map(QueryJson.Shown::of)
+                                .toList()),
+                        bodies.executor(true));
+    }
+
+    /** Completes when this server knows of every change that any server has acknowledged. */
+    CompletableFuture<Void> sync() {
+        Refusal.requireMajority(parts.liveness());
+        return Refusal.unavailableIfFails(book.sync(), "read the queries");
+    }
+
+    StandingQuery find(long id) {
+        return book.find(id).orElseThrow(() -> new Refusal(404, "there is no query " + id));
+    }
+
+    static long id(RoutingContext request) {
+        return Numbers.id("the query id", request.pathParam("id"));
+    }
+
+    private CompletableFuture<byte[]> add(
+            RoutingContext request, Function<byte[], List<Query>> parse, Function<List<StandingQuery>, Object> reply) {
+        ChangeOrder order = new ChangeOrder(book, request);
+        return bodies.read(request, MAX_BYTES, json -> {
+            Refusal.requireMajority(parts.liveness());
+            Executor executor = bodies.executor(json.length > SMALL_BYTES);
+            return CompletableFuture.supplyAsync(() -> inTicks(parse.apply(json)), executor)
+                    .thenCompose(queries -> queries.isEmpty()
+                            ? CompletableFuture.completedFuture(List.<StandingQuery>of())
+                            : add(request, order, queries))
+                    .thenApplyAsync(reply.andThen(Json::write), executor);
+        });
+    }
+
+    private CompletableFuture<List<StandingQuery>> add(RoutingContext request, ChangeOrder order, List<Query> queries) {
+        AuditLog.concerns(request, queries);
+        return order.make(since -> book.add(queries, since));
+    }
+
+    /** Refuses a time in place of a tick, which would give a query that never starts or never ends. */
+    private List<Query> inTicks(List<Query> queries) {
+        Schedule schedule = parts.config().schedule();
+        if (schedule.manual()) {
+            return queries;
+        }
+        long nowMillis = parts.liveness().nowMillis();
+        long now = schedule.tickAt(nowMillis);
+        long furthest = schedule.tickAt(nowMillis + FURTHEST_START_MILLIS);
+        for (Query query : queries) {
+            if (query.fromTick() > furthest) {
+                throw notATick(query, "from_tick", query.fromTick(), now);
+            }
+            // Any other distant end is a way to say "never".
+            if (query.untilTick() > furthest && Math.abs(query.untilTick() - nowMillis) < FURTHEST_START_MILLIS) {
+                throw notATick(query, "until_tick", query.untilTick(), now);
+            }
+        }
+        return queries;
+    }
+
+    private static Refusal notATick(Query query, String name, long value, long now) {
+        return new Refusal(
+                400,
+                "query %d: %s %d is over a year after the current tick, %d; give a tick, not milliseconds"
+                        .formatted(query.id(), name, value, now));
+    }
+}

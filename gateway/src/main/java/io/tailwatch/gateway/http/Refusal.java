@@ -1,0 +1,100 @@
+package io.tailwatch.gateway.http;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import io.tailwatch.control.QueryBook;
+import io.tailwatch.log.PositionLog;
+import io.tailwatch.model.BadInputException;
+import io.tailwatch.transport.Liveness;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A request that is answered with an error status and a message that names the cause. */
+final class Refusal extends RuntimeException {
+    private static final Logger LOG = LoggerFactory.getLogger(Refusal.class);
+
+    private final int status;
+
+    Refusal(int status, String message) {
+        super(message, null, false, false);
+        this.status = status;
+    }
+
+    int status() {
+        return status;
+    }
+
+    static Refusal badJson(IOException cause) {
+        if (cause instanceof JsonProcessingException json && json.getLocation() != null) {
+            return new Refusal(
+                    400,
+                    "the body is not valid JSON at line %d, column %d: %s"
+                            .formatted(
+                                    json.getLocation().getLineNr(),
+                                    json.getLocation().getColumnNr(),
+                                    json.getOriginalMessage()));
+        }
+        return new Refusal(400, "the body is not valid JSON: " + cause.getMessage());
+    }
+
+    static void requireMajority(Liveness liveness) {
+        if (!liveness.hasMajority()) {
+            throw noMajority();
+        }
+    }
+
+    static Refusal noMajority() {
+        return new Refusal(503, "this server cannot reach a majority of the cluster; try another server");
+    }
+
+    /** For a step that stores nothing of the request: whatever went wrong, the answer is "unavailable". */
+    static <T> CompletableFuture<T> unavailableIfFails(CompletableFuture<T> step, String what) {
+        return step.exceptionally(failure -> {
+            Throwable cause = unwrap(failure);
+            throw cause instanceof BadInputException
+                    ? of(cause)
+                    : new Refusal(503, "cannot " + what + " just now: " + describe(cause));
+        });
+    }
+
+    /** The answer to a request that failed in this way. */
+    static Refusal of(Throwable failure) {
+        Throwable cause = unwrap(failure);
+        String message = describe(cause);
+        return switch (cause) {
+            case Refusal refusal -> refusal;
+            case BadInputException _ -> new Refusal(400, message);
+            case PositionLog.OverloadedException _ -> new Refusal(429, message);
+            case PositionLog.ExpiredException _ -> new Refusal(404, message);
+            case QueryBook.ChangeException change -> new Refusal(status(change.kind()), message);
+            case TimeoutException _ -> new Refusal(504, "no answer came in time; repeat the request");
+            default -> {
+                LOG.error("A request failed", cause);
+                yield new Refusal(500, "internal error: " + message);
+            }
+        };
+    }
+
+    private static int status(QueryBook.ChangeException.Kind kind) {
+        return switch (kind) {
+            case CONFLICT -> 409;
+            case NOT_FOUND -> 404;
+            case OVERTAKEN -> 412;
+            case TOO_MANY -> 429;
+            case UNAVAILABLE -> 503;
+            case UNKNOWN -> 504;
+        };
+    }
+
+    private static String describe(Throwable cause) {
+        return Objects.requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName());
+    }
+
+    private static Throwable unwrap(Throwable failure) {
+        return failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+    }
+}

@@ -1,0 +1,102 @@
+package io.tailwatch.gateway.http;
+
+import static io.tailwatch.gateway.http.Replies.json;
+
+import io.micrometer.core.instrument.Gauge;
+import io.tailwatch.gateway.http.Tokens.Right;
+import io.vertx.core.Context;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.ext.web.Router;
+import io.vertx.ext.web.RoutingContext;
+import java.util.Objects;
+
+/** The table of routes, with the right that each one needs. */
+final class Routes {
+    private final Gateway.Parts parts;
+    private final Access access;
+    private final AuditLog audit;
+    private final GrantedQuery granted;
+    private final PositionRoutes positions;
+    private final ExportRoutes exports;
+    private final QueryRoutes queries;
+    private final OperatorRoutes operator;
+    private final MapRoutes map;
+    private final Pages pages = new Pages();
+
+    Routes(Gateway.Parts parts, Bodies bodies, LoadBoard loads, AuditLog audit) {
+        this.parts = parts;
+        this.audit = audit;
+        access = new Access(parts, audit);
+        positions = new PositionRoutes(parts, bodies);
+        exports = new ExportRoutes(parts);
+        queries = new QueryRoutes(parts, bodies);
+        granted = new GrantedQuery(parts, queries);
+        operator = new OperatorRoutes(parts, bodies, loads);
+        map = new MapRoutes(parts);
+        Gauge.builder("tailwatch.request.bytes", bodies, Bodies::bytesInFlight)
+                .description("Bytes of requests being read or answered")
+                .register(parts.registry());
+    }
+
+    Router router(Context eventLoop, int maxStreams) {
+        StreamRoutes results = new StreamRoutes(parts, queries, granted, maxStreams, eventLoop);
+        Router router = Router.router(eventLoop.owner());
+        if (parts.tokens() == null) {
+            router.route().handler(new LocalOnly(parts.self().host())::check);
+        }
+        router.post("/v1/positions").handler(access.with(Right.POSITIONS, json(positions::post)));
+        router.get("/v1/positions").handler(access.with(Right.EXPORT, audit.ofStream(exports::get)));
+        router.post("/v1/queries").handler(access.with(Right.QUERY, json(audit.of(queries::post))));
+        router.get("/v1/queries/version").handler(access.with(Right.QUERY, json(_ -> queries.version())));
+        router.put("/v1/queries/:id").handler(access.with(Right.QUERY, json(audit.of(queries::put))));
+        router.get("/v1/queries/:id").handler(access.with(Right.QUERY, json(audit.of(queries::get))));
+        router.delete("/v1/queries/:id").handler(access.with(Right.QUERY, json(audit.of(queries::delete))));
+        router.get("/v1/queries/:id/results")
+                .handler(access.withQueryTokenOr(Right.QUERY, audit.ofStream(results::ofQuery)));
+        router.options("/v1/queries/:id/results").handler(access.withQueryTokenOr(Right.QUERY, access::preflight));
+        router.post("/v1/queries/:id/token")
+                .handler(access.with(Right.QUERY, json(audit.of(request -> access.issue(request, queries)))));
+        router.get("/v1/feeds/:feed/results").handler(access.with(Right.QUERY, audit.ofStream(results::ofFeed)));
+        router.get("/v1/feeds/:feed/queries").handler(access.with(Right.QUERY, json(audit.of(queries::ofFeed))));
+        router.delete("/v1/feeds/:feed/queries").handler(access.with(Right.QUERY, json(audit.of(queries::deleteFeed))));
+        router.get("/v1/vehicles/:id/path")
+                .handler(access.withQueryTokenOr(Right.VEHICLES, json(audit.of(granted.ifListed(positions::path)))));
+        router.post("/v1/ticks/:tick/close").handler(access.with(Right.ADMIN, json(operator::closeTick)));
+        router.post("/v1/members").handler(access.with(Right.ADMIN, json(audit.of(operator::addMember))));
+        router.delete("/v1/members/:id").handler(access.with(Right.ADMIN, json(audit.of(operator::retireMember))));
+        router.get("/v1/map/bounds").handler(access.with(Right.QUERY, json(_ -> map.bounds())));
+        router.get("/v1/map/roads/:z/:x/:y").handler(access.with(Right.QUERY, json(map::roads)));
+        router.get("/v1/map/regions").handler(access.with(Right.QUERY, json(_ -> map.regions())));
+        router.get("/v1/status").handler(access.withAnyRight(json(_ -> operator.status())));
+        router.get("/metrics").handler(access.withAnyRight(operator::metrics));
+        router.get("/healthz").method(HttpMethod.HEAD).handler(json(_ -> OperatorRoutes.health()));
+        router.get("/readyz").method(HttpMethod.HEAD).handler(json(_ -> operator.readiness()));
+        router.errorHandler(
+                400, request -> refuse(request, new Refusal(400, "the request's path or Host is malformed")));
+        pages.addTo(router);
+        router.errorHandler(404, request -> refuse(request, unrouted(404, "there is nothing at ", request)));
+        router.errorHandler(405, request -> refuse(request, unrouted(405, "this method is not allowed: ", request)));
+        router.errorHandler(500, request -> refuse(request, Refusal.of(Objects.requireNonNull(request.failure()))));
+        return router;
+    }
+
+    /** Answers a request that is not even HTTP, or whose first lines are too long. */
+    void refuseMalformed(HttpServerRequest request) {
+        String cause = String.valueOf(request.decoderResult().cause().getMessage());
+        Replies.refuse(request.response(), new Refusal(400, "malformed HTTP: " + cause));
+        request.connection().close();
+    }
+
+    private static Refusal unrouted(int status, String message, RoutingContext context) {
+        HttpServerRequest request = context.request();
+        return new Refusal(status, message + request.method() + " " + request.path() + "; see /openapi.yaml");
+    }
+
+    private void refuse(RoutingContext request, Refusal refusal) {
+        parts.registry()
+                .counter("tailwatch.refused.requests", "status", Integer.toString(refusal.status()))
+                .increment();
+        Replies.refuse(request.response(), refusal);
+    }
+}

@@ -1,0 +1,152 @@
+package io.tailwatch.gateway.http;
+
+import io.tailwatch.gateway.streams.Format;
+import io.tailwatch.gateway.streams.Subject;
+import io.tailwatch.gateway.streams.Subscription;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.model.wire.FeedCodec;
+import io.vertx.core.Context;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
+import io.vertx.ext.web.RoutingContext;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Turns a request for results into a subscription. One instance serves one event loop. */
+final class StreamRoutes {
+    private static final long DEFAULT_KEEP_ALIVE_MILLIS = 15_000;
+    private static final long MAX_KEEP_ALIVE_MILLIS = 300_000;
+    private static final Duration FURTHEST_AHEAD = Duration.ofDays(3653);
+
+    private final Gateway.Parts parts;
+    private final QueryRoutes queries;
+    private final GrantedQuery granted;
+    private final int maxStreams;
+    private final WriteTurns turns;
+
+    StreamRoutes(Gateway.Parts parts, QueryRoutes queries, GrantedQuery granted, int maxStreams, Context eventLoop) {
+        this.parts = parts;
+        this.queries = queries;
+        this.granted = granted;
+        this.maxStreams = maxStreams;
+        turns = new WriteTurns(eventLoop);
+    }
+
+    void ofQuery(RoutingContext request) {
+        long id = QueryRoutes.id(request);
+        QueryTokens.Grant grant = Access.grantOf(request);
+        if (grant != null) {
+            ofGrant(request, id, grant);
+            return;
+        }
+        OptionalLong from = fromTick(request.request());
+        // Otherwise the query may have been added, or its id used again, a moment ago through another server.
+        boolean certain = from.isPresent()
+                && from.getAsLong() <= parts.book().fixedThrough()
+                && parts.book().lives(id).stream().anyMatch(life -> life.covers(from.getAsLong()));
+        open(request, Format.QUERY_EVENTS, !certain, () -> single(id, from, resumes(request.request())));
+    }
+
+    /** The stream lasts only as long as the token. */
+    private void ofGrant(RoutingContext request, long id, QueryTokens.Grant grant) {
+        if (!grant.query().equals(Long.toString(id))) {
+            throw new Refusal(403, "this token is for query " + grant.query());
+        }
+        long timer = request.vertx()
+                .setTimer(
+                        Math.max(1, grant.millisLeftAt(parts.liveness().nowMillis())),
+                        _ -> ResponseSink.breakOff(request.request()));
+        request.addEndHandler(_ -> request.vertx().cancelTimer(timer));
+        Replies.whenDone(
+                request,
+                granted.subject(grant),
+                subject -> open(
+                        request, Format.QUERY_EVENTS, parts.config().schedule().manual(), () -> subject));
+    }
+
+    private Subject single(long id, OptionalLong from, boolean resumes) {
+        Subject.Single newest = Subject.Single.of(queries.find(id));
+        if (from.isEmpty()) {
+            return newest;
+        }
+        if (!resumes) {
+            return Subject.Single.from(parts.book(), id, from.getAsLong()).orElse(newest);
+        }
+        return Subject.Single.after(parts.book(), id, from.getAsLong() - 1)
+                .orElseThrow(() -> new Refusal(
+                        404,
+                        "no query %d is known to have had tick %d; the one that has that id now began at tick %d"
+                                .formatted(id, from.getAsLong() - 1, newest.firstTick())));
+    }
+
+    void ofFeed(RoutingContext request) {
+        Subject feed = new Subject.Feed(QueryJson.feedName(request.pathParam("feed")));
+        // Without a wall clock, which tick is next depends on closes that other servers may have acknowledged.
+        open(request, Format.FEED_EVENTS, parts.config().schedule().manual(), () -> feed);
+    }
+
+    private void open(RoutingContext context, Format textFormat, boolean sync, Supplier<Subject> subject) {
+        HttpServerRequest request = context.request();
+        String accept = String.join(",", request.headers().getAll("Accept"));
+        Format format = accept.contains(FeedCodec.MEDIA_TYPE)
+                ? Format.BINARY
+                : accept.contains(FeedCodec.MEDIA_TYPE_V1) ? Format.BINARY_V1 : textFormat;
+        OptionalLong fromTick = fromTick(request);
+        String keepAlive = request.getParam("keepalive_ms", Long.toString(DEFAULT_KEEP_ALIVE_MILLIS));
+        long keepAliveMillis = Numbers.whole("keepalive_ms", keepAlive, 1, MAX_KEEP_ALIVE_MILLIS);
+        Refusal.requireMajority(parts.liveness());
+        Replies.whenDone(
+                context,
+                sync ? queries.sync().thenApply(_ -> true) : CompletableFuture.completedFuture(true),
+                _ -> start(new Subscription(subject.get(), format, fromTick, keepAliveMillis), request));
+    }
+
+    private void start(Subscription subscription, HttpServerRequest request) {
+        HttpServerResponse response = request.response();
+        if (parts.streams().openCount() >= maxStreams) {
+            throw new Refusal(429, "this server has too many open streams; use a feed, or another server");
+        }
+        if (response.closed()) {
+            return;
+        }
+        parts.streams()
+                .open(subscription, new ResponseSink(turns, request))
+                .ifPresentOrElse(
+                        stream -> response.closeHandler(_ -> stream.left())
+                                .setChunked(true)
+                                .putHeader("Content-Type", subscription.format().mediaType())
+                                .putHeader("Cache-Control", "no-store")
+                                .putHeader("X-Accel-Buffering", "no")
+                                .writeHead(),
+                        () -> response.setStatusCode(204).end());
+    }
+
+    private static boolean resumes(HttpServerRequest request) {
+        String last = request.getHeader("Last-Event-ID");
+        return last != null && !last.isEmpty();
+    }
+
+    private OptionalLong fromTick(HttpServerRequest request) {
+        OptionalLong from = namedTick(request);
+        Schedule schedule = parts.config().schedule();
+        long now = parts.liveness().nowMillis();
+        if (!schedule.manual() && from.orElse(0) > schedule.tickAt(now + FURTHEST_AHEAD.toMillis())) {
+            throw new Refusal(
+                    400,
+                    "tick %d is over ten years after the current one, %d; is it in milliseconds?"
+                            .formatted(from.getAsLong(), schedule.tickAt(now)));
+        }
+        return from;
+    }
+
+    private static OptionalLong namedTick(HttpServerRequest request) {
+        if (resumes(request)) {
+            String last = request.getHeader("Last-Event-ID");
+            return OptionalLong.of(Numbers.whole("Last-Event-ID", last, -1, Numbers.MAX_TICK) + 1);
+        }
+        String from = request.getParam("from");
+        return from == null ? OptionalLong.empty() : OptionalLong.of(Numbers.tick("from", from));
+    }
+}

@@ -1,0 +1,134 @@
+package io.tailwatch.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.wire.Json;
+import io.tailwatch.runtime.disk.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/**
+ * The bearer tokens that a cluster accepts, as kept in its tokens file.
+ *
+ * @param format the version of the file's format
+ */
+public record Tokens(int format, List<Token> tokens) {
+    private static final int FORMAT = 2;
+
+    /** All the rights that there were in format 1. */
+    private static final List<Right> FIRST_RIGHTS = List.of(Right.POSITIONS, Right.QUERY, Right.ADMIN);
+
+    private static final int SECRET_BYTES = 32;
+    private static final int MIN_SECRET_CHARS = 16;
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    /** No right implies another. */
+    public enum Right {
+        POSITIONS,
+        QUERY,
+        ADMIN,
+        /** To read any vehicle's path. */
+        VEHICLES,
+        /** To read all saved positions. */
+        EXPORT;
+
+        @JsonValue
+        public String label() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /** A secret and what it allows. The name goes into the audit log. */
+    public record Token(String name, String secret, List<Right> rights) {
+        @Override
+        public String toString() {
+            return name + rights;
+        }
+    }
+
+    /** Writes a new file that only its owner can read, with a token named after each right, and {@code all}. */
+    public static Tokens create(Path file) {
+        List<Token> tokens = new ArrayList<>();
+        for (Right right : Right.values()) {
+            tokens.add(new Token(right.label(), newSecret(), List.of(right)));
+        }
+        tokens.add(new Token("all", newSecret(), List.of(Right.values())));
+        Tokens created = new Tokens(FORMAT, List.copyOf(tokens));
+        try {
+            DurableFiles.writeNew(
+                    file, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(created));
+        } catch (IOException e) {
+            throw new BadInputException("cannot create " + file + ": " + e, e);
+        }
+        return created;
+    }
+
+    public static Tokens read(Path file) {
+        Tokens read;
+        try {
+            read = Json.MAPPER.readValue(file.toFile(), Tokens.class);
+        } catch (IOException e) {
+            throw new BadInputException("cannot read tokens from " + file + ": " + e.getMessage(), e);
+        }
+        if (read == null
+                || read.format < 1
+                || read.format > FORMAT
+                || read.tokens == null
+                || read.tokens.contains(null)) {
+            throw new BadInputException(file + " is not a tokens file of format 1 to " + FORMAT);
+        }
+        for (Token token : read.tokens) {
+            if (token.secret == null || token.secret.length() < MIN_SECRET_CHARS || token.rights == null) {
+                throw new BadInputException("%s: token '%s' needs rights and a secret of at least %d characters"
+                        .formatted(file, token.name, MIN_SECRET_CHARS));
+            }
+        }
+        return read.format == FORMAT
+                ? read
+                : new Tokens(
+                        FORMAT, read.tokens.stream().map(Tokens::fromFormat1).toList());
+    }
+
+    /** A token that could do everything still can. */
+    private static Token fromFormat1(Token token) {
+        return token.rights.containsAll(FIRST_RIGHTS)
+                ? new Token(token.name, token.secret, List.of(Right.values()))
+                : token;
+    }
+
+    /** The secret of the first token that has all of these rights. */
+    public String secretFor(Right... rights) {
+        return tokens.stream()
+                .filter(token -> token.rights.containsAll(List.of(rights)))
+                .findFirst()
+                .orElseThrow(() -> new BadInputException("no token has the rights " + List.of(rights)))
+                .secret;
+    }
+
+    /** Compares with every token, in a time that depends only on the length of what was presented. */
+    Optional<Token> find(String secret) {
+        byte[] presented = secret.getBytes(UTF_8);
+        Token found = null;
+        for (Token token : tokens) {
+            if (MessageDigest.isEqual(presented, token.secret.getBytes(UTF_8))) {
+                found = token;
+            }
+        }
+        return Optional.ofNullable(found);
+    }
+
+    private static String newSecret() {
+        byte[] secret = new byte[SECRET_BYTES];
+        RANDOM.nextBytes(secret);
+        return "tw_" + Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
+    }
+}

@@ -1,0 +1,102 @@
+package io.tailwatch.gateway.streams;
+
+import io.tailwatch.control.QueryBook;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.StandingQuery;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What the streams of a round want.
+ *
+ * @param queries rising ids, each once though several subjects may want it
+ */
+record Order(int ticks, long[] queries, List<Share> shares) {
+    /** A stream that is behind gets as many events in one write as weigh this, about 500 kB of JSON. */
+    static final int WRITE_WEIGHT = 8 << 10;
+
+    /** A round for streams that are behind weighs this much, or is one event. It is all that they have at a time. */
+    static final int ROUND_WEIGHT = 64 << 10;
+
+    private static final int EVENT_WEIGHT = 4;
+
+    /**
+     * The queries of one event.
+     *
+     * @param places in the order's list
+     * @param started those whose first tick this is
+     */
+    record Line(int[] places, List<Long> started, int weight) {}
+
+    /** One subject's streams, and its events from the round's first tick on. A query's may end early. */
+    record Share(List<Subscriber> streams, List<Line> lines) {}
+
+    /** About the number of matches. */
+    static int weight(Query query) {
+        return query.k() + 2;
+    }
+
+    /** Takes fewer ticks than are wanted if they prove heavy. It reads nothing of a stream that changes. */
+    static Order of(QueryBook book, List<Subscriber> streams, long fromTick, int mostTicks) {
+        Map<Subject, List<Subscriber>> bySubject = LinkedHashMap.newLinkedHashMap(streams.size());
+        streams.forEach(stream -> bySubject
+                .computeIfAbsent(stream.subject(), _ -> new ArrayList<>(1))
+                .add(stream));
+        List<List<StandingQuery>> events = new ArrayList<>();
+        LongArrayList ids = new LongArrayList();
+        int ticks = 0;
+        for (; ticks < mostTicks && ids.size() < ROUND_WEIGHT / Query.DEFAULT_K; ticks++) {
+            for (Subject subject : bySubject.keySet()) {
+                List<StandingQuery> queries = subject.queries(book, fromTick + ticks);
+                events.add(queries);
+                queries.forEach(standing -> ids.add(standing.query().id()));
+            }
+        }
+        long[] queries = risingAndDistinct(ids);
+        List<Share> shares = new ArrayList<>(bySubject.size());
+        for (Map.Entry<Subject, List<Subscriber>> subject : bySubject.entrySet()) {
+            List<Line> lines = new ArrayList<>(ticks);
+            for (int i = 0; i < ticks; i++) {
+                List<StandingQuery> event = events.get(i * bySubject.size() + shares.size());
+                if (event.isEmpty() && subject.getKey() instanceof Subject.Single) {
+                    break;
+                }
+                lines.add(line(event, fromTick + i, queries));
+            }
+            shares.add(new Share(subject.getValue(), lines));
+        }
+        return new Order(ticks, queries, shares);
+    }
+
+    private static Line line(List<StandingQuery> event, long tick, long[] queries) {
+        int[] places = new int[event.size()];
+        List<Long> started = new ArrayList<>(0);
+        int weight = EVENT_WEIGHT;
+        for (int i = 0; i < places.length; i++) {
+            StandingQuery standing = event.get(i);
+            places[i] = Arrays.binarySearch(queries, standing.query().id());
+            weight += weight(standing.query());
+            if (standing.firstTick() == tick) {
+                started.add(standing.query().id());
+            }
+        }
+        return new Line(places, started, weight);
+    }
+
+    private static long[] risingAndDistinct(LongArrayList ids) {
+        long[] all = ids.elements();
+        LongArrays.radixSort(all, 0, ids.size());
+        int count = 0;
+        for (int i = 0; i < ids.size(); i++) {
+            if (count == 0 || all[count - 1] != all[i]) {
+                all[count++] = all[i];
+            }
+        }
+        return Arrays.copyOf(all, count);
+    }
+}

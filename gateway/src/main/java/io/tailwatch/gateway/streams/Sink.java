@@ -1,0 +1,36 @@
+package io.tailwatch.gateway.streams;
+
+import org.jspecify.annotations.Nullable;
+
+/** Where a stream's bytes go: an HTTP response, or a simulated client. No method may block. */
+public interface Sink {
+    /** Whole events. Its methods may be called from any thread. */
+    interface Write {
+        /**
+         * The bytes, which must not be changed, or null if nothing may be sent. Lateness is judged now, so call it when
+         * the first is about to be written. Call it exactly once, even if the subscriber has left.
+         */
+        byte @Nullable [] begin();
+
+        /** The network has taken some more of them. */
+        void progressed();
+
+        /** The network has taken the last. */
+        void finished();
+    }
+
+    /** The most that a sink copies of a write's bytes at a time. The rest stay shared with other streams. */
+    int SLICE_BYTES = 64 << 10;
+
+    /** Never called while an earlier write is unfinished. */
+    void write(Write write);
+
+    /** May be left out if earlier bytes are still waiting. Never called during a write. */
+    void keepAlive(byte[] bytes);
+
+    /** Ends the stream after what has been written. */
+    void end();
+
+    /** Breaks the stream off in the middle of a write. */
+    void abort();
+}

@@ -1,0 +1,95 @@
+package io.tailwatch.gateway.streams;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.model.Status;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+
+/** What an operator sees of the streams. */
+final class StreamMeters {
+    enum Ending {
+        FINISHED,
+        LEFT,
+        TOO_SLOW,
+        NO_MAJORITY,
+        FAILED
+    }
+
+    private final Schedule schedule;
+    private final Map<Status, Counter> results = new EnumMap<>(Status.class);
+    private final Map<Ending, Counter> endings = new EnumMap<>(Ending.class);
+    private final Timer latency;
+    private final AtomicInteger open = new AtomicInteger();
+
+    StreamMeters(MeterRegistry registry, Schedule schedule, Supplier<Number> unsentBytes) {
+        this.schedule = schedule;
+        Gauge.builder("tailwatch.streams", open, AtomicInteger::get)
+                .description("Open result streams")
+                .register(registry);
+        Gauge.builder("tailwatch.streams.unsent.bytes", unsentBytes)
+                .description("Memory held by events that subscribers have not taken yet")
+                .register(registry);
+        for (Status status : Status.values()) {
+            results.put(
+                    status,
+                    Counter.builder("tailwatch.results")
+                            .description("Results written to subscribers")
+                            .tag("status", status.label())
+                            .register(registry));
+        }
+        for (Ending ending : Ending.values()) {
+            endings.put(
+                    ending,
+                    Counter.builder("tailwatch.streams.ended")
+                            .description("Result streams that have ended")
+                            .tag("cause", ending.name().toLowerCase(Locale.ROOT))
+                            .register(registry));
+        }
+        latency = Timer.builder("tailwatch.delivery")
+                .description("From a tick's scheduled close until its event is written")
+                .serviceLevelObjectives(LongStream.of(10, 25, 50, 100, 150, 250, 500, 1000, 2000, 10_000)
+                        .mapToObj(Duration::ofMillis)
+                        .toArray(Duration[]::new))
+                .register(registry);
+    }
+
+    void ended(Ending ending) {
+        open.decrementAndGet();
+        Objects.requireNonNull(endings.get(ending)).increment();
+    }
+
+    void opened() {
+        open.incrementAndGet();
+    }
+
+    int openCount() {
+        return open.get();
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    void delivered(EncodedEvents.Encoding encoding, long nowMillis) {
+        results.forEach((status, counter) -> {
+            if (encoding.results()[status.ordinal()] > 0) {
+                counter.increment(encoding.results()[status.ordinal()]);
+            }
+        });
+        for (long deadline : encoding.deadlines()) {
+            latency.record(Math.max(0, nowMillis - deadline + schedule.tickMillis()), TimeUnit.MILLISECONDS);
+        }
+    }
+
+    long total(Status status) {
+        return (long) Objects.requireNonNull(results.get(status)).count();
+    }
+}

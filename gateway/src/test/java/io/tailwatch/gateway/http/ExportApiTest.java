@@ -1,0 +1,64 @@
+package io.tailwatch.gateway.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.model.wire.PositionBatchCodec;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class ExportApiTest {
+    @AutoClose
+    private final TestGateway api = new TestGateway(Schedule.MANUAL);
+
+    private InputStream export(String range) throws IOException {
+        return api.uri("/v1/positions?" + range).toURL().openStream();
+    }
+
+    private static String next(InputStream in) throws IOException {
+        PositionBatch batch = PositionBatchCodec.read(in).orElseThrow();
+        return batch.tick() + " " + Arrays.toString(batch.vehicles()) + Arrays.toString(batch.edgeIds())
+                + Arrays.toString(batch.offsetsDm());
+    }
+
+    @Test
+    void givesEachTickOnceItIsSealedAndMarksItsEnd() throws IOException {
+        api.send("POST", "/v1/positions", "{'tick':5,'positions':[{'vehicle':1,'edge':17,'offset_m':2}]}");
+        api.cluster.book.fix(6);
+        try (InputStream in = export("from=5&until=7")) {
+            assertThat(List.of(next(in), next(in), next(in))).containsExactly("5 [1][17][20]", "5 [][][]", "6 [][][]");
+            api.send("POST", "/v1/positions", "{'tick':7,'positions':[{'vehicle':2,'edge':3,'offset_m':4}]}");
+            api.cluster.book.fix(9);
+            assertThat(List.of(next(in), next(in))).containsExactly("7 [2][3][40]", "7 [][][]");
+            assertThat(in.read()).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void refusesWhatItCannotGiveAndBreaksOffWithoutAMajority() throws IOException {
+        api.get("/v1/positions").assertRefused(400, "from is missing");
+        api.get("/v1/positions?from=5&until=4").assertRefused(400, "until must be");
+        api.cluster.book.fix(1000);
+        api.get("/v1/positions?from=1").assertRefused(404, "left the log");
+
+        List<InputStream> open = new ArrayList<>();
+        while (open.size() < ExportRoutes.MOST_AT_ONCE) {
+            open.add(export("from=1000"));
+        }
+        api.get("/v1/positions?from=1000").assertRefused(429, "exports open");
+        api.cluster.majority = false;
+        open.forEach(in -> assertThatThrownBy(in::readAllBytes).isInstanceOf(IOException.class));
+        api.cluster.majority = true;
+        TestGateway.await(
+                "their places are free", () -> api.get("/v1/positions?from=1").status() == 404);
+    }
+}

@@ -1,0 +1,187 @@
+package io.tailwatch.gateway.http;
+
+import io.tailwatch.control.QueryBook;
+import io.tailwatch.control.QueryChanges;
+import io.tailwatch.control.QueryLoad;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.StandingQuery;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** A query book in memory. */
+public final class FakeBook implements QueryBook {
+    /** Changes fail in this way, if it is set. */
+    volatile ChangeException.Kind failure;
+
+    volatile CompletableFuture<Long> version = CompletableFuture.completedFuture(40L);
+    volatile OptionalLong versionBeforePause = OptionalLong.empty();
+
+    /** The event loop stands still at each change until this is done. */
+    volatile CompletableFuture<Boolean> woken = CompletableFuture.completedFuture(true);
+
+    /** The version that each change named. */
+    final List<Long> namedVersions = new CopyOnWriteArrayList<>();
+
+    /** Added through another server, and unknown here until a sync. */
+    final List<Query> unsynced = new CopyOnWriteArrayList<>();
+
+    private final Map<Long, List<StandingQuery>> lives = new ConcurrentSkipListMap<>();
+    private final Set<Long> deleted = new HashSet<>();
+    private final NavigableMap<Long, CompletableFuture<Void>> waiting = new TreeMap<>();
+    private volatile long fixedThrough = -1;
+    private volatile long firstTick = -1;
+
+    public synchronized void fix(long tick) {
+        fixedThrough = Math.max(fixedThrough, tick);
+        while (!waiting.isEmpty() && waiting.firstKey() <= tick) {
+            waiting.pollFirstEntry().getValue().complete(null);
+        }
+    }
+
+    public synchronized List<StandingQuery> addNow(List<Query> added) {
+        if (failure != null) {
+            throw new ChangeException(failure, "planted failure");
+        }
+        for (Query query : added) {
+            if (!deleted.contains(query.id())
+                    && find(query.id())
+                            .filter(known -> !known.query().equals(query))
+                            .isPresent()) {
+                throw new ChangeException(ChangeException.Kind.CONFLICT, "query " + query.id() + " differs");
+            }
+        }
+        for (Query query : added) {
+            if (deleted.remove(query.id()) || !lives.containsKey(query.id())) {
+                Stream<StandingQuery> earlier =
+                        lives(query.id()).stream().filter(life -> life.firstTick() <= life.lastTick());
+                StandingQuery fresh =
+                        new StandingQuery(query, Math.max(query.fromTick(), fixedThrough + 1), query.untilTick());
+                lives.put(query.id(), Stream.concat(earlier, Stream.of(fresh)).toList());
+            }
+        }
+        return added.stream().map(query -> find(query.id()).orElseThrow()).toList();
+    }
+
+    synchronized StandingQuery endNow(long id) {
+        StandingQuery old =
+                find(id).orElseThrow(() -> new ChangeException(ChangeException.Kind.NOT_FOUND, "no query " + id));
+        StandingQuery ended = new StandingQuery(old.query(), old.firstTick(), Math.min(old.lastTick(), fixedThrough));
+        lives.put(
+                id,
+                lives(id).stream().map(life -> life.equals(old) ? ended : life).toList());
+        deleted.add(id);
+        return ended;
+    }
+
+    @Override
+    public CompletableFuture<Long> version() {
+        return version;
+    }
+
+    @Override
+    public OptionalLong versionBeforePause() {
+        woken.join();
+        return versionBeforePause;
+    }
+
+    @Override
+    public CompletableFuture<List<StandingQuery>> add(List<Query> added, long unchangedSince) {
+        namedVersions.add(unchangedSince);
+        return CompletableFuture.supplyAsync(() -> addNow(added));
+    }
+
+    @Override
+    public CompletableFuture<StandingQuery> end(long id, long unchangedSince) {
+        namedVersions.add(unchangedSince);
+        return CompletableFuture.supplyAsync(() -> endNow(id));
+    }
+
+    @Override
+    public synchronized CompletableFuture<EndedFeed> endFeed(String feed, long unchangedSince) {
+        namedVersions.add(unchangedSince);
+        List<StandingQuery> standing =
+                select(life -> life.query().feed().equals(feed) && life.lastTick() > fixedThrough);
+        standing.forEach(life -> endNow(life.query().id()));
+        return CompletableFuture.completedFuture(new EndedFeed(standing.size(), fixedThrough));
+    }
+
+    @Override
+    public CompletableFuture<Void> sync() {
+        return CompletableFuture.runAsync(() -> addNow(unsynced));
+    }
+
+    @Override
+    public List<StandingQuery> lives(long id) {
+        return lives.getOrDefault(id, List.of());
+    }
+
+    @Override
+    public List<StandingQuery> ofFeed(String feed, long tick, int limit) {
+        return select(life -> life.covers(tick) && life.query().feed().equals(feed)).stream()
+                .limit(limit)
+                .toList();
+    }
+
+    @Override
+    public QueryChanges changesAt(long tick) {
+        return new QueryChanges(
+                select(life -> life.covers(tick) && !life.covers(tick - 1)),
+                select(life -> life.covers(tick - 1) && !life.covers(tick)));
+    }
+
+    @Override
+    public QueryLoad load() {
+        List<StandingQuery> standing = select(life -> life.lastTick() > fixedThrough);
+        return new QueryLoad(
+                select(_ -> true).size(),
+                standing.size(),
+                standing.stream().mapToLong(life -> life.query().k()).sum());
+    }
+
+    private List<StandingQuery> select(Predicate<StandingQuery> test) {
+        return lives.values().stream().flatMap(List::stream).filter(test).toList();
+    }
+
+    @Override
+    public long fixedThrough() {
+        return fixedThrough;
+    }
+
+    @Override
+    public synchronized CompletableFuture<Void> whenFixed(long tick) {
+        return tick <= fixedThrough
+                ? CompletableFuture.completedFuture(null)
+                : waiting.computeIfAbsent(tick, _ -> new CompletableFuture<>());
+    }
+
+    @Override
+    public synchronized CompletableFuture<Void> nameTick(long tick) {
+        firstTick = firstTick < 0 ? tick : firstTick;
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public OptionalLong currentTick() {
+        return firstTick < 0 ? OptionalLong.empty() : OptionalLong.of(Math.max(firstTick, fixedThrough + 1));
+    }
+
+    @Override
+    public OptionalLong firstTick() {
+        return firstTick < 0 ? OptionalLong.empty() : OptionalLong.of(firstTick);
+    }
+
+    @Override
+    public CompletableFuture<Void> close(long tick) {
+        return nameTick(tick).thenRun(() -> fix(tick));
+    }
+}

@@ -1,0 +1,266 @@
+package io.tailwatch.gateway.http;
+
+import io.tailwatch.log.PositionLog;
+import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Outcome;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.Result;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.model.StandingQuery;
+import io.tailwatch.model.Status;
+import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.model.wire.ResultCodec;
+import io.tailwatch.paths.RegionMap;
+import io.tailwatch.region.results.ResultSource;
+import io.tailwatch.region.results.TickResults;
+import io.tailwatch.roads.Point;
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Member;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.stream.LongStream;
+
+/** Everything behind a gateway, in memory, with a clock that only the test moves. */
+public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
+    record Collect(long tick, int queries, long cutoffMillis) {}
+
+    final Schedule schedule;
+    public final FakeBook book;
+    final List<Collect> collects = new CopyOnWriteArrayList<>();
+    final List<Member> members = new CopyOnWriteArrayList<>();
+    final Map<Long, NavigableMap<Long, Long>> saved = new HashMap<>();
+    Executor loop = Runnable::run;
+    volatile boolean majority = true;
+    volatile boolean ready = true;
+    volatile long now;
+
+    /** Saves wait for this. */
+    volatile CompletableFuture<Boolean> disk = CompletableFuture.completedFuture(true);
+
+    volatile Answers answers = FakeCluster::usualResult;
+
+    private final Map<String, byte[]> announced = new ConcurrentHashMap<>();
+    private final Map<Long, CompletableFuture<Boolean>> computed = new HashMap<>();
+    private long computedThrough = -1;
+
+    interface Answers {
+        Result answer(Query query, long tick);
+    }
+
+    public FakeCluster(Schedule schedule, Member... members) {
+        this.members.addAll(List.of(members));
+        this.schedule = schedule;
+        book = new FakeBook();
+    }
+
+    public static Result usualResult(Query query, long tick) {
+        long[] ranks = LongStream.rangeClosed(1, query.k()).toArray();
+        long[] scores =
+                LongStream.of(ranks).map(rank -> 1000 * rank + tick % 1000).toArray();
+        return new Result(query.id(), tick, Status.EXACT, 0, ranks, scores, new int[ranks.length]);
+    }
+
+    /** Moves the wall clock to just after this tick's close, with its results computed. */
+    void publish(long tick) {
+        now = schedule.closeMillis(tick) + 20;
+        book.fix(tick + 1);
+        compute(tick);
+    }
+
+    synchronized void pass(long millis) {
+        now += millis;
+    }
+
+    void compute(long throughTick) {
+        List<CompletableFuture<Boolean>> due = new ArrayList<>();
+        synchronized (this) {
+            computedThrough = throughTick;
+            computed.entrySet().removeIf(entry -> entry.getKey() <= throughTick && due.add(entry.getValue()));
+        }
+        due.forEach(future -> future.complete(true));
+    }
+
+    List<Collect> collectsOf(long tick) {
+        return collects.stream().filter(collect -> collect.tick() == tick).toList();
+    }
+
+    Object status() {
+        return Map.of(
+                "server",
+                0,
+                "servers",
+                List.of(
+                        Map.of("id", 0, "url", "http://a", "up", true),
+                        Map.of("id", 1, "url", "http://b", "up", false)),
+                "clock",
+                schedule.manual() ? "manual" : "wall",
+                "tick_ms",
+                schedule.tickMillis(),
+                "window",
+                60,
+                "fixed_through",
+                book.fixedThrough(),
+                "map",
+                RegionMap.even(1, new int[] {0, 1}),
+                "ticks",
+                List.of(Map.of("tick", 1, "match_cpu_ms", 12, "process_cpu_ms", 80)));
+    }
+
+    @Override
+    public synchronized void follow(TickResults gathering, long cutoffMillis, Runnable onNews) {
+        long tick = gathering.tick();
+        CompletableFuture<Boolean> done = tick <= computedThrough || schedule.manual()
+                ? CompletableFuture.completedFuture(true)
+                : computed.computeIfAbsent(tick, _ -> new CompletableFuture<>());
+        collects.add(new Collect(tick, gathering.queries().length, cutoffMillis));
+        var _ = done.thenRunAsync(
+                () -> {
+                    fill(gathering);
+                    onNews.run();
+                },
+                loop);
+    }
+
+    @Override
+    public void fetch(List<TickResults> gatherings, Runnable onEnd) {
+        for (TickResults gathering : gatherings) {
+            collects.add(new Collect(gathering.tick(), gathering.queries().length, NEVER));
+            fill(gathering);
+        }
+        onEnd.run();
+    }
+
+    @Override
+    public void recompute(long tick) {
+        throw new AssertionError("nothing is ever lost here");
+    }
+
+    private void fill(TickResults gathering) {
+        long tick = gathering.tick();
+        for (long id : gathering.queries()) {
+            for (StandingQuery life : book.lives(id)) {
+                if (life.covers(tick)) {
+                    ByteWriter record = new ByteWriter(0);
+                    ResultCodec.write(answers.answer(life.query(), tick), record);
+                    gathering.add(record.toArray());
+                }
+            }
+        }
+        gathering.end(TickResults.Prospect.NONE);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> save(long tick, long[] vehicles, long[] points) {
+        return disk.thenApply(_ -> store(tick, vehicles, points));
+    }
+
+    private synchronized byte[] store(long tick, long[] vehicles, long[] points) {
+        byte[] outcomes = new byte[points.length];
+        for (int i = 0; i < points.length; i++) {
+            if (points[i] == Point.NONE) {
+                outcomes[i] = Outcome.INVALID.code();
+            } else {
+                Long stored =
+                        saved.computeIfAbsent(vehicles[i], _ -> new TreeMap<>()).putIfAbsent(tick, points[i]);
+                outcomes[i] = (stored == null || stored == points[i] ? Outcome.ACCEPTED : Outcome.CONFLICT).code();
+            }
+        }
+        return outcomes;
+    }
+
+    @Override
+    public synchronized CompletableFuture<List<Saved>> recent(long vehicle) {
+        return CompletableFuture.completedFuture(saved.getOrDefault(vehicle, new TreeMap<>()).entrySet().stream()
+                .map(entry -> new Saved(entry.getKey(), entry.getValue()))
+                .toList());
+    }
+
+    @Override
+    public CompletableFuture<byte[]> readPaths(int shard, long tick, byte[] request) {
+        throw new AssertionError("a gateway reads no paths");
+    }
+
+    @Override
+    public CompletableFuture<Long> firstNotSilent(int shard, long from, long closed) {
+        throw new AssertionError("a gateway reads no paths");
+    }
+
+    @Override
+    public CompletableFuture<TickPositions> readTick(int shard, long tick) {
+        return tick < book.fixedThrough() - Schedule.KEPT_TICKS
+                ? CompletableFuture.failedFuture(new ExpiredException("tick " + tick + " has left the log"))
+                : book.whenFixed(tick).thenApplyAsync(_ -> savedAt(tick));
+    }
+
+    private synchronized TickPositions savedAt(long tick) {
+        long[] vehicles = saved.keySet().stream()
+                .filter(id -> saved.get(id).containsKey(tick))
+                .mapToLong(id -> id)
+                .toArray();
+        return new TickPositions(
+                vehicles,
+                LongStream.of(vehicles).map(id -> saved.get(id).get(tick)).toArray());
+    }
+
+    @Override
+    public long readCpuNanos() {
+        return 0;
+    }
+
+    @Override
+    public CompletableFuture<Void> addMember(Member member) {
+        members.add(member);
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public CompletableFuture<Void> retireMember(int id) {
+        return members.removeIf(member -> member.id() == id)
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.failedFuture(new BadInputException("there is no server " + id));
+    }
+
+    @Override
+    public List<Member> members() {
+        return members;
+    }
+
+    @Override
+    public void setMembers(long version, List<Member> newMembers) {
+        throw new AssertionError("a gateway sets no members");
+    }
+
+    @Override
+    public boolean hasMajority() {
+        return majority;
+    }
+
+    @Override
+    public boolean isUp(int server) {
+        return majority;
+    }
+
+    @Override
+    public long nowMillis() {
+        return now;
+    }
+
+    @Override
+    public void announce(String subject, byte[] value) {
+        announced.put(subject, value);
+    }
+
+    @Override
+    public Optional<byte[]> announced(int server, String subject) {
+        return Optional.ofNullable(announced.get(subject));
+    }
+}

@@ -1,0 +1,184 @@
+package io.tailwatch.gateway.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.model.FeedEvent;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.Result;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.model.wire.FeedCodec;
+import io.tailwatch.region.results.ResultSource;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class ManualStreamsTest {
+    @AutoClose
+    private final TestGateway api = new TestGateway(Schedule.MANUAL);
+
+    private void close(long tick) {
+        assertThat(api.send("POST", "/v1/ticks/" + tick + "/close", "").status())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void aStreamOpenedBeforeAnyTickGetsEveryTickOfOneBigClose() throws IOException {
+        api.send("PUT", "/v1/queries/7", "{'rider':5,'k':1}");
+        EventStream feed = api.stream("/v1/feeds/default/results");
+        api.send("POST", "/v1/positions", "{'tick':5,'positions':[{'vehicle':5,'edge':99,'offset_m':1}]}");
+        assertThat(api.cluster.book.currentTick())
+                .as("an invalid position names no tick")
+                .isEmpty();
+        api.send("POST", "/v1/positions", "{'tick':1000,'positions':[{'vehicle':5,'edge':17,'offset_m':1}]}");
+        close(1500);
+
+        for (long tick = 1000; tick <= 1500; tick++) {
+            Result result = FakeCluster.usualResult(Query.of(7, 5, 1), tick);
+            assertThat(feed.next()).hasToString(new FeedEvent(tick, FeedEvent.NO_DEADLINE, List.of(result)).toString());
+        }
+        assertThat(api.cluster.collects).hasSize(501).allMatch(collect -> collect.cutoffMillis() == ResultSource.NEVER);
+    }
+
+    @Test
+    void aQuerysStreamHasExactlyItsTicks() throws IOException {
+        api.send("PUT", "/v1/queries/7", "{'rider':5,'from_tick':3,'until_tick':4}");
+        EventStream stream = api.stream("/v1/queries/7/results?from=0");
+        close(9);
+        assertThat(stream.nextSummary()).isEqualTo("3 [EXACT]");
+        assertThat(stream.nextSummary()).isEqualTo("4 [EXACT]");
+        assertThat(stream.next()).isNull();
+        assertThat(api.get("/v1/queries/7/results", "Last-Event-ID", "4").status())
+                .isEqualTo(204);
+        assertThat(api.get("/v1/queries/7/results").status()).isEqualTo(204);
+    }
+
+    @Test
+    void deletingAQueryEndsItsStream() throws IOException {
+        close(1);
+        api.send("PUT", "/v1/queries/7", "{'rider':5}");
+        EventStream stream = api.stream("/v1/queries/7/results");
+        close(2);
+        assertThat(stream.nextSummary()).isEqualTo("2 [EXACT]");
+        api.send("DELETE", "/v1/queries/7", "");
+        assertThat(stream.next()).isNull();
+    }
+
+    /** Query 7 has ticks 0 to 4 and one match. Made again for another rider it has two, from tick 5 on. */
+    @Test
+    void aReusedIdNeverPassesOneRidersSubscriberToAnotherUntold() throws IOException {
+        api.send("PUT", "/v1/queries/7", "{'rider':5,'k':1,'from_tick':0}");
+        close(4);
+        api.send("DELETE", "/v1/queries/7", "");
+        api.send("PUT", "/v1/queries/7", "{'rider':6,'k':2}");
+        close(6);
+
+        String results = "/v1/queries/7/results";
+        for (EventStream resumed :
+                List.of(api.stream(results, "Last-Event-ID", "1"), api.stream(results + "?from=2"))) {
+            for (long tick = 2; tick <= 4; tick++) {
+                assertThat(resumed.next().results())
+                        .singleElement()
+                        .hasToString(
+                                FakeCluster.usualResult(Query.of(7, 5, 1), tick).toString());
+            }
+            assertThat(resumed.next()).isNull();
+        }
+        assertThat(api.get(results + "?from=0", "Last-Event-ID", "4").status()).isEqualTo(204);
+        for (String target : List.of(results + "?from=5", "/v1/feeds/default/results?from=5")) {
+            EventStream stream = api.stream(target);
+            FeedEvent first = stream.next();
+            assertThat(first.results().getFirst().vehicles()).hasSize(2);
+            assertThat(first.started()).containsExactly(7L);
+            assertThat(stream.next().started()).isEmpty();
+        }
+    }
+
+    @Test
+    void aResumeFromATickThatAForgottenQueryMayHaveHadIsRefused() {
+        close(500);
+        api.send("PUT", "/v1/queries/7", "{'rider':6}");
+        api.get("/v1/queries/7/results", "Last-Event-ID", "3").assertRefused(404, "began at tick 501");
+    }
+
+    @Test
+    void syncsBeforeSayingThatAQueryIsUnknown() throws IOException {
+        api.get("/v1/queries/7/results").assertRefused(404, "no query 7");
+        api.cluster.book.unsynced.add(Query.of(7, 5, 1));
+        EventStream stream = api.stream("/v1/queries/7/results?from=0");
+        close(0);
+        assertThat(stream.nextSummary()).isEqualTo("0 [EXACT]");
+    }
+
+    @Test
+    void tooManyStreamsAreRefusedAndTooManyConnectionsClosed() throws IOException {
+        int maxStreams = TestGateway.MAX_CONNECTIONS * 4 / 5;
+        List<EventStream> streams = IntStream.range(0, maxStreams)
+                .mapToObj(_ -> api.stream("/v1/feeds/a/results"))
+                .toList();
+        api.get("/v1/feeds/a/results").assertRefused(429, "too many open streams");
+
+        List<java.net.Socket> idle = new ArrayList<>();
+        while (idle.size() < TestGateway.MAX_CONNECTIONS) {
+            idle.add(new java.net.Socket(
+                    java.net.InetAddress.getLoopbackAddress(), api.parts.self().httpPort()));
+        }
+        idle.getLast().setSoTimeout(30_000);
+        idle.getLast()
+                .getOutputStream()
+                .write("GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n"
+                        .getBytes(java.nio.charset.StandardCharsets.UTF_8));
+        assertThat(org.assertj.core.api.Assertions.catchThrowable(idle.getLast().getInputStream()::readAllBytes))
+                .as("closed or reset, not left open")
+                .matches(failure -> failure == null || failure instanceof java.net.SocketException);
+
+        close(0);
+        assertThat(streams.getFirst().nextSummary()).isEqualTo("0 []");
+        for (java.net.Socket socket : idle) {
+            socket.close();
+        }
+    }
+
+    @Test
+    void subscribersThatReconnectAtRandomSeeEachTickOnce() throws Exception {
+        int lastTick = 300;
+        api.cluster.book.addNow(
+                LongStream.range(0, 8).mapToObj(id -> Query.of(id, id, 1)).toList());
+        try (ExecutorService subscribers = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<Future<List<Long>>> seen = IntStream.range(0, 24)
+                    .mapToObj(seed -> subscribers.submit(() -> readWithReconnects(seed, lastTick)))
+                    .toList();
+            SplittableRandom random = new SplittableRandom(1);
+            for (long tick = 0; tick < lastTick + 10; tick += random.nextInt(1, 10)) {
+                close(tick);
+            }
+            for (Future<List<Long>> ticks : seen) {
+                assertThat(ticks.get())
+                        .isEqualTo(LongStream.rangeClosed(0, lastTick).boxed().toList());
+            }
+        }
+        TestGateway.await("every stream is gone", () -> api.gauge("tailwatch.streams") == 0);
+    }
+
+    private List<Long> readWithReconnects(int seed, int lastTick) throws IOException {
+        SplittableRandom random = new SplittableRandom(seed);
+        String target = seed % 3 == 0 ? "/v1/feeds/default/results" : "/v1/queries/" + seed % 8 + "/results";
+        List<Long> ticks = new ArrayList<>();
+        while (ticks.size() <= lastTick) {
+            String last = Long.toString(ticks.isEmpty() ? -1 : ticks.getLast());
+            try (EventStream stream = api.stream(target, "Last-Event-ID", last, "Accept", FeedCodec.MEDIA_TYPE)) {
+                for (int left = random.nextInt(40); left > 0 && ticks.size() <= lastTick; left--) {
+                    ticks.add(stream.next().tick());
+                }
+            }
+        }
+        return ticks;
+    }
+}

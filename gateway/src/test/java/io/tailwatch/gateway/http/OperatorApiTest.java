@@ -1,0 +1,89 @@
+package io.tailwatch.gateway.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.transport.Member;
+import io.vertx.ext.web.Route;
+import java.util.HashSet;
+import java.util.Locale;
+import java.util.Set;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class OperatorApiTest {
+    @AutoClose
+    private final TestGateway api = new TestGateway(Schedule.WALL);
+
+    @Test
+    void isAliveBeforeItIsReady() {
+        api.get("/readyz").assertJson("{'ready':true}");
+        api.cluster.ready = false;
+        api.get("/readyz").assertRefused(503, "not ready");
+        api.cluster.majority = false;
+        api.get("/readyz").assertRefused(503, "majority");
+        api.get("/healthz").assertJson("{'alive':true}");
+        assertThat(api.get("/v1/status").json().get("clock").asText()).isEqualTo("wall");
+    }
+
+    @Test
+    void everyErrorIsJson() {
+        api.get("/v2/nothing").assertRefused(404, "/v2/nothing");
+        api.send("DELETE", "/v1/positions", "").assertRefused(405, "DELETE /v1/positions");
+        api.get("/" + "x".repeat(5000)).assertRefused(400, "malformed");
+        api.send("POST", "/v1/ticks/3/close", "").assertRefused(400, "manual");
+    }
+
+    @Test
+    void addsAndRetiresMembers() {
+        String member = "{'id':5,'host':'five','http_port':1,'peer_port':2}";
+        api.send("POST", "/v1/members", member).assertJson(member);
+        assertThat(api.cluster.members).contains(new Member(5, "five", 1, 2));
+        api.send("POST", "/v1/members", "{'id':6,'host':'six'}").assertRefused(400, "http_port is missing");
+        api.send("DELETE", "/v1/members/5", "").assertJson("{'id':5}");
+        api.send("DELETE", "/v1/members/5", "").assertRefused(400, "no server 5");
+    }
+
+    @Test
+    void drawsTheGraphAndItsRegions() {
+        api.get("/v1/map/bounds").assertJson("{'south':10.0,'west':20.0,'north':10.001,'east':20.002}");
+        assertThat(api.get("/v1/map/roads/10/568/483").json().get("lines")).hasSize(8);
+        assertThat(api.get("/v1/map/roads/10/568/400").json().get("lines")).isEmpty();
+        api.get("/v1/map/roads/10/1024/0").assertRefused(400, "x must be");
+        JsonNode owners = api.get("/v1/map/regions").json().get("owners");
+        assertThat(owners.get(0).get(0).asInt()).isIn(0, 1);
+    }
+
+    @Test
+    void namesAPortThatIsInUse() {
+        Gateway.Parts samePort = api.parts(api.parts.self(), api.cluster, TestGateway.TWO_ROADS, null, null);
+        assertThatThrownBy(() -> Gateway.start(samePort))
+                .isInstanceOf(BadInputException.class)
+                .hasMessageContainingAll(":" + api.parts.self().httpPort(), "Address already in use");
+    }
+
+    @Test
+    void theOpenApiDocumentListsExactlyTheRoutes() {
+        Gateway.Parts parts = api.parts(api.parts.self(), api.cluster, TestGateway.TWO_ROADS, null, null);
+        Set<String> served = new HashSet<>();
+        for (Route route : new Routes(parts, new Bodies(parts.platform()), new LoadBoard(parts), new AuditLog(parts))
+                .router(api.vertx.getOrCreateContext(), 1)
+                .getRoutes()) {
+            if (route.getPath() == null) {
+                continue;
+            }
+            String path = route.getPath().replaceAll(":(\\w+)", "{$1}");
+            route.methods().forEach(method -> served.add(method.name().toLowerCase(Locale.ROOT) + " " + path));
+        }
+        served.removeIf(route -> route.startsWith("head ") || route.equals("get /") || route.contains("."));
+        Set<String> documented = new HashSet<>();
+        OpenApi.DOCUMENT
+                .get("paths")
+                .forEachEntry((path, item) -> item.forEachEntry((key, _) -> documented.add(key + " " + path)));
+        documented.removeIf(route -> route.startsWith("parameters "));
+        assertThat(served).containsExactlyInAnyOrderElementsOf(documented);
+    }
+}

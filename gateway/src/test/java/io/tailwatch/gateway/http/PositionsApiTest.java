@@ -1,0 +1,263 @@
+package io.tailwatch.gateway.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.gateway.http.TestGateway.Reply;
+import io.tailwatch.log.PositionLog;
+import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.model.wire.PositionBatchCodec;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PositionsApiTest {
+    private static final String GOOD = "{'vehicle':5,'edge':17,'offset_m':12.3}";
+
+    @AutoClose
+    private final TestGateway api = new TestGateway(Schedule.WALL);
+
+    private Reply post(String json) {
+        return api.send("POST", "/v1/positions", json, "Content-Type", "application/x-www-form-urlencoded");
+    }
+
+    private CompletableFuture<Reply> post(byte[] batch) {
+        return api.sendAsync("POST", "/v1/positions", batch, "Content-Type", "application/octet-stream");
+    }
+
+    private static byte[] batchOf(int size) {
+        int[] edges = IntStream.range(0, size).map(_ -> 17).toArray();
+        return PositionBatchCodec.encode(
+                new PositionBatch(1, LongStream.range(0, size).toArray(), edges, new int[size]));
+    }
+
+    @Test
+    void savesPositionsAndShowsThem() {
+        post("{'positions':[" + GOOD + "],'note':{'a':[1]},'tick':1}")
+                .assertJson("{'tick':1,'accepted':1,'rejected':[]}");
+        post("{'tick':'2','positions':[{'vehicle':'5','edge':'3','offset_m':0.15,'speed':[3]},{'vehicle':5,'edge':3,'offset_m':1e2}]}")
+                .assertJson("{'tick':2,'accepted':1,'rejected':[{'index':1,'reason':'conflict'}]}");
+        api.get("/v1/vehicles/5/path")
+                .assertJson("{'positions':[{'tick':1,'edge':17,'offset_m':12.3},{'tick':2,'edge':3,'offset_m':0.2}]}");
+        api.get("/v1/vehicles/9223372036854775807/path").assertJson("{'positions':[]}");
+        assertThat(api.get("/metrics").body())
+                .contains("tailwatch_positions_total{outcome=\"accepted\"} 2.0", "tailwatch_ack_seconds_count 2");
+    }
+
+    @Test
+    void snapsCoordinatesToTheSameShareOfTheEdge() {
+        post("{'tick':1,'positions':[{'vehicle':5,'lat':10.00025,'lon':19.9998}]}")
+                .assertJson("{'tick':1,'accepted':1,'rejected':[]}");
+        api.get("/v1/vehicles/5/path?coordinates=true")
+                .assertJson("{'positions':[{'tick':1,'edge':17,'offset_m':25.0,'lat':10.00025,'lon':20.0}]}");
+    }
+
+    @Test
+    void aLongMixedBatchKeepsItsOrder() {
+        List<String> positions = IntStream.range(0, 300)
+                .mapToObj(i -> switch (i) {
+                    case 70 -> "{'vehicle':69,'lat':10.00025,'lon':19.9998}";
+                    case 71 -> "{'vehicle':71,'edge':4,'offset_m':1}";
+                    case 200 -> "7";
+                    case 299 -> "{'vehicle':250,'edge':3,'offset_m':1}";
+                    default -> "{'vehicle':" + i + ",'edge':17,'offset_m':1}";
+                })
+                .toList();
+        post("{'tick':1,'positions':" + positions + "}").assertJson("""
+                {'tick':1,'accepted':296,'rejected':[\
+                {'index':70,'reason':'conflict'},\
+                {'index':71,'reason':'invalid','detail':'unknown edge 4'},\
+                {'index':200,'reason':'invalid','detail':'a position must be a JSON object'},\
+                {'index':299,'reason':'conflict'}]}""");
+    }
+
+    @Test
+    void aBadPositionHarmsNoOther() {
+        Map<String, String> details = new LinkedHashMap<>();
+        details.put("{'vehicle':5,'edge':4,'offset_m':1}", "unknown edge 4");
+        details.put("{'vehicle':5,'edge':4294967313,'offset_m':1}", "unknown edge");
+        details.put("{'vehicle':5,'edge':17,'offset_m':100.05}", "100.1 m is off edge 17");
+        details.put("{'vehicle':5,'edge':17,'offset_m':-0.1}", "off edge");
+        details.put("{'vehicle':5,'edge':17,'offset_m':429496729.7}", "off edge");
+        details.put("{'vehicle':5,'edge':17,'offset_m':1e999999999}", "out of range");
+        details.put("{'vehicle':5,'edge':17,'offset_m':{'a':[]}}", "must be a number");
+        details.put("{'vehicle':5,'lat':NaN,'lon':'7.5'}", "lat must be a number");
+        details.put("{'vehicle':'5.0','lat':'-80.25','lon':'7.5','speed':NaN}", "no road within 50 m of lat -80.25");
+        details.put("{'vehicle':-5,'edge':17,'offset_m':1}", "vehicle must be");
+        details.put("{'vehicle':9223372036854775808,'edge':17,'offset_m':1}", "vehicle must be");
+        details.put("{'vehicle':5.5,'edge':17,'offset_m':1}", "vehicle must be");
+        details.put("{'vehicle':null,'edge':17,'offset_m':1}", "vehicle is missing");
+        details.put("{'vehicle':5,'edge':17}", "needs edge and offset_m");
+        details.put("{'vehicle':5,'lat':91,'lon':0}", "lat must be");
+        details.put("{'vehicle':5,'lat':11,'lon':20}", "no road within 50 m");
+        details.put("{'vehicle':5,'edge':17,'offset_m':1,'tick':0}", "its own tick, 0, differs");
+        details.put("{'vehicle':5,'edge':17,'offset_m':1,'tick':'now'}", "tick must be");
+        details.put("{'vehicle':5,'edge':17,'offset_m':1,'vehicle':6}", "vehicle is given twice");
+        details.put("{'vehicle':5,'edge':17,'offset_m':1,'offset_m':null}", "offset_m is given twice");
+        details.put("[5,17,1]", "must be a JSON object");
+
+        JsonNode reply = post("{'tick':1,'positions':[" + String.join(",", details.keySet()) + "," + GOOD + "]}")
+                .json();
+
+        assertThat(reply.get("accepted").asInt()).isEqualTo(1);
+        assertThat(reply.get("rejected")).hasSize(details.size());
+        int index = 0;
+        for (String detail : details.values()) {
+            JsonNode rejection = reply.get("rejected").get(index);
+            assertThat(rejection.get("index").asInt()).isEqualTo(index++);
+            assertThat(rejection.get("reason").asText()).isEqualTo("invalid");
+            assertThat(rejection.get("detail").asText()).contains(detail);
+        }
+    }
+
+    @Test
+    void aPositionsOwnTickIsHeldToABatchsThatComesAfterIt() {
+        String at = "{'vehicle':%d,'edge':17,'offset_m':1,'tick':%d}";
+        post("{'positions':[" + at.formatted(5, 1) + "," + at.formatted(6, 2) + "],'tick':2}")
+                .assertJson("{'tick':2,'accepted':1,'rejected':[{'index':0,'reason':'invalid',"
+                        + "'detail':'its own tick, 1, differs from that of its batch, 2'}]}");
+        assertThat(api.cluster.saved).containsOnlyKeys(6L);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            ``                                  | must be a JSON object
+            {'tick':1,'positions':[GOOD         | not valid JSON at line 1
+            {'positions':[GOOD]}                | tick is missing
+            {'tick':-1,'positions':[GOOD]}      | tick must be
+            {'tick':1.5,'positions':[GOOD]}     | tick must be
+            {'tick':1}                          | positions is missing
+            {'tick':1,'positions':GOOD}         | must be an array
+            {'tick':1,'positions':[GOOD]}{}     | goes on after
+            {'tick':1,'positions':[GOOD],'tick':2} | given twice
+            """)
+    void aBadEnvelopeSavesNothing(String body, String cause) {
+        post(body.replace("GOOD", GOOD)).assertRefused(400, cause);
+        assertThat(api.cluster.saved).isEmpty();
+    }
+
+    @Test
+    void moreThanTwoTicksAheadIsEarlyUnlessInvalid() {
+        api.cluster.now = 10_999;
+        post("{'tick':12,'positions':[" + GOOD + "]}").assertJson("{'tick':12,'accepted':1,'rejected':[]}");
+        post("{'tick':13,'positions':[" + GOOD + ",{}]}")
+                .assertJson("{'tick':13,'accepted':0,'rejected':[{'index':0,'reason':'early'},"
+                        + "{'index':1,'reason':'invalid','detail':'vehicle is missing'}]}");
+        assertThat(api.cluster.saved.get(5L)).containsOnlyKeys(12L);
+    }
+
+    @Test
+    void countsHowLongAfterItsTickEachPositionArrives() {
+        api.cluster.now = 1900;
+        post(batchOf(3)).join();
+        api.cluster.now = 2700;
+        post(batchOf(10)).join();
+        assertThat(api.get("/metrics").body())
+                .contains(
+                        "tailwatch_position_delay_seconds_bucket{le=\"0.5\"} 3",
+                        "tailwatch_position_delay_seconds_bucket{le=\"0.75\"} 13",
+                        "tailwatch_position_delay_seconds_sum 7.0");
+    }
+
+    @Test
+    void takesBinaryBatchesUpToTheLimit() {
+        post(batchOf(65_536)).join().assertJson("{'tick':1,'accepted':65536,'rejected':[]}");
+        post(batchOf(65_537)).join().assertRefused(413, "65536 positions");
+        post(Arrays.copyOf(batchOf(2), 40)).join().assertRefused(400, "cut off");
+        PositionBatch odd = new PositionBatch(1, new long[] {-1, 7, 7}, new int[] {17, -1, 17}, new int[] {0, 0, -1});
+        assertThat(post(PositionBatchCodec.encode(odd)).join().json().findValuesAsText("detail"))
+                .containsExactly(
+                        "vehicle 18446744073709551615 is above 2^63-1",
+                        "unknown edge 4294967295",
+                        "offset 429496729.5 m is off edge 17, which is 100.0 m long");
+    }
+
+    @Test
+    void takesJsonBatchesUpToTheLimit() {
+        String most = String.join(",", Collections.nCopies(65_536, GOOD));
+        post("{'tick':1,'positions':[" + most + "," + GOOD + "]}").assertRefused(413, "65536 positions");
+        assertThat(api.cluster.saved).isEmpty();
+        post("{'tick':1,'positions':[" + most + "]}").assertJson("{'tick':1,'accepted':65536,'rejected':[]}");
+    }
+
+    @Test
+    void refusesWithoutAMajorityOrWhenTheLogIsFull() {
+        api.cluster.disk = CompletableFuture.failedFuture(new PositionLog.OverloadedException("the disk is full"));
+        post(batchOf(1)).join().assertRefused(429, "the disk is full");
+        api.cluster.majority = false;
+        post(batchOf(1)).join().assertRefused(503, "majority");
+        api.get("/v1/vehicles/1/path").assertRefused(503, "majority");
+    }
+
+    @Test
+    void boundsTheBytesInFlightAndRecovers() {
+        api.cluster.disk = new CompletableFuture<>();
+        byte[] padded = ("{\"tick\":1,\"positions\":[" + GOOD.replace('\'', '"') + "]}" + " ".repeat(30 << 20))
+                .getBytes(StandardCharsets.UTF_8);
+        List<CompletableFuture<Reply>> held = IntStream.range(0, 4)
+                .mapToObj(_ -> api.sendAsync("POST", "/v1/positions", padded))
+                .toList();
+        TestGateway.await("the bodies are in", () -> api.gauge("tailwatch.request.bytes") >= 4.0 * padded.length);
+
+        api.sendAsync("POST", "/v1/positions", padded).join().assertRefused(429, "overloaded");
+        api.get("/healthz").assertJson("{'alive':true}");
+
+        api.cluster.disk.complete(true);
+        held.forEach(reply -> assertThat(reply.join().status()).isEqualTo(200));
+        assertThat(api.gauge("tailwatch.request.bytes")).isZero();
+    }
+
+    @Test
+    void stalledUploadsGiveWayToOnesThatArrive() throws IOException {
+        List<java.net.Socket> stalled = new java.util.ArrayList<>();
+        // Ever smaller ones, which fill the budget to its last few kilobytes.
+        for (int size = 16 << 20; size >= 1 << 10; size /= 2) {
+            for (int i = 0; i < 10; i++) {
+                stalled.add(new java.net.Socket(
+                        java.net.InetAddress.getLoopbackAddress(),
+                        api.parts.self().httpPort()));
+                String head = "POST /v1/positions HTTP/1.1\r\nHost: localhost\r\nContent-Length: 30000000\r\n\r\n";
+                stalled.getLast().getOutputStream().write((head + " ".repeat(size)).getBytes(StandardCharsets.UTF_8));
+            }
+        }
+        for (int i = 0; i < 20; i++) {
+            post(batchOf(65_536)).join().assertJson("{'tick':1,'accepted':65536,'rejected':[]}");
+        }
+        assertThat(api.gauge("tailwatch.request.bytes")).isBetween(64e6, (double) Bodies.MAX_BYTES_IN_FLIGHT);
+        for (java.net.Socket socket : stalled) {
+            socket.close();
+        }
+        TestGateway.await("their bytes are refunded", () -> api.gauge("tailwatch.request.bytes") == 0);
+    }
+
+    @Test
+    void aLargeRefusalKeepsItsCauseAndGivesBackItsBytes() {
+        api.cluster.disk = CompletableFuture.failedFuture(new PositionLog.OverloadedException("too many"));
+        post(batchOf(65_536)).join().assertRefused(429, "too many");
+        assertThat(api.gauge("tailwatch.request.bytes")).isZero();
+    }
+
+    @Test
+    void aClientThatLeavesInMidBodyHoldsNothing() throws IOException {
+        try (var socket = new java.net.Socket(
+                java.net.InetAddress.getLoopbackAddress(), api.parts.self().httpPort())) {
+            socket.getOutputStream()
+                    .write("POST /v1/positions HTTP/1.1\r\nHost: localhost\r\nContent-Length: 99\r\n\r\n{"
+                            .getBytes(StandardCharsets.UTF_8));
+            TestGateway.await("the body has begun", () -> api.gauge("tailwatch.request.bytes") > 0);
+        }
+        TestGateway.await("its bytes are refunded", () -> api.gauge("tailwatch.request.bytes") == 0);
+    }
+}

@@ -1,0 +1,140 @@
+package io.tailwatch.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tailwatch.gateway.http.Tokens.Right;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.Schedule;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Query 7 lists vehicles 1 and 2, and its rider is 5. */
+class QueryTokenTest {
+    private Tokens tokens;
+
+    @AutoClose
+    private TestGateway api;
+
+    @BeforeEach
+    void start(@TempDir Path folder) {
+        tokens = Tokens.create(folder.resolve("tokens.json"));
+        api = new TestGateway(Schedule.MANUAL, TestGateway.TWO_ROADS, null, tokens, HttpClient.newBuilder());
+        api.cluster.book.addNow(List.of(Query.of(7, 5, 2), Query.of(8, 6, 9)));
+        api.cluster.book.close(4).join();
+    }
+
+    private TestGateway.Reply ask(String parameters) {
+        return api.send(
+                "POST",
+                "/v1/queries/7/token" + parameters,
+                "",
+                "Authorization",
+                "Bearer " + tokens.secretFor(Right.QUERY));
+    }
+
+    private String token(String parameters) {
+        return ask(parameters).json().required("token").asText();
+    }
+
+    @Test
+    void readsItsOwnStreamAndNoOther() throws IOException {
+        String token = token("");
+        try (EventStream inUrl = api.stream("/v1/queries/7/results?from=3&access_token=" + token);
+                EventStream inHeader = api.stream("/v1/queries/7/results?from=4", "Authorization", "Bearer " + token)) {
+            assertThat(inUrl.nextSummary()).isEqualTo("3 [EXACT]");
+            assertThat(inHeader.nextSummary()).isEqualTo("4 [EXACT]");
+        }
+        api.get("/v1/queries/8/results?access_token=" + token).assertRefused(403, "is for query 7");
+    }
+
+    @Test
+    void readsThePathsOfItsLatestMatchesOnly() {
+        String token = "?access_token=" + token("");
+        api.get("/v1/vehicles/2/path" + token).assertJson("{'positions':[]}");
+        api.get("/v1/vehicles/3/path" + token).assertRefused(403, "latest matches");
+        api.get("/v1/vehicles/5/path" + token).assertRefused(403, "latest matches");
+
+        api.cluster.book.endNow(7);
+        api.cluster.book.close(6).join();
+        api.get("/v1/vehicles/2/path" + token).assertJson("{'positions':[]}");
+        api.cluster.book.close(7).join();
+        api.get("/v1/vehicles/2/path" + token).assertRefused(403, "latest matches");
+        TestGateway.await("no stream is left", () -> api.parts.streams().openCount() == 0);
+    }
+
+    @Test
+    void neverReachesAnotherQueryWithItsId() throws IOException {
+        String earlier = "access_token=" + token("");
+        api.cluster.book.endNow(7);
+        api.cluster.book.addNow(List.of(Query.of(7, 6, 4)));
+        api.cluster.book.close(5).join();
+        String later = "access_token=" + token("");
+
+        assertThat(api.get("/v1/queries/7/results?from=5&" + earlier).status()).isEqualTo(204);
+        api.get("/v1/vehicles/4/path?" + earlier).assertRefused(403, "latest matches");
+        try (EventStream stream = api.stream("/v1/queries/7/results?" + later, "Last-Event-ID", "1")) {
+            assertThat(stream.nextSummary()).isEqualTo("5 [EXACT]");
+        }
+    }
+
+    @Test
+    void expiresAndTakesItsStreamWithIt() throws IOException {
+        String token = token("?seconds=60");
+        api.cluster.pass(59_700);
+        try (EventStream stream = api.stream("/v1/queries/7/results?access_token=" + token)) {
+            TestGateway.await("it is closed", () -> api.parts.streams().openCount() == 0);
+            assertThatThrownBy(stream::next).isInstanceOf(IOException.class);
+        }
+        api.cluster.pass(300);
+        api.get("/v1/queries/7/results?access_token=" + token).assertRefused(401, "expired");
+        ask("?seconds=14401").assertRefused(400, "seconds");
+    }
+
+    @Test
+    void isGoodOnlyAsItWasSignedByATokenThatStillStands(@TempDir Path elsewhere) {
+        String[] parts = token("").split("\\.", -1);
+        Base64.Encoder base64 = Base64.getUrlEncoder().withoutPadding();
+        String claims = new String(Base64.getUrlDecoder().decode(parts[1]), UTF_8);
+        String edited = base64.encodeToString(claims.replace("\"7\"", "\"8\"").getBytes(UTF_8));
+        String unsigned = base64.encodeToString("{\"alg\":\"none\"}".getBytes(UTF_8));
+        QueryTokens.Grant grant = QueryTokens.Grant.of(api.cluster.book.find(7).orElseThrow(), 1000, null);
+        Tokens revoked = Tokens.create(elsewhere.resolve("tokens.json"));
+        for (String bad : List.of(
+                parts[0] + "." + edited + "." + parts[2],
+                unsigned + "." + parts[1] + ".",
+                "..",
+                new QueryTokens(revoked, "test").issue(revoked.tokens().getLast(), grant),
+                new QueryTokens(tokens, "another cluster").issue(tokens.tokens().getLast(), grant),
+                new QueryTokens(tokens, "test").issue(tokens.tokens().getFirst(), grant),
+                tokens.secretFor(Right.QUERY))) {
+            api.get("/v1/queries/7/results?access_token=" + bad).assertRefused(401, "only a token for one query");
+        }
+    }
+
+    @Test
+    void worksOnlyFromThePagesOfItsOrigin() throws IOException, InterruptedException {
+        String app = "https://app.example";
+        String target = "/v1/vehicles/1/path?access_token=" + token("?origin=" + app);
+        HttpResponse<String> reply = api.client.send(
+                HttpRequest.newBuilder(api.uri(target)).header("Origin", app).build(),
+                HttpResponse.BodyHandlers.ofString());
+
+        assertThat(reply.statusCode()).isEqualTo(200);
+        assertThat(reply.headers().firstValue("Access-Control-Allow-Origin")).isEqualTo(Optional.of(app));
+        api.get(target, "Origin", "https://other.example").assertRefused(403, "not made for");
+        api.get("/v1/vehicles/1/path?access_token=" + token(""), "Origin", app).assertRefused(403, "not made for");
+        ask("?origin=" + app + "/").assertRefused(400, "no path");
+    }
+}

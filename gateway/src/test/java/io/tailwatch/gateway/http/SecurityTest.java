@@ -1,0 +1,222 @@
+package io.tailwatch.gateway.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.client.ClientOptions;
+import io.tailwatch.client.TailwatchClient;
+import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.testkit.SimulatedTime;
+import io.tailwatch.transport.CertificateAuthority;
+import io.tailwatch.transport.Keys;
+import io.tailwatch.transport.Member;
+import io.vertx.core.net.PemTrustOptions;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.http.HttpClient;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SecurityTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void overTlsEveryOperationNeedsTheRightThatTheOpenApiDocumentNames() throws Exception {
+        Keys keys = CertificateAuthority.create(folder, "test")
+                .issue(new Member(0, "127.0.0.1", 0, 0), folder.resolve("0.pem"), folder.resolve("0.key"));
+        Tokens tokens = Tokens.create(folder.resolve("tokens.json"));
+        try (TestGateway api = new TestGateway(Schedule.MANUAL, TestGateway.TWO_ROADS, keys, tokens, trusting(keys))) {
+            OpenApi.DOCUMENT
+                    .get("paths")
+                    .forEachEntry((path, item) -> item.forEachEntry((method, operation) -> {
+                        if (operation.has("responses")) {
+                            // With nonsense for parameters and body, a request that is let in changes nothing.
+                            String target = path.replaceAll("\\{\\w+}", "x") + "?from=x";
+                            checkRights(
+                                    api, tokens, method.toUpperCase(Locale.ROOT), target, operation.path("security"));
+                        }
+                    }));
+        }
+    }
+
+    @Test
+    void theClientTrustsEveryCertificateInItsFile() throws Exception {
+        Path other = Files.createDirectory(folder.resolve("other"));
+        Member member = new Member(0, "127.0.0.1", 0, 0);
+        Keys retired =
+                CertificateAuthority.create(other, "old").issue(member, other.resolve("0.pem"), other.resolve("0.key"));
+        Keys keys = CertificateAuthority.create(folder, "test")
+                .issue(member, folder.resolve("0.pem"), folder.resolve("0.key"));
+        Path both = Files.writeString(
+                folder.resolve("both.pem"), Files.readString(retired.caCert()) + Files.readString(keys.caCert()));
+        try (TestGateway api = new TestGateway(Schedule.MANUAL, TestGateway.TWO_ROADS, keys, null, trusting(keys))) {
+            ClientOptions options = ClientOptions.of(List.of(api.uri("")));
+            try (TailwatchClient right = new TailwatchClient(options.withCredentials(both, null));
+                    TailwatchClient wrong = new TailwatchClient(options.withCredentials(retired.caCert(), null))) {
+                assertThat(right.isReady(api.uri(""))).isTrue();
+                assertThatThrownBy(wrong::status).hasMessageContaining("not trusted");
+            }
+        }
+    }
+
+    private static void checkRights(TestGateway api, Tokens tokens, String method, String target, JsonNode security) {
+        if (security.isArray() && security.isEmpty()) {
+            assertThat(api.send(method, target, "").status()).isEqualTo(200);
+            return;
+        }
+        String secret = tokens.secretFor(Tokens.Right.values());
+        api.send(method, target, "").assertRefused(401, "needs a token");
+        api.send(method, target, "", "Authorization", "Bearer " + secret + "x").assertRefused(401, "not one of");
+        api.send(method, target, "", "Authorization", "Bearer " + secret.substring(0, 20))
+                .assertRefused(401, "not one of");
+        String needed = security.at("/1/token/0").asText();
+        for (Tokens.Right right : Tokens.Right.values()) {
+            TestGateway.Reply reply =
+                    api.send(method, target, "", "Authorization", "bearer " + tokens.secretFor(right));
+            if (needed.isEmpty() || needed.equals(right.label())) {
+                assertThat(reply.status()).as(target).isIn(200, 204, 400);
+            } else {
+                reply.assertRefused(403, needed);
+            }
+        }
+        String forOneQuery = new QueryTokens(tokens, "test")
+                .issue(tokens.tokens().getLast(), new QueryTokens.Grant("7", "5", 0, 1000, null));
+        TestGateway.Reply reply = api.send(method, target, "", "Authorization", "Bearer " + forOneQuery);
+        if (security.at("/2").has("queryToken")) {
+            assertThat(reply.status()).as(target).isIn(204, 400);
+        } else {
+            reply.assertRefused(403, "a token for one query");
+        }
+    }
+
+    @Test
+    void refusesToListenBeyondLoopbackWithoutKeysAndTokens() {
+        try (TestGateway api = new TestGateway(Schedule.MANUAL)) {
+            // The check comes before any socket is opened, and this port cannot be bound in any case.
+            Member exposed = new Member(0, "0.0.0.0", 70_000, 1);
+            Tokens tokens = Tokens.create(folder.resolve("tokens.json"));
+            Keys keys = new Keys(folder, folder, folder);
+            for (Gateway.Parts parts : List.of(
+                    api.parts(exposed, api.cluster, TestGateway.TWO_ROADS, null, tokens),
+                    api.parts(exposed, api.cluster, TestGateway.TWO_ROADS, keys, null))) {
+                assertThatThrownBy(() -> Gateway.start(parts)).hasMessageContaining("needs keys and tokens");
+            }
+        }
+    }
+
+    @Test
+    void withoutTokensNoOtherSitesPageIsServed() {
+        try (TestGateway api = new TestGateway(Schedule.MANUAL)) {
+            String batch = "{'tick':1,'positions':[{'vehicle':5,'edge':17,'offset_m':1}]}";
+            for (String origin : List.of("https://elsewhere.example", "null", "http://127.0.0.1:1")) {
+                api.send("POST", "/v1/positions", batch, "Origin", origin).assertRefused(403, "another site");
+                api.send("POST", "/v1/queries", "[{'query':1,'rider':5}]", "Origin", origin)
+                        .assertRefused(403, "another site");
+            }
+            api.get("/v1/feeds/a/results", "Sec-Fetch-Site", "cross-site").assertRefused(403, "another site");
+            assertThat(api.cluster.saved).isEmpty();
+            assertThat(api.cluster.book.find(1)).isEmpty();
+
+            assertThat(api.send(
+                                    "POST",
+                                    "/v1/positions",
+                                    batch,
+                                    "Origin",
+                                    api.uri("").toString())
+                            .status())
+                    .isEqualTo(200);
+            assertThat(api.get("/healthz", "Sec-Fetch-Site", "cross-site", "Sec-Fetch-Mode", "navigate")
+                            .status())
+                    .as("a link")
+                    .isEqualTo(200);
+        }
+    }
+
+    @Test
+    void withoutTokensOnlyThisMachinesNamesAreServed() throws IOException {
+        try (TestGateway api = new TestGateway(Schedule.MANUAL)) {
+            for (String host : List.of("elsewhere.example", "127.0.0.1.example:80", "localhost.example")) {
+                assertThat(pathAskedOf(api, host)).startsWith("HTTP/1.1 403").contains("Host");
+            }
+            for (String host : List.of("localhost:9000", "LOCALHOST", "127.0.0.1:1", "[::1]:8080")) {
+                assertThat(pathAskedOf(api, host)).startsWith("HTTP/1.1 200");
+            }
+        }
+    }
+
+    private static String pathAskedOf(TestGateway api, String host) throws IOException {
+        try (Socket socket =
+                new Socket(InetAddress.getLoopbackAddress(), api.parts.self().httpPort())) {
+            String request = "GET /v1/vehicles/5/path HTTP/1.1\r\nConnection: close\r\nHost: " + host + "\r\n\r\n";
+            socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+            return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        }
+    }
+
+    @Test
+    void theTokensFileIsPrivateAndChecked() throws IOException {
+        Path file = folder.resolve("tokens.json");
+        Tokens tokens = Tokens.create(file);
+        assertThat(Tokens.read(file)).isEqualTo(tokens);
+        assertThat(tokens.toString()).doesNotContain(tokens.secretFor());
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                .isEqualTo("rw-------");
+        assertThatThrownBy(() -> Tokens.create(file)).isInstanceOf(BadInputException.class);
+
+        Files.writeString(file, "{\"format\":1,\"tokens\":[{\"name\":\"weak\",\"secret\":\"abc\",\"rights\":[]}]}");
+        assertThatThrownBy(() -> Tokens.read(file)).hasMessageContaining("token 'weak' needs");
+    }
+
+    @Test
+    void anEditedTokensFileTakesEffectAndABrokenOneDoesNot() throws IOException {
+        Path file = folder.resolve("tokens.json");
+        Tokens first = Tokens.create(file);
+        SimulatedTime time = new SimulatedTime(1, Instant.EPOCH);
+        TokenFile tokens = new TokenFile(file, first, time.newLoop("tokens"));
+        for (String broken : List.of("", "{\"format\":2,\"tok", "{\"format\":2,\"tokens\":[null]}")) {
+            Files.writeString(file, broken);
+            time.advance(Duration.ofSeconds(2));
+            assertThat(tokens.get()).isEqualTo(first);
+        }
+        Files.delete(file);
+        time.advance(Duration.ofSeconds(2));
+        assertThat(tokens.get()).isEqualTo(first);
+
+        Tokens second = Tokens.create(file);
+        time.advance(Duration.ofSeconds(2));
+        assertThat(tokens.get()).isEqualTo(second).isNotEqualTo(first);
+    }
+
+    @Test
+    void inTheFirstReleasesFileOnlyTheTokenWithEveryRightGainsTheNewOnes() throws IOException {
+        Path file = Files.writeString(folder.resolve("tokens.json"), """
+                {"format":1,"tokens":[{"name":"query","secret":"0123456789abcdef","rights":["query"]},
+                {"name":"all","secret":"fedcba9876543210","rights":["positions","query","admin"]}]}""");
+        assertThat(Tokens.read(file).tokens())
+                .map(Tokens.Token::rights)
+                .containsExactly(List.of(Tokens.Right.QUERY), List.of(Tokens.Right.values()));
+    }
+
+    private static HttpClient.Builder trusting(Keys keys) throws Exception {
+        var trust = new PemTrustOptions()
+                .addCertValue(io.vertx.core.buffer.Buffer.buffer(Files.readAllBytes(keys.caCert())));
+        SSLContext tls = SSLContext.getInstance("TLS");
+        io.vertx.core.Vertx vertx = io.vertx.core.Vertx.vertx();
+        tls.init(null, trust.getTrustManagerFactory(vertx).getTrustManagers(), null);
+        vertx.close().await();
+        return HttpClient.newBuilder().sslContext(tls);
+    }
+}

@@ -1,0 +1,187 @@
+package io.tailwatch.gateway.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.tailwatch.gateway.streams.Streams;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.model.wire.Json;
+import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.roads.distance.RoadIndex;
+import io.tailwatch.roads.distance.RoadIndexes;
+import io.tailwatch.runtime.Loop;
+import io.tailwatch.runtime.Platform;
+import io.tailwatch.runtime.ThreadPlatform;
+import io.tailwatch.runtime.disk.DurableFiles;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Keys;
+import io.tailwatch.transport.Member;
+import io.vertx.core.Vertx;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/** A real gateway on loopback over a {@link FakeCluster}, and a client that checks every reply against the OpenAPI. */
+final class TestGateway implements AutoCloseable {
+    /** Edge 17 runs 100 m north from (10, 20), and edge 3 runs 200 m east from its end. */
+    static final RoadIndex TWO_ROADS = RoadIndexes.build(new RoadGraph(
+            new RoadGraph.Nodes(new long[] {1, 2, 3}, new double[] {10, 10.001, 10.001}, new double[] {20, 20, 20.002}),
+            new RoadGraph.Edges(new int[] {17, 3}, new int[] {0, 1}, new int[] {1, 2}, new int[] {1000, 2000})));
+
+    static final int MAX_CONNECTIONS = 200;
+
+    record Reply(int status, String body) {
+        JsonNode json() {
+            return Json.read(body.getBytes(StandardCharsets.UTF_8), JsonNode.class);
+        }
+
+        void assertRefused(int expectedStatus, String cause) {
+            assertThat(status).as(body).isEqualTo(expectedStatus);
+            assertThat(json().get("error").asText()).contains(cause);
+        }
+
+        /** Single quotes stand for double ones. */
+        void assertJson(String expected) {
+            assertThat(body).isEqualTo(expected.replace('\'', '"'));
+            assertThat(status).isEqualTo(200);
+        }
+    }
+
+    final FakeCluster cluster;
+    final Gateway.Parts parts;
+    final Vertx vertx = Vertx.vertx();
+    final HttpClient client;
+    private final Path scratch = newFolder();
+    private final Gateway gateway;
+    private final Platform platform = new ThreadPlatform(2);
+
+    TestGateway(Schedule schedule) {
+        this(schedule, TWO_ROADS, null, null, HttpClient.newBuilder());
+    }
+
+    TestGateway(Schedule schedule, RoadIndex roads, Keys keys, Tokens tokens, HttpClient.Builder clientBuilder) {
+        cluster = new FakeCluster(schedule);
+        parts = parts(new Member(0, "127.0.0.1", freePort(), 1), cluster, roads, keys, tokens);
+        cluster.members.add(parts.self());
+        gateway = Gateway.start(parts, new ConnectionLimit(MAX_CONNECTIONS));
+        client = clientBuilder.build();
+    }
+
+    Gateway.Parts parts(Member self, FakeCluster cluster, RoadIndex roads, Keys keys, Tokens tokens) {
+        PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+        Loop loop = platform.newLoop("streams");
+        cluster.loop = loop;
+        return new Gateway.Parts(
+                platform,
+                self,
+                new ClusterConfig(ClusterConfig.FORMAT, "test", List.of(self), 1, 60, cluster.schedule, "cost"),
+                roads,
+                cluster,
+                cluster,
+                cluster.book,
+                new Streams(platform, loop, cluster.schedule, cluster, cluster.book, cluster, registry),
+                () -> cluster.ready,
+                cluster::status,
+                cluster,
+                registry,
+                keys,
+                tokens == null ? null : () -> tokens,
+                scratch.resolve("audit"));
+    }
+
+    URI uri(String target) {
+        return URI.create((parts.keys() == null ? "http" : "https") + "://127.0.0.1:"
+                + parts.self().httpPort() + target);
+    }
+
+    Reply get(String target, String... headers) {
+        return send("GET", target, "", headers);
+    }
+
+    /** Single quotes in the body stand for double ones. */
+    Reply send(String method, String target, String body, String... headers) {
+        return sendAsync(method, target, body.replace('\'', '"').getBytes(StandardCharsets.UTF_8), headers)
+                .join();
+    }
+
+    CompletableFuture<Reply> sendAsync(String method, String target, byte[] body, String... headers) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(uri(target))
+                .timeout(Duration.ofSeconds(60))
+                .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
+        if (headers.length > 0) {
+            request.headers(headers);
+        }
+        return client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
+                .thenApply(response -> {
+                    String type = response.headers().firstValue("Content-Type").orElse("");
+                    OpenApi.check(method, target, response.statusCode(), type, response.body());
+                    return new Reply(response.statusCode(), response.body());
+                });
+    }
+
+    EventStream stream(String target, String... headers) {
+        return new EventStream(uri(target), headers);
+    }
+
+    double gauge(String name) {
+        return parts.registry().get(name).gauge().value();
+    }
+
+    static void await(String what, BooleanSupplier condition) {
+        long giveUp = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
+        while (!condition.getAsBoolean()) {
+            assertThat(System.nanoTime() - giveUp).as("waiting until " + what).isNegative();
+            java.util.concurrent.locks.LockSupport.parkNanos(2_000_000);
+        }
+    }
+
+    @Override
+    public void close() {
+        client.shutdownNow();
+        gateway.close();
+        vertx.close().await();
+        platform.close();
+        try {
+            DurableFiles.deleteTree(scratch);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static Path newFolder() {
+        try {
+            return Files.createTempDirectory("gateway");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Below the ports that outgoing connections take, so that none takes it before the gateway does. */
+    private static int freePort() {
+        while (true) {
+            int port = java.util.concurrent.ThreadLocalRandom.current().nextInt(20_000, 30_000);
+            try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+                return socket.getLocalPort();
+            } catch (java.net.BindException _) {
+                // In use: try another.
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+}

@@ -1,0 +1,239 @@
+package io.tailwatch.gateway.streams;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tailwatch.gateway.http.FakeCluster;
+import io.tailwatch.model.FeedEvent;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.Result;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.model.Status;
+import io.tailwatch.model.wire.FeedCodec;
+import io.tailwatch.paths.RegionMap;
+import io.tailwatch.paths.RegionView;
+import io.tailwatch.region.results.ResultCollector;
+import io.tailwatch.region.results.ResultSpace;
+import io.tailwatch.region.results.ResultStore;
+import io.tailwatch.runtime.Loop;
+import io.tailwatch.runtime.Platform;
+import io.tailwatch.runtime.Priority;
+import io.tailwatch.testkit.SimulatedTime;
+import io.tailwatch.transport.Member;
+import io.tailwatch.transport.Peers;
+import io.tailwatch.transport.Topic;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** Real streams, a real collector and the real stores of three regions, in simulated time. Query q is in region q mod 3. */
+final class SteppedGateway {
+    static final Schedule WALL = Schedule.WALL;
+    static final int REGIONS = 3;
+    static final RegionMap MAP = RegionMap.even(1, IntStream.range(0, REGIONS).toArray());
+
+    /** It starts as this tick closes. */
+    static final long START = 1000;
+
+    final SimulatedTime time = new SimulatedTime(1, Instant.ofEpochMilli(WALL.closeMillis(START)));
+    final List<Query> queries = new ArrayList<>();
+    final List<ResultStore> stores = new ArrayList<>();
+    final TreeSet<Long> recomputeAsked = new TreeSet<>();
+    final FakeCluster cluster;
+    final Streams streams;
+    int requests;
+
+    private final Loop network = time.newLoop("network");
+
+    /** Stands for a backfill that occupies the workers of its priority. */
+    long catchingUpDelayMillis;
+
+    private final Platform platform = (Platform) Proxy.newProxyInstance(
+            Platform.class.getClassLoader(),
+            new Class<?>[] {Platform.class},
+            (_, method, arguments) -> method.getName().equals("workers") && arguments[0] == Priority.CATCHING_UP
+                    ? (Executor) task -> network.after(Duration.ofMillis(catchingUpDelayMillis), task)
+                    : method.invoke(time, arguments));
+    private final Map<Integer, Peers.Handler> handlers = new HashMap<>();
+
+    SteppedGateway(ResultSpace... spaces) {
+        cluster =
+                new FakeCluster(
+                        WALL,
+                        IntStream.range(0, REGIONS)
+                                .mapToObj(id -> new Member(id, "a", 1, 2))
+                                .toArray(Member[]::new)) {
+                    @Override
+                    public long nowMillis() {
+                        return time.wall().millis();
+                    }
+                };
+        for (int region = 0; region < REGIONS; region++) {
+            stores.add(new ResultStore(
+                    platform, peers(region), spaces.length > region ? spaces[region] : ResultSpace.HEAP_ONLY));
+        }
+        Loop loop = time.newLoop("streams");
+        ResultCollector collector =
+                new ResultCollector(loop, WALL, peers(0), cluster, () -> WALL.lastClosedAt(now()), recomputeAsked::add);
+        streams = new Streams(platform, loop, WALL, cluster, cluster.book, collector, new SimpleMeterRegistry());
+        cluster.book.fix(START - 200);
+    }
+
+    long now() {
+        return cluster.nowMillis();
+    }
+
+    void add(String feed, int k, LongStream ids) {
+        List<Query> added = ids.mapToObj(id -> new Query(id, id, k, feed, List.of(), Query.AT_ONCE, Query.FOREVER))
+                .toList();
+        cluster.book.addNow(added);
+        queries.addAll(added);
+    }
+
+    /** Fills the regions with so many ticks up to the start. */
+    void begin(int pastTicks) {
+        cluster.book.fix(START + 1);
+        for (long tick = START - pastTicks + 1; tick <= START; tick++) {
+            publish(tick, 0, 1, 2);
+            pass(0);
+        }
+    }
+
+    void pass(long millis) {
+        time.advance(Duration.ofMillis(millis));
+    }
+
+    /** Moves to just after the tick's close, where these regions finish it. */
+    void tick(long tick, int... regions) {
+        cluster.book.fix(tick + 1);
+        pass(WALL.closeMillis(tick) + 20 - now());
+        publish(tick, regions);
+        pass(20);
+    }
+
+    void run(long from, long to) {
+        LongStream.rangeClosed(from, to).forEach(tick -> tick(tick, 0, 1, 2));
+    }
+
+    void publish(long tick, int... regions) {
+        for (int region : regions) {
+            stores.get(region).add(new RegionView(tick, 0, MAP), results(region, tick), true);
+            stores.get(region).liveRunAt(Math.max(tick, WALL.lastClosedAt(now())) + 1);
+        }
+    }
+
+    List<Result> results(int region, long tick) {
+        return queries.stream()
+                .filter(query -> query.id() % REGIONS == region)
+                .map(query -> FakeCluster.usualResult(query, tick))
+                .toList();
+    }
+
+    /** The region's process starts again, with nothing. */
+    void lose(int region) {
+        stores.set(region, new ResultStore(platform, peers(region), ResultSpace.HEAP_ONLY));
+        stores.get(region).liveRunAt(WALL.lastClosedAt(now()) + 1);
+    }
+
+    Client single(long id, long from) {
+        return open(Subject.Single.of(cluster.book.find(id).orElseThrow()), from);
+    }
+
+    Client feed(String name, long from) {
+        return open(new Subject.Feed(name), from);
+    }
+
+    private Client open(Subject subject, long from) {
+        Client client = new Client();
+        var _ = streams.open(new Subscription(subject, Format.BINARY, OptionalLong.of(from), 15_000), client)
+                .orElseThrow();
+        return client;
+    }
+
+    /** A subscriber. */
+    final class Client implements Sink {
+        final List<FeedEvent> events = new ArrayList<>();
+        final List<Long> receivedMillis = new ArrayList<>();
+        boolean reads = true;
+        long delayMillis;
+        int writes;
+        boolean aborted;
+
+        @Override
+        public void write(Write write) {
+            writes++;
+            network.after(Duration.ofMillis(delayMillis), () -> {
+                ByteBuffer frames = ByteBuffer.wrap(write.begin()).order(ByteOrder.LITTLE_ENDIAN);
+                while (reads && frames.hasRemaining()) {
+                    byte[] payload = new byte[frames.getInt()];
+                    frames.get(payload);
+                    events.add(FeedCodec.decode(payload));
+                    receivedMillis.add(now());
+                }
+                if (reads) {
+                    write.finished();
+                }
+            });
+        }
+
+        @Override
+        public void keepAlive(byte[] bytes) {}
+
+        @Override
+        public void end() {}
+
+        @Override
+        public void abort() {
+            aborted = true;
+        }
+
+        List<Long> ticks() {
+            return events.stream().map(FeedEvent::tick).toList();
+        }
+
+        /** A letter for each result: exact, no path, late or incomplete. Events are set apart if they have several. */
+        String statuses() {
+            StringBuilder letters = new StringBuilder();
+            for (FeedEvent event : events) {
+                event.results().stream()
+                        .map(Result::status)
+                        .map(Status::label)
+                        .forEach(label -> letters.append(label.charAt(0)));
+                letters.append(event.results().size() > 1 ? " " : "");
+            }
+            return letters.toString().strip();
+        }
+    }
+
+    private Peers peers(int self) {
+        return new Peers() {
+            @Override
+            public int self() {
+                return self;
+            }
+
+            @Override
+            public void serve(Topic topic, Handler handler) {
+                handlers.put(self, handler);
+            }
+
+            @Override
+            public CompletableFuture<byte[]> call(int server, Topic topic, byte[] request, Duration timeout) {
+                requests++;
+                return handlers.get(server)
+                        .handle(self, request)
+                        .thenApplyAsync(reply -> reply, task -> network.after(Duration.ofMillis(1), task));
+            }
+        };
+    }
+}

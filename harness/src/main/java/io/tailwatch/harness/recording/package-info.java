@@ -1,5 +1,0 @@
-/** Recordings on disk: positions, queries and results, and their check against the oracle. */
-@NullMarked
-package io.tailwatch.harness.recording;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Sends a recording through a cluster on the manual clock, as fast as the cluster takes it. */
-@NullMarked
-package io.tailwatch.harness.replay;
-
-import org.jspecify.annotations.NullMarked;

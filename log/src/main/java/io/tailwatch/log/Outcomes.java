@@ -1,0 +1,125 @@
+package io.tailwatch.log;
+
+import io.tailwatch.model.Outcome;
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/**
+ * What became of a batch's positions.
+ *
+ * @param codes an {@link Outcome}'s or a {@link Refusal}'s for each position, or a single one for them all
+ */
+record Outcomes(byte[] codes) {
+    /** Why a leader turned positions away. Their outcome is {@link Outcome#UNAVAILABLE}. */
+    enum Refusal {
+        BUSY("too many positions are waiting to be saved"),
+        NO_DISK("a server is nearly out of disk space for positions"),
+        NO_MEMORY("too many new vehicles: the cluster's memory is full"),
+        TOO_MANY_REPEATS("too many repeated or late positions");
+
+        private static final Refusal[] ALL = values();
+
+        final String cause;
+
+        Refusal(String cause) {
+            this.cause = cause;
+        }
+
+        static boolean is(int code) {
+            return code < 0;
+        }
+
+        static Refusal ofCode(int code) {
+            return ALL[~code];
+        }
+
+        @SuppressWarnings("EnumOrdinal")
+        byte code() {
+            return (byte) ~ordinal();
+        }
+    }
+
+    /** Certainly not saved by this attempt; another leader may take it. */
+    static final Outcomes NOT_PROPOSED = all(Outcome.UNAVAILABLE.code());
+
+    /** It may be in the log, or get there yet. */
+    static final Outcomes HIDDEN = all(Outcome.UNKNOWN.code());
+
+    static Outcomes all(byte code) {
+        return new Outcomes(new byte[] {code});
+    }
+
+    /** Copies the first {@code count} codes. */
+    static Outcomes decided(byte[] codes, int count) {
+        boolean allAlike = Arrays.equals(codes, 0, count - 1, codes, 1, count);
+        return new Outcomes(Arrays.copyOf(codes, allAlike ? 1 : count));
+    }
+
+    static List<Outcomes> readAll(byte[] bytes) {
+        var verdicts = new ArrayList<Outcomes>();
+        for (var in = new ByteReader(bytes); in.hasMore(); ) {
+            verdicts.add(new Outcomes(in.block()));
+        }
+        return verdicts;
+    }
+
+    static byte[] writeAll(List<Outcomes> verdicts) {
+        var out = new ByteWriter(2 * verdicts.size());
+        verdicts.forEach(verdict -> out.block(verdict.codes));
+        return out.toArray();
+    }
+
+    byte outcome(int position) {
+        return codes[codes.length == 1 ? 0 : position];
+    }
+
+    /** Writes the codes of a selection of positions to where those came from. */
+    void spread(int[] indexes, byte[] into) {
+        for (int i = 0; i < indexes.length; i++) {
+            into[indexes[i]] = outcome(i);
+        }
+    }
+
+    boolean isAllAccepted() {
+        return !any(code -> code != Outcome.ACCEPTED.code());
+    }
+
+    boolean isBusy() {
+        return any(code -> code == Refusal.BUSY.code());
+    }
+
+    boolean isWorthRetrying() {
+        return isBusy() || any(code -> code == Outcome.UNAVAILABLE.code() || code == Outcome.UNKNOWN.code());
+    }
+
+    /**
+     * What is known after one more attempt. Accepted, conflict and late are final whatever becomes of other attempts,
+     * which either came before in the log or change nothing after. Only "not by this attempt" leaves a doubt standing.
+     */
+    Outcomes then(Outcomes later) {
+        byte[] known = new byte[Math.max(codes.length, later.codes.length)];
+        for (int i = 0; i < known.length; i++) {
+            boolean stands =
+                    isFinal(outcome(i)) || (outcome(i) == Outcome.UNKNOWN.code() && !isFinal(later.outcome(i)));
+            known[i] = stands ? outcome(i) : later.outcome(i);
+        }
+        return decided(known, known.length);
+    }
+
+    private static boolean isFinal(byte code) {
+        return code == Outcome.ACCEPTED.code() || code == Outcome.CONFLICT.code() || code == Outcome.LATE.code();
+    }
+
+    private boolean any(IntPredicate test) {
+        for (byte code : codes) {
+            if (test.test(code)) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

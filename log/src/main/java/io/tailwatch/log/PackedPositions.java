@@ -1,0 +1,103 @@
+package io.tailwatch.log;
+
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.paths.PositionTable;
+import io.tailwatch.roads.Point;
+import java.util.Arrays;
+
+/**
+ * Positions of one tick as they travel and as the log stores them. It is a view of {@code length} bytes of the message
+ * or entry that brought it.
+ *
+ * <p>Vehicles, edges and offsets are a {@link BitColumn} each. Rising vehicle ids are stored as gaps. The city takes 7
+ * bytes a position, or 12 with 63-bit ids, and nothing takes more than 125 bits, so the largest request takes under 1 MiB.
+ */
+record PackedPositions(long tick, int count, byte[] source, int from, int length) {
+    static final int MAX_COUNT = 65_536;
+
+    /** Packs the first {@code count} positions, of which there is at least one. */
+    static PackedPositions pack(long tick, long[] vehicles, long[] points, int count) {
+        Workspace space = Workspace.ofThisThread(count);
+        var out = new ByteWriter(64 + 25 * count / 2);
+        long[] values = space.values;
+        boolean rising = true;
+        values[0] = 0;
+        for (int i = 1; i < count && rising; i++) {
+            values[i] = vehicles[i] - vehicles[i - 1];
+            rising = values[i] >= 0;
+        }
+        out.unsigned(rising ? 1 : 0);
+        if (rising) {
+            out.unsigned(vehicles[0]);
+        }
+        BitColumn.write(out, rising ? values : vehicles, count, space.bytes);
+        for (int i = 0; i < count; i++) {
+            values[i] = Point.edge(points[i]);
+        }
+        BitColumn.write(out, values, count, space.bytes);
+        for (int i = 0; i < count; i++) {
+            values[i] = Point.offset(points[i]);
+        }
+        BitColumn.write(out, values, count, space.bytes);
+        return new PackedPositions(tick, count, out.array(), 0, out.size());
+    }
+
+    static PackedPositions read(ByteReader in) {
+        long tick = in.signed();
+        int count = in.unsignedInt();
+        int length = in.unsignedInt();
+        return new PackedPositions(tick, count, in.array(), in.skip(length), length);
+    }
+
+    void write(ByteWriter out) {
+        out.signed(tick).unsigned(count).unsigned(length).raw(source, from, length);
+    }
+
+    /** What {@link #write} adds. */
+    int bytes() {
+        return ByteWriter.signedBytes(tick)
+                + ByteWriter.unsignedBytes(count)
+                + ByteWriter.unsignedBytes(length)
+                + length;
+    }
+
+    /** The same in an array of its own. */
+    PackedPositions copy() {
+        return new PackedPositions(tick, count, Arrays.copyOfRange(source, from, from + length), 0, length);
+    }
+
+    /** Stores the positions in the table and gives their outcomes. */
+    Outcomes storeIn(PositionTable table) {
+        Workspace space = Workspace.ofThisThread(count);
+        unpack(space.vehicles, space.points);
+        table.store(tick, space.vehicles, space.points, count, space.bytes);
+        return Outcomes.decided(space.bytes, count);
+    }
+
+    void unpack(long[] vehicles, long[] points) {
+        unpackPoints(unpackVehicles(vehicles), points);
+    }
+
+    /** Returns the reader, at the points. */
+    ByteReader unpackVehicles(long[] vehicles) {
+        var in = new ByteReader(source, from);
+        boolean rising = in.unsigned() == 1;
+        long vehicle = rising ? in.unsigned() : 0;
+        BitColumn.read(in, vehicles, count);
+        for (int i = 0; rising && i < count; i++) {
+            vehicle += vehicles[i];
+            vehicles[i] = vehicle;
+        }
+        return in;
+    }
+
+    void unpackPoints(ByteReader in, long[] points) {
+        long[] edges = Workspace.ofThisThread(count).values;
+        BitColumn.read(in, edges, count);
+        BitColumn.read(in, points, count);
+        for (int i = 0; i < count; i++) {
+            points[i] |= edges[i] << Integer.SIZE;
+        }
+    }
+}

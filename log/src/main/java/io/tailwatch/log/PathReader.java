@@ -1,0 +1,126 @@
+package io.tailwatch.log;
+
+import io.tailwatch.runtime.Loop;
+import io.tailwatch.runtime.Priority;
+import io.tailwatch.transport.Peers;
+import io.tailwatch.transport.Topic;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A region's side of reading paths. Every reader asks a shard's leader first: it learns of a seal before the others,
+ * and the work that a tick's readers share is then done on one replica only.
+ */
+final class PathReader {
+    private static final Duration TIMEOUT = PathService.LONGEST_HOLD.multipliedBy(4);
+
+    private final Shards shards;
+    private final Peers peers;
+    private final Loop loop;
+    private final List<Read> reads = new ArrayList<>();
+
+    PathReader(Shards shards, Peers peers, Loop loop) {
+        this.shards = shards;
+        this.peers = peers;
+        this.loop = loop;
+    }
+
+    /** From any thread. */
+    CompletableFuture<byte[]> read(PathQuestion question) {
+        var read = new Read(question.shard(), question.priority() == Priority.LIVE, question.write());
+        loop.execute(() -> {
+            reads.add(read);
+            read.advance(true);
+        });
+        return read.result;
+    }
+
+    /** On the loop every few milliseconds, to notice servers that went down and leaders that changed. */
+    void tend() {
+        reads.removeIf(read -> read.result.isDone());
+        reads.forEach(read -> read.advance(true));
+        // All shards answer at about the same time, so the last few are overdue.
+        List<Read> live = reads.stream().filter(read -> read.live).toList();
+        if (live.size() <= Math.ceilDiv(shards.count(), 4)) {
+            live.forEach(read -> read.asked.forEach(peers::suspect));
+        }
+    }
+
+    /** On the loop. */
+    void close() {
+        reads.forEach(read -> read.result.cancel(false));
+    }
+
+    /** Calls are never withdrawn: any replica's answer is right, so the first to come will do. */
+    private final class Read {
+        private final int shard;
+        private final boolean live;
+        private final byte[] request;
+        private final CompletableFuture<byte[]> result = new CompletableFuture<>();
+        private final Set<Integer> asked = new TreeSet<>();
+        private final Set<Integer> declined = new TreeSet<>();
+
+        Read(int shard, boolean live, byte[] request) {
+            this.live = live;
+            this.shard = shard;
+            this.request = request;
+        }
+
+        void advance(boolean mayStartOver) {
+            int server = choose(mayStartOver);
+            if (server != Shards.NOBODY) {
+                var _ = peers.callRepeatable(server, Topic.READ_PATHS, request, TIMEOUT)
+                        .whenComplete((reply, failure) -> hear(
+                                server,
+                                failure == null ? PathAnswer.read(reply) : PathAnswer.of(PathAnswer.Kind.ELSEWHERE)));
+            }
+        }
+
+        /** The next server to ask, if one should be. Only the timer starts a new round, so refusals cannot spin. */
+        private int choose(boolean mayStartOver) {
+            if (result.isDone()) {
+                return Shards.NOBODY;
+            }
+            int leader = shards.leader(shard);
+            if (leader != Shards.NOBODY && !declined.contains(leader)) {
+                return asked.add(leader) ? leader : Shards.NOBODY;
+            }
+            if (asked.stream().anyMatch(shards.liveness()::isUp)) {
+                return Shards.NOBODY;
+            }
+            for (int replica : shards.replicas(shard)) {
+                if (!declined.contains(replica) && asked.add(replica)) {
+                    return replica;
+                }
+            }
+            if (mayStartOver && !declined.isEmpty()) {
+                declined.clear();
+                return choose(false);
+            }
+            return Shards.NOBODY;
+        }
+
+        /** On a network thread, so that an answer reaches its reader without waking the loop. */
+        private void hear(int server, PathAnswer answer) {
+            switch (answer.kind()) {
+                case BODY -> result.complete(answer.body());
+                case EXPIRED ->
+                    result.completeExceptionally(
+                            new PositionLog.ExpiredException(new String(answer.body(), StandardCharsets.UTF_8)));
+                case OPEN, ELSEWHERE ->
+                    loop.execute(() -> {
+                        asked.remove(server);
+                        if (answer.kind() == PathAnswer.Kind.ELSEWHERE) {
+                            declined.add(server);
+                        }
+                        advance(false);
+                    });
+            }
+        }
+    }
+}

@@ -1,0 +1,58 @@
+package io.tailwatch.log;
+
+import io.tailwatch.model.Schedule;
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.transport.ClusterConfig;
+import java.util.ArrayDeque;
+
+/** Decides the oldest tick that a shard keeps, from its seals alone, so that all replicas agree. */
+final class Retention {
+    /** The promised minute after an outage, and some to spare. */
+    private static final long OUTCOME_MILLIS = 65_000;
+
+    private final int window;
+    private final int sealsRemembered;
+    private final ArrayDeque<Long> recentSeals = new ArrayDeque<>();
+    private long keepFrom;
+
+    Retention(ClusterConfig config) {
+        window = config.window();
+        // A manual clock stands still through an outage, so nothing ages and there is nothing to allow for.
+        sealsRemembered = config.schedule().manual()
+                ? 1
+                : Math.toIntExact(Math.ceilDiv(OUTCOME_MILLIS, config.schedule().tickMillis()) + 1);
+    }
+
+    long keepFrom() {
+        return keepFrom;
+    }
+
+    /**
+     * Takes each entry's seal. An outage is covered by one seal however long it lasts, and later ones come a tick
+     * apart. So the outcomes that could be asked for when it began stay until a minute's worth of seals have followed.
+     */
+    void observe(long sealed, long published) {
+        if (recentSeals.isEmpty() || sealed > recentSeals.getLast()) {
+            recentSeals.addLast(sealed);
+            if (recentSeals.size() > sealsRemembered) {
+                recentSeals.removeFirst();
+            }
+        }
+        long forResults = published - Schedule.KEPT_TICKS - (2L * window - 1);
+        long forOutcomes = recentSeals.getFirst() - 2L * window;
+        keepFrom = Math.max(keepFrom, Math.min(forResults, forOutcomes));
+    }
+
+    void write(ByteWriter out) {
+        out.signed(keepFrom).unsigned(recentSeals.size());
+        recentSeals.forEach(out::signed);
+    }
+
+    void read(ByteReader in) {
+        keepFrom = in.signed();
+        for (int left = in.unsignedInt(); left > 0; left--) {
+            recentSeals.addLast(in.signed());
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package io.tailwatch.log;
+
+import io.tailwatch.log.Outcomes.Refusal;
+import io.tailwatch.paths.PositionTable;
+import io.tailwatch.paths.PositionTable.Novelty;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+
+/**
+ * Decides, at one shard's leader, which positions are refused: new vehicles that memory has no room for, and a flood of
+ * repeats. A known vehicle's next position always passes. Telling these apart takes a lookup for each position, so it is
+ * done only within reach of a limit. On its loop only.
+ */
+final class ShardAdmission {
+    /** A second's ration of repeats is this many, and two for each vehicle: all can be sent again after a fault. */
+    private static final long LEAST_REPEATS = 250_000;
+
+    /** So many of a batch's first repeats are always answered. They are those of its smallest requests. */
+    private static final int FEW_REPEATS = 64;
+
+    private final LongSupplier mostVehicles;
+    private final LongSupplier nanos;
+
+    /** Positions in flight that may each bring a vehicle. */
+    private long maybeNew;
+
+    private long second;
+    private long unexamined;
+    private long repeats;
+
+    ShardAdmission(LongSupplier mostVehicles, LongSupplier nanos) {
+        this.mostVehicles = mostVehicles;
+        this.nanos = nanos;
+    }
+
+    /** Has {@code save} decide what is admitted of a batch for an open tick. Its future must complete on the loop. */
+    CompletableFuture<Outcomes> admit(
+            PackedPositions batch, PositionTable table, Function<PackedPositions, CompletableFuture<Outcomes>> save) {
+        return admit(batch, false, table, save);
+    }
+
+    /** The same for a closed tick. Such positions bring no vehicle, and all count as repeats. */
+    CompletableFuture<Outcomes> admitClosed(
+            PackedPositions batch, PositionTable table, Function<PackedPositions, CompletableFuture<Outcomes>> save) {
+        return admit(batch, true, table, save);
+    }
+
+    private CompletableFuture<Outcomes> admit(
+            PackedPositions batch,
+            boolean sealed,
+            PositionTable table,
+            Function<PackedPositions, CompletableFuture<Outcomes>> save) {
+        long vehicles = table.vehicleCount();
+        long ration = LEAST_REPEATS + 2 * vehicles;
+        long room = mostVehicles.getAsLong() - vehicles;
+        int count = batch.count();
+        renewRation();
+        // Half of the room stays for what has been examined, so that a guess never keeps a vehicle out.
+        if (unexamined < ration && (sealed || 2 * (maybeNew + count) <= room)) {
+            unexamined += count;
+            return withRoomFor(sealed ? 0 : count, save.apply(batch));
+        }
+        Save positions = Save.unpack(batch);
+        Novelty[] novelties = sealed ? new Novelty[0] : table.novelties(batch.tick(), positions.vehicles());
+        long repeatsAllowed = Math.max(FEW_REPEATS, ration - repeats);
+        byte[] codes = new byte[count];
+        int[] kept = new int[count];
+        int keptCount = 0;
+        int fresh = 0;
+        int repeated = 0;
+        for (int i = 0; i < count; i++) {
+            Novelty novelty = sealed ? Novelty.REPEAT : novelties[i];
+            if (novelty == Novelty.NEW_VEHICLE && maybeNew + fresh >= room) {
+                codes[i] = Refusal.NO_MEMORY.code();
+            } else if (novelty == Novelty.REPEAT && repeated >= repeatsAllowed) {
+                codes[i] = Refusal.TOO_MANY_REPEATS.code();
+            } else {
+                fresh += novelty == Novelty.NEW_VEHICLE ? 1 : 0;
+                repeated += novelty == Novelty.REPEAT ? 1 : 0;
+                kept[keptCount++] = i;
+            }
+        }
+        repeats += repeated;
+        if (keptCount == count) {
+            return withRoomFor(fresh, save.apply(batch));
+        }
+        if (keptCount == 0) {
+            return CompletableFuture.completedFuture(Outcomes.decided(codes, count));
+        }
+        int[] indexes = Arrays.copyOf(kept, keptCount);
+        return withRoomFor(fresh, save.apply(positions.select(indexes).pack())).thenApply(verdict -> {
+            verdict.spread(indexes, codes);
+            return Outcomes.decided(codes, count);
+        });
+    }
+
+    private CompletableFuture<Outcomes> withRoomFor(int vehicles, CompletableFuture<Outcomes> verdict) {
+        maybeNew += vehicles;
+        return verdict.whenComplete((_, _) -> maybeNew -= vehicles);
+    }
+
+    private void renewRation() {
+        long now = TimeUnit.NANOSECONDS.toSeconds(nanos.getAsLong());
+        if (now != second) {
+            second = now;
+            unexamined = 0;
+            repeats = 0;
+        }
+    }
+}

@@ -1,0 +1,198 @@
+package io.tailwatch.log;
+
+import io.tailwatch.consensus.Groups;
+import io.tailwatch.log.Outcomes.Refusal;
+import io.tailwatch.runtime.Loop;
+import io.tailwatch.transport.Failures;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this server has under way for one shard while it leads it. On its loop only.
+ *
+ * <p>Positions for an open tick go into an entry. Those for a closed tick never do: they are looked up once the seal is
+ * applied, on another thread and from a budget of their own. So however many are sent again after a fault, they take
+ * nothing from the disks, the followers or the open ticks.
+ */
+final class ShardLeader {
+    /** What the leaders of one server share. */
+    record Parts(
+            Shards shards, CloseSource closes, LocalReplicas replicas, DiskWatch disks, Loop loop, Executor lookups) {}
+
+    /** An entry that is being filled. */
+    private static final class PendingEntry {
+        final long closed;
+        final List<PackedPositions> batches = new ArrayList<>();
+        final CompletableFuture<List<Outcomes>> verdicts = new CompletableFuture<>();
+        int bytes;
+
+        PendingEntry(long closed) {
+            this.closed = closed;
+        }
+    }
+
+    /** Bytes in flight. Past the limit, senders keep the rest and try again. */
+    private static final class Budget {
+        /** A seal queues behind this much at worst. */
+        private static final long MOST_BYTES = 16 << 20;
+
+        private long bytes;
+
+        CompletableFuture<Outcomes> spend(int more, Supplier<CompletableFuture<Outcomes>> work) {
+            if (bytes >= MOST_BYTES) {
+                return CompletableFuture.completedFuture(Outcomes.all(Refusal.BUSY.code()));
+            }
+            CompletableFuture<Outcomes> verdict = work.get();
+            bytes += more;
+            return verdict.handle((decided, failure) -> {
+                bytes -= more;
+                if (failure == null) {
+                    return decided;
+                }
+                return Failures.cause(failure) instanceof Groups.NotProposedException
+                        ? Outcomes.NOT_PROPOSED
+                        : Outcomes.HIDDEN;
+            });
+        }
+    }
+
+    /** With the largest batch on top, an entry stays well below the most that a group takes. */
+    private static final int FULL_ENTRY_BYTES = 1 << 20;
+
+    /** Publishing alone is worth an entry once it lets this many ticks go. */
+    private static final long RELEASE_TICKS = 8;
+
+    private final int shard;
+    private final Parts parts;
+    private final ShardAdmission admission;
+    private final Budget entries = new Budget();
+    private final Budget lookups = new Budget();
+    private @Nullable PendingEntry pending;
+
+    // What has been proposed. Forgotten when a proposal fails.
+    private long sealed = -1;
+    private long published = -1;
+    private CompletableFuture<?> newestSeal = CompletableFuture.completedFuture(null);
+
+    ShardLeader(int shard, Parts parts, ShardAdmission admission) {
+        this.shard = shard;
+        this.parts = parts;
+        this.admission = admission;
+    }
+
+    boolean awaitsSeal(long closed) {
+        ShardMachine machine = parts.replicas().get(shard);
+        return machine != null && machine.table().sealed() < closed;
+    }
+
+    boolean owesEntry(long closed) {
+        return ((awaitsSeal(closed) && sealed < closed)
+                        || parts.closes().published(closed) - RELEASE_TICKS >= published)
+                && mayPropose();
+    }
+
+    void sealIfOwed(long closed) {
+        if (owesEntry(closed)) {
+            proposeEntry();
+            var _ = commit(closed, List.of());
+        }
+    }
+
+    /** {@code closed} is the newest tick that was closed when the batch came. Batches are offered in that order. */
+    CompletableFuture<Outcomes> offer(PackedPositions batch, long closed) {
+        ShardMachine machine = parts.replicas().get(shard);
+        if (machine == null || !mayPropose()) {
+            return CompletableFuture.completedFuture(Outcomes.NOT_PROPOSED);
+        }
+        if (batch.tick() <= Math.max(Math.max(closed, sealed), machine.table().sealed())) {
+            sealIfOwed(closed);
+            return lookups.spend(
+                    batch.bytes(), () -> admission.admitClosed(batch, machine.table(), few -> lookUp(few, machine)));
+        }
+        if (parts.disks().isShort(shard)) {
+            return CompletableFuture.completedFuture(Outcomes.all(Refusal.NO_DISK.code()));
+        }
+        return entries.spend(
+                batch.bytes(),
+                () -> admission.admit(
+                        batch, machine.table(), admitted -> addToEntry(machine.shorten(admitted), closed)));
+    }
+
+    void proposeEntry() {
+        PendingEntry entry = pending;
+        pending = null;
+        if (entry != null) {
+            var _ = commit(entry.closed, entry.batches)
+                    .thenApply(Outcomes::readAll)
+                    .whenComplete((verdicts, failure) -> {
+                        if (failure == null) {
+                            entry.verdicts.complete(verdicts);
+                        } else {
+                            entry.verdicts.completeExceptionally(failure);
+                        }
+                    });
+            entry.batches.clear();
+        }
+    }
+
+    /** Never throws, and completes on the loop. */
+    CompletableFuture<byte[]> commit(long closed, List<PackedPositions> batches) {
+        long sealedBefore = sealed;
+        CompletableFuture<byte[]> reply = CompletableFuture.completedFuture(batches)
+                .thenCompose(_ -> propose(new Entry(closed, parts.closes().published(closed), batches)))
+                .whenCompleteAsync(
+                        (_, failure) -> {
+                            if (failure != null) {
+                                sealed = -1;
+                                published = -1;
+                            }
+                        },
+                        parts.loop());
+        if (sealed > sealedBefore) {
+            newestSeal = reply.exceptionally(_ -> null);
+        }
+        return reply;
+    }
+
+    private CompletableFuture<byte[]> propose(Entry entry) {
+        if (!mayPropose()) {
+            throw new Groups.NotProposedException("not the leader, or no majority");
+        }
+        sealed = Math.max(sealed, entry.sealThrough());
+        published = entry.published();
+        return parts.shards().groups().propose(Shards.group(shard), entry.write());
+    }
+
+    private CompletableFuture<Outcomes> addToEntry(PackedPositions batch, long closed) {
+        if (pending != null && (pending.closed != closed || pending.bytes >= FULL_ENTRY_BYTES)) {
+            proposeEntry();
+        }
+        PendingEntry entry = Objects.requireNonNullElseGet(pending, () -> new PendingEntry(closed));
+        pending = entry;
+        int index = entry.batches.size();
+        entry.batches.add(batch);
+        entry.bytes += batch.bytes();
+        return entry.verdicts.thenApply(verdicts -> verdicts.get(index));
+    }
+
+    /** A sealed tick never changes, so storing in it only finds the outcomes. */
+    private CompletableFuture<Outcomes> lookUp(PackedPositions batch, ShardMachine machine) {
+        CompletableFuture<?> seal = awaitsSeal(batch.tick()) ? newestSeal : CompletableFuture.completedFuture(null);
+        return seal.thenApplyAsync(
+                        _ -> batch.tick() <= machine.table().sealed()
+                                ? batch.storeIn(machine.table())
+                                : Outcomes.NOT_PROPOSED,
+                        parts.lookups())
+                .whenCompleteAsync((_, _) -> {}, parts.loop());
+    }
+
+    private boolean mayPropose() {
+        return parts.shards().liveness().hasMajority()
+                && parts.shards().groups().leads(Shards.group(shard));
+    }
+}

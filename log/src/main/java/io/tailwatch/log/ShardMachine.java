@@ -1,0 +1,211 @@
+package io.tailwatch.log;
+
+import io.tailwatch.consensus.Machine;
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.paths.PathServer;
+import io.tailwatch.paths.PositionTable;
+import io.tailwatch.paths.Scratch;
+import io.tailwatch.paths.TickSpans;
+import io.tailwatch.paths.Window;
+import io.tailwatch.roads.distance.Plane;
+import io.tailwatch.runtime.Platform;
+import io.tailwatch.runtime.Priority;
+import io.tailwatch.transport.ClusterConfig;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+
+/**
+ * One replica of a shard. Its checkpoint holds no positions: it marks the log just before the first entry of any span
+ * of ticks that is still kept, and the entries after the mark rebuild the table.
+ */
+final class ShardMachine implements Machine {
+    /** A place in the log, and how far the shard was sealed there. */
+    private record Mark(long index, long sealed) {}
+
+    private record Serving(PathServer paths, long lastReadAtSeal) {}
+
+    private record Stray(long index, PackedPositions batch) {}
+
+    /**
+     * The manual clock takes positions for any future tick. One this far ahead would pin the mark, and so the whole log
+     * after it, for ever. Such strays travel in the checkpoint instead.
+     */
+    private static final long STRAY_TICKS = 1024;
+
+    /** A replica that is not read for this many seals has stopped leading, or its backfill is over. */
+    private static final int IDLE_SEALS = 8;
+
+    private final PositionTable table;
+    private final Function<Priority, PathServer> newPathServer;
+
+    /** Live reads have their own, so that they never wait for others, nor lose what they remember to them. */
+    private final Map<Priority, Serving> serving = new ConcurrentSkipListMap<>();
+
+    private final Retention retention;
+    private final Runnable onSeal;
+    private final NavigableMap<Long, Mark> markOfSpan = new TreeMap<>();
+    private final List<Stray> strays = new ArrayList<>();
+    private final AtomicLong strayBytes = new AtomicLong();
+    /** The entry being applied lies at its end. */
+    private byte[] entryBytes = {};
+
+    private long applied = -1;
+    /** A checkpoint's retention is newer than its mark, so it already allows for the entries up to here. */
+    private long retentionIndex = -1;
+
+    private final AtomicLong seals = new AtomicLong();
+    private volatile boolean closed;
+
+    ShardMachine(ClusterConfig config, Plane plane, Scratch scratch, Platform platform, Runnable onSeal) {
+        var window = new Window(config.window());
+        table = new PositionTable(window, scratch);
+        newPathServer = priority ->
+                new PathServer(table, window, plane, (count, task) -> platform.forEach(priority, count, task));
+        retention = new Retention(config);
+        this.onSeal = onSeal;
+    }
+
+    PositionTable table() {
+        return table;
+    }
+
+    /** The regions of one backfill may differ in priority, and share their keys all the same. */
+    PathServer paths(Priority priority) {
+        return serving.compute(
+                        priority == Priority.LIVE ? Priority.LIVE : Priority.CATCHING_UP,
+                        (_, last) ->
+                                new Serving(last == null ? newPathServer.apply(priority) : last.paths, seals.get()))
+                .paths;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    /** All that it holds anything of, however rarely they report. Takes no lock. */
+    int vehicleCount() {
+        return table.vehicleCount();
+    }
+
+    /** A batch as this replica, which leads, should log it. */
+    PackedPositions shorten(PackedPositions batch) {
+        return NumberedPositions.shorten(batch, table);
+    }
+
+    /** Takes no lock. */
+    long heapBytes() {
+        return table.heapBytes()
+                + strayBytes.get()
+                + serving.values().stream()
+                        .mapToLong(lane -> lane.paths.heapBytes())
+                        .sum();
+    }
+
+    @Override
+    public byte[] apply(long index, ByteBuffer bytes) {
+        // An entry after the seal, when the tick's reads no longer need the cores.
+        table.offload();
+        Entry entry = read(bytes);
+        var before = new Mark(applied, table.sealed());
+        if (entry.sealThrough() > before.sealed()) {
+            table.seal(entry.sealThrough());
+            onSeal.run();
+            long idleSince = seals.incrementAndGet() - IDLE_SEALS;
+            serving.values().removeIf(lane -> lane.lastReadAtSeal < idleSince);
+        }
+        if (index > retentionIndex) {
+            retentionIndex = index;
+            retention.observe(table.sealed(), entry.published());
+            dropExpired();
+        }
+        var verdicts = new ArrayList<Outcomes>(entry.batches().size());
+        for (PackedPositions batch : entry.batches()) {
+            if (batch.tick() - STRAY_TICKS > table.sealed()) {
+                keepStray(new Stray(index, batch.copy()));
+            } else if (batch.tick() > table.sealed() && batch.tick() >= TickSpans.startOf(retention.keepFrom())) {
+                markOfSpan.putIfAbsent(TickSpans.startOf(batch.tick()), before);
+            }
+            verdicts.add(NumberedPositions.store(batch, table));
+        }
+        applied = index;
+        return Outcomes.writeAll(verdicts);
+    }
+
+    @Override
+    public Optional<Checkpoint> checkpoint() {
+        Mark mark = markOfSpan.values().stream()
+                .min(Comparator.comparingLong(Mark::index))
+                .orElse(new Mark(applied, table.sealed()));
+        if (mark.index() < 0) {
+            return Optional.empty();
+        }
+        var out = new ByteWriter(1024)
+                .unsigned(Entry.FORMAT)
+                .signed(mark.sealed())
+                .signed(retentionIndex);
+        retention.write(out);
+        strays.stream()
+                .filter(stray -> stray.index() <= mark.index())
+                .forEach(stray -> stray.batch().write(out));
+        return Optional.of(new Checkpoint(mark.index(), out.toArray()));
+    }
+
+    /** Older ticks expire at once: the entries after the mark hold only parts of them, which must never be served. */
+    @Override
+    public void restore(Checkpoint checkpoint) {
+        var in = new ByteReader(checkpoint.state());
+        Entry.checkFormat(in);
+        applied = checkpoint.index();
+        long sealed = in.signed();
+        retentionIndex = in.signed();
+        retention.read(in);
+        dropExpired();
+        while (in.hasMore()) {
+            var stray = new Stray(applied, PackedPositions.read(in).copy());
+            keepStray(stray);
+            stray.batch().storeIn(table);
+        }
+        table.seal(sealed);
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        table.close();
+    }
+
+    private Entry read(ByteBuffer bytes) {
+        if (entryBytes.length < bytes.remaining()) {
+            entryBytes = new byte[bytes.remaining() + bytes.remaining() / 2];
+        }
+        int from = entryBytes.length - bytes.remaining();
+        bytes.get(bytes.position(), entryBytes, from, bytes.remaining());
+        return Entry.read(new ByteReader(entryBytes, from));
+    }
+
+    private void keepStray(Stray stray) {
+        strays.add(stray);
+        strayBytes.addAndGet(stray.batch().bytes());
+    }
+
+    private void dropExpired() {
+        long keepFrom = retention.keepFrom();
+        if (keepFrom > table.retainedFrom()) {
+            table.dropBefore(keepFrom);
+            markOfSpan.headMap(TickSpans.startOf(keepFrom)).clear();
+            strays.removeIf(stray -> stray.batch().tick() < keepFrom);
+            strayBytes.set(
+                    strays.stream().mapToLong(stray -> stray.batch().bytes()).sum());
+        }
+    }
+}

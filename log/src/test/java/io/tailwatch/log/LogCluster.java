@@ -1,0 +1,157 @@
+package io.tailwatch.log;
+
+import io.tailwatch.consensus.Groups;
+import io.tailwatch.consensus.Machine;
+import io.tailwatch.consensus.RatisGroups;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.paths.Scratch;
+import io.tailwatch.runtime.Platform;
+import io.tailwatch.runtime.ThreadPlatform;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.LocalNetworks;
+import io.tailwatch.transport.Member;
+import io.tailwatch.transport.Network;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+
+/** Servers in this process that run the log alone, on real sockets and disks. */
+final class LogCluster implements AutoCloseable {
+    /** One server's view of the manual clock. */
+    static final class Ticks implements ManualTicks {
+        private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+        private volatile long closed = -1;
+        private volatile long published = -1;
+
+        void set(long closedTick, long publishedTick) {
+            closed = closedTick;
+            published = publishedTick;
+            listeners.forEach(Runnable::run);
+        }
+
+        @Override
+        public long closed() {
+            return closed;
+        }
+
+        @Override
+        public long published() {
+            return published;
+        }
+
+        @Override
+        public void onChange(Runnable listener) {
+            listeners.add(listener);
+        }
+    }
+
+    record Server(Liveness liveness, RatisGroups groups, ShardedLog log, Ticks ticks, AtomicLong freeBytes) {}
+
+    /** The control group needs a machine too. */
+    private static final class Idle implements Machine {
+        @Override
+        public byte[] apply(long index, ByteBuffer entry) {
+            return new byte[0];
+        }
+
+        @Override
+        public Optional<Checkpoint> checkpoint() {
+            return Optional.empty();
+        }
+
+        @Override
+        public void restore(Checkpoint checkpoint) {}
+
+        @Override
+        public void close() {}
+    }
+
+    static final long DISK_BYTES = 1L << 40;
+
+    final ClusterConfig config;
+    private final LocalNetworks networks;
+    private final Platform platform = new ThreadPlatform(2);
+    private final Map<Integer, Server> running = new ConcurrentHashMap<>();
+
+    LogCluster(Path folder, int servers, int shards, Schedule schedule) {
+        config = LocalNetworks.config(servers, shards, 6, schedule);
+        networks = new LocalNetworks(folder);
+        IntStream.range(0, servers).forEach(this::start);
+        awaitLeaders();
+    }
+
+    Server server(int id) {
+        return Objects.requireNonNull(running.get(id));
+    }
+
+    ShardedLog log(int id) {
+        return server(id).log();
+    }
+
+    int leader(int shard) {
+        return running.keySet().stream()
+                .filter(id -> server(id).groups().leads(Shards.group(shard)))
+                .findAny()
+                .orElse(Shards.NOBODY);
+    }
+
+    void closeTicks(long closed, long published) {
+        running.values().forEach(server -> server.ticks().set(closed, published));
+    }
+
+    void awaitLeaders() {
+        networks.awaitAllUp();
+        LocalNetworks.await(
+                "leaders known to all",
+                () -> IntStream.range(0, config.shards())
+                        .allMatch(shard -> running.values().stream()
+                                .allMatch(server -> server.groups()
+                                        .leader(Shards.group(shard))
+                                        .equals(OptionalInt.of(leader(shard))))));
+    }
+
+    void start(int id) {
+        Member self = config.members().get(id);
+        Network network = networks.start(config, self);
+        var groups = new RatisGroups(config, self, networks.dataDir(id), network.peers(), network.liveness());
+        var ticks = new Ticks();
+        var free = new AtomicLong(DISK_BYTES);
+        var log = new ShardedLog(
+                config,
+                Town.ROADS,
+                platform,
+                network.peers(),
+                network.liveness(),
+                groups,
+                ticks,
+                () -> Long.MAX_VALUE,
+                new ShardedLog.Storage(() -> new DiskWatch.Disk(free.get(), DISK_BYTES), _ -> Scratch.NONE));
+        groups.start(group -> group == Groups.CONTROL ? new Idle() : log.newMachine(group - 1));
+        log.start();
+        running.put(id, new Server(network.liveness(), groups, log, ticks, free));
+    }
+
+    /** The network goes first, so that the others see a crash and not a farewell. */
+    void stop(int id) {
+        Server server = Objects.requireNonNull(running.remove(id));
+        networks.stop(id);
+        server.log().close();
+        server.groups().close();
+    }
+
+    @Override
+    public void close() {
+        List.copyOf(running.keySet()).forEach(this::stop);
+        networks.close();
+        platform.close();
+    }
+}

@@ -1,0 +1,164 @@
+package io.tailwatch.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tailwatch.model.Schedule;
+import io.tailwatch.paths.PathRoster;
+import io.tailwatch.paths.PathSink;
+import io.tailwatch.paths.RegionMap;
+import io.tailwatch.paths.RegionView;
+import io.tailwatch.paths.Window;
+import io.tailwatch.paths.Workers;
+import io.tailwatch.runtime.Priority;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Reads of one shard, which server 0 leads and server 1 follows, by server 2. */
+class ReadingTest {
+    private static final int FLEET = 100;
+    private static final long FIRST = SimulatedLog.FIRST_TICK;
+
+    private final SimulatedLog cluster = new SimulatedLog(1, 3, 1, Schedule.WALL);
+    private final PositionLog log = cluster.log(2);
+    private final Window window = new Window(cluster.config.window());
+
+    @Test
+    void aReadWaitsForItsSealHoweverLongAndNoLonger() {
+        long tick = FIRST + 30;
+        CompletableFuture<byte[]> read = log.readPaths(0, tick, Town.allPaths(cluster.config, 0, tick));
+        untilCloseOf(tick, -1);
+        assertThat(read).isNotDone();
+        cluster.advance(10);
+        assertThat(read).isCompleted();
+    }
+
+    @Test
+    void aReadMovesOnWhenItsReplicaIsLostAtAnyMoment() {
+        for (int beforeClose = 900; beforeClose > -10; beforeClose -= 37) {
+            var test = new ReadingTest();
+            test.save(FIRST, 0, FLEET);
+            byte[] request = Town.allPaths(cluster.config, 0, FIRST);
+            CompletableFuture<byte[]> read = test.log.readPaths(0, FIRST, request);
+            test.untilCloseOf(FIRST, -beforeClose);
+            test.cluster.cutOff(0);
+            test.untilCloseOf(FIRST, 500);
+            assertThat(read).isCompleted();
+            assertThat(read.join()).isEqualTo(test.cluster.await(test.log.readPaths(0, FIRST, request)));
+            assertThat(read.join().length).isGreaterThan(FLEET * window.size());
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,true", "3,false"})
+    void aFollowerKeepsKeysReadyOnlyWhereSomeServersLeadNothing(int shards, boolean ready) {
+        var other = new SimulatedLog(1, 3, shards, Schedule.WALL);
+        long[] vehicles = LongStream.range(0, 3000).toArray();
+        for (int tick = 0; tick < 20; tick++) {
+            var _ = other.log(2).save(other.tick(), vehicles, Town.points(other.random, vehicles.length));
+            other.advance(1000);
+        }
+        var follower = (ShardMachine)
+                Objects.requireNonNull(other.servers.get(1).machines.get(0));
+        long keyBytes = follower.heapBytes() - follower.table().heapBytes();
+        assertThat(keyBytes > 12L * follower.vehicleCount()).isEqualTo(ready);
+
+        long tick = follower.table().sealed();
+        byte[] request = Town.allPaths(other.config, 0, tick);
+        assertThat(follower.paths(Priority.LIVE).answer(request))
+                .isEqualTo(other.await(other.log(2).readPaths(0, tick, request)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"95,false", "96,true", "200,true", "201,false"})
+    void aTickThatIsMuchLikeTheOneBeforeIsDraftedAndThenAmended(int early, boolean drafted) {
+        var roster = new PathRoster(window, 1, 0, 1);
+        RegionMap map = RegionMap.even(1, new int[] {0});
+        save(FIRST, 0, FLEET);
+        var held = new RegionView(FIRST, window.epochOf(FIRST + 1), map);
+        roster.apply(held, reply(log.readPaths(0, FIRST, roster.request(0, held))), PathSink.DISCARD, Workers.INLINE);
+        save(FIRST + 1, 0, early);
+
+        var want = new RegionView(FIRST + 1, held.epoch(), map);
+        CompletableFuture<byte[]> read = log.readPathsEarly(0, want.tick(), roster.request(0, want));
+        untilCloseOf(want.tick(), -260);
+        assertThat(read).isNotDone();
+        untilCloseOf(want.tick(), -30);
+        assertThat(read.isDone()).isEqualTo(drafted);
+        save(want.tick(), 500, 3);
+        roster.apply(want, reply(read), PathSink.DISCARD, Workers.INLINE);
+        if (drafted) {
+            assertThat(roster.positions()).isEqualTo(early);
+            roster.amend(
+                    reply(log.readPaths(0, want.tick(), roster.amendmentRequest(0))), PathSink.DISCARD, Workers.INLINE);
+        }
+        assertThat(roster.positions()).isEqualTo(early + 3);
+    }
+
+    @Test
+    void aFloodOfReadsThatYieldLeavesRoomForLiveOnes() {
+        save(FIRST, 0, FLEET);
+        byte[] request = Town.allPaths(cluster.config, 0, FIRST + 1);
+        for (int i = 0; i < 9000; i++) {
+            var _ = log.readPaths(0, FIRST + 1, request, Priority.CATCHING_UP);
+        }
+        cluster.advance(50);
+        CompletableFuture<byte[]> live = log.readPaths(0, FIRST, Town.allPaths(cluster.config, 0, FIRST));
+        untilCloseOf(FIRST, 10);
+        assertThat(live).isCompleted();
+    }
+
+    @Test
+    void aSealedTickIsReadWholeUntilItExpires() {
+        Map<Long, Long> saved = save(FIRST, 0, 60_000);
+        saved.putAll(save(FIRST, 60_000, 10_000));
+        save(FIRST + 1, 0, FLEET);
+        CompletableFuture<PositionLog.TickPositions> read = log.readTick(0, FIRST);
+        untilCloseOf(FIRST, -20);
+        saved.putAll(save(FIRST, 100_000, 1));
+        PositionLog.TickPositions tick = cluster.await(read);
+        save(FIRST, 200_000, 1);
+
+        var found = new HashMap<Long, Long>();
+        for (int i = 0; i < tick.vehicles().length; i++) {
+            found.put(tick.vehicles()[i], tick.points()[i]);
+        }
+        assertThat(tick.vehicles().length).isEqualTo(saved.size());
+        assertThat(found.equals(saved)).isTrue();
+        assertThat(cluster.await(log.readTick(0, FIRST + 2)).vehicles()).isEmpty();
+        untilCloseOf(FIRST + 110, 0);
+        assertThat(cluster.await(log.readTick(0, FIRST)).vehicles().length).isEqualTo(saved.size());
+        untilCloseOf(FIRST + 130, 0);
+        assertThatThrownBy(() -> cluster.await(log.readTick(0, FIRST)))
+                .hasCauseInstanceOf(PositionLog.ExpiredException.class);
+    }
+
+    private Map<Long, Long> save(long tick, long firstVehicle, int count) {
+        long[] vehicles = LongStream.range(firstVehicle, firstVehicle + count).toArray();
+        long[] points = Town.points(cluster.random, count);
+        var sent = new HashMap<Long, Long>();
+        for (int i = 0; i < count; i++) {
+            sent.put(vehicles[i], points[i]);
+        }
+        cluster.await(log.save(tick, vehicles, points));
+        return sent;
+    }
+
+    private byte[][] reply(CompletableFuture<byte[]> read) {
+        return new byte[][] {cluster.await(read)};
+    }
+
+    private void untilCloseOf(long tick, long plusMillis) {
+        cluster.advance(Math.max(
+                0,
+                Schedule.WALL.closeMillis(tick)
+                        + plusMillis
+                        - cluster.time.wall().millis()));
+    }
+}

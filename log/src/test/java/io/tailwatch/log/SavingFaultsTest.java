@@ -1,0 +1,175 @@
+package io.tailwatch.log;
+
+import static io.tailwatch.model.Outcome.ACCEPTED;
+import static io.tailwatch.model.Outcome.CONFLICT;
+import static io.tailwatch.model.Outcome.INVALID;
+import static io.tailwatch.model.Outcome.LATE;
+import static io.tailwatch.model.Outcome.UNAVAILABLE;
+import static io.tailwatch.model.Outcome.UNKNOWN;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tailwatch.model.Outcome;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.roads.Point;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SavingFaultsTest {
+    private static final int UNLIMITED = Integer.MAX_VALUE;
+
+    /** More bytes than a shard lets wait meet a failure, so a leak would refuse the later requests. */
+    @ParameterizedTest
+    @EnumSource
+    void anUnexpectedFailureCostsNoPositionAndNoBudget(SimulatedLog.Place place) {
+        var cluster = new SimulatedLog(1, 2, 1, Schedule.MANUAL);
+        long[] vehicles = cluster.random.longs(60_000, 0, Long.MAX_VALUE).toArray();
+        for (int tick = 0; tick < 45; tick++) {
+            cluster.planted.add(place);
+            byte[] outcomes = cluster.await(cluster.log(tick % 2).save(tick, vehicles, new long[vehicles.length]));
+            assertThat(Outcomes.decided(outcomes, vehicles.length).codes()).containsExactly(ACCEPTED.code());
+            assertThat(cluster.planted).isEmpty();
+            cluster.advance(1000);
+        }
+    }
+
+    /** Whichever of gateway, relay and leader the lost server is at that moment. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5, 12, 40})
+    void aLostServerCostsNoOutcomeItsTruthAndOnlyPositionsAboutToClose(int servers) {
+        for (int cutAt = 2000; cutAt < 3000; cutAt += 83) {
+            var cluster = new SimulatedLog(cutAt, servers, servers, Schedule.WALL);
+            int lost = cutAt % servers;
+            var others = new Sender(cluster, UNLIMITED);
+            others.gateway = () -> (lost + 1 + cluster.random.nextInt(servers - 1)) % servers;
+            others.plan(0, 300, 3, () -> 0);
+            var mobile = new Sender(cluster, UNLIMITED).plan(100_000, 300, 3, () -> cluster.random.nextInt(700));
+            cluster.advance(cutAt);
+            cluster.cutOff(lost);
+            cluster.advance(5000);
+
+            // The election takes 420 ms of the 500 that these have, and a round that is cut short the rest.
+            assertThat(others.outcomes()).isSubsetOf(ACCEPTED, LATE);
+            if (cutAt % 1000 > 100) {
+                assertThat(others.outcomes()).containsExactly(ACCEPTED);
+            }
+            assertThat(others.slowestMillis).isLessThan(600);
+            assertThat(mobile.slowestMillis).isLessThan(2000);
+            assertStillTrue(cluster, (lost + 1) % servers, others.sent);
+            assertStillTrue(cluster, (lost + 1) % servers, mobile.sent);
+        }
+    }
+
+    @Test
+    void aServerWithoutAMajoritySavesAndSealsNothing() {
+        var cluster = new SimulatedLog(2, 3, 3, Schedule.WALL);
+        cluster.cutOff(0);
+        cluster.advance(SimulatedLog.NOTICED_AFTER.toMillis());
+        var sender = new Sender(cluster, UNLIMITED);
+        sender.gateway = () -> 0;
+        sender.plan(0, 10, 2, () -> 0);
+        cluster.advance(5000);
+        assertThat(sender.outcomes()).containsExactly(UNAVAILABLE);
+        assertThat(sender.slowestMillis).isLessThan(1500);
+    }
+
+    @Test
+    void slowDisksDelayPositionsButRefuseNone() {
+        var cluster = new SimulatedLog(3, 5, 5, Schedule.WALL);
+        cluster.commitTime = Duration.ofSeconds(2);
+        var sender = new Sender(cluster, UNLIMITED).plan(0, 1000, 4, () -> 400);
+        cluster.advance(9000);
+        assertThat(sender.outcomes()).containsExactly(ACCEPTED);
+    }
+
+    /** The seals of these ticks are still on their way, and an entry for each resend would delay them further. */
+    @Test
+    void positionsForClosedTicksNeverBecomeEntries() {
+        var cluster = new SimulatedLog(6, 3, 3, Schedule.WALL);
+        cluster.commitTime = Duration.ofMillis(900);
+        var late = new Sender(cluster, UNLIMITED);
+        late.size = 1000;
+        late.plan(0, 100, 4, () -> 1500);
+        cluster.advance(9000);
+        assertThat(late.outcomes()).containsExactly(LATE);
+        assertThat(cluster.entryBytes).isLessThan(20L * cluster.entries);
+    }
+
+    @Test
+    void aShardThatCannotCommitEndsInDoubtAndThenInRefusals() {
+        var cluster = new SimulatedLog(4, 1, 1, Schedule.MANUAL);
+        cluster.commitTime = Duration.ofHours(1);
+        long[] vehicles = cluster.random.longs(65_536, 0, Long.MAX_VALUE).toArray();
+        var saves = new ArrayList<CompletableFuture<byte[]>>();
+        for (int tick = 0; tick < 40; tick++) {
+            saves.add(cluster.log(0).save(tick, vehicles, new long[vehicles.length]));
+            cluster.advance(10);
+        }
+        assertThat(cluster.await(saves.getFirst())[0]).isEqualTo(UNKNOWN.code());
+        assertThatThrownBy(() -> cluster.await(saves.getLast()))
+                .hasCauseInstanceOf(PositionLog.OverloadedException.class);
+        assertThat(cluster.entryBytes).isLessThan(18 << 20);
+    }
+
+    /** Requests of many sizes and ticks share a round, and some shards need several batches for one tick. */
+    @Test
+    void mergedRequestsEachGetTheirOwnOutcomes() {
+        var cluster = new SimulatedLog(5, 3, 2, Schedule.MANUAL);
+        var expected = new ArrayList<List<Outcome>>();
+        var saves = new ArrayList<CompletableFuture<byte[]>>();
+        for (int request = 0; request < 40; request++) {
+            int count = request % 8 == 0 ? 65_536 : cluster.random.nextInt(1 << cluster.random.nextInt(12));
+            long first = request * 100_000L;
+            long[] vehicles =
+                    cluster.random.longs(count, first, first + count + 1).toArray();
+            long[] points = LongStream.generate(
+                            () -> cluster.random.nextInt(50) == 0 ? Point.NONE : cluster.random.nextInt(2))
+                    .limit(count)
+                    .toArray();
+            var stored = new HashMap<Long, Long>();
+            var outcomes = new ArrayList<Outcome>();
+            for (int i = 0; i < count; i++) {
+                long point = points[i];
+                outcomes.add(
+                        point == Point.NONE
+                                ? INVALID
+                                : stored.computeIfAbsent(vehicles[i], _ -> point) == point ? ACCEPTED : CONFLICT);
+            }
+            expected.add(outcomes);
+            saves.add(cluster.log(request % 2).save(request % 4, vehicles, points));
+        }
+        for (int request = 0; request < saves.size(); request++) {
+            assertThat(Town.outcomes(cluster.await(saves.get(request)))).isEqualTo(expected.get(request));
+        }
+    }
+
+    /** Their ticks are closed, so a repeat shows what is stored and stores nothing. */
+    private static void assertStillTrue(SimulatedLog cluster, int gateway, List<Sender.Sent> sent) {
+        var repeats = sent.stream()
+                .map(request -> cluster.log(gateway).save(request.tick(), request.vehicles(), request.points()))
+                .toList();
+        for (int request = 0; request < sent.size(); request++) {
+            List<Outcome> first = Town.outcomes(sent.get(request).outcomes().resultNow());
+            List<Outcome> again = Town.outcomes(cluster.await(repeats.get(request)));
+            for (int i = 0; i < first.size(); i++) {
+                boolean asPromised = switch (first.get(i)) {
+                    case ACCEPTED -> again.get(i) == ACCEPTED;
+                    case LATE, UNAVAILABLE -> again.get(i) == LATE;
+                    case UNKNOWN -> again.get(i) == ACCEPTED || again.get(i) == LATE;
+                    default -> false;
+                };
+                if (!asPromised) {
+                    throw new AssertionError("First " + first.get(i) + ", then " + again.get(i));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,252 @@
+package io.tailwatch.log;
+
+import io.tailwatch.consensus.Groups;
+import io.tailwatch.consensus.Machine;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.paths.Scratch;
+import io.tailwatch.runtime.Loop;
+import io.tailwatch.testkit.SimulatedTime;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Member;
+import io.tailwatch.transport.Peers;
+import io.tailwatch.transport.Topic;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** The log's real write path on every server of a cluster, over a simulated network and consensus. */
+final class SimulatedLog {
+    /** Where a test can plant an exception, or a reply that cannot be read. */
+    enum Place {
+        FINDING_THE_LEADER,
+        CALLING,
+        READING_THE_REPLY,
+        PROPOSING,
+        READING_THE_VERDICTS
+    }
+
+    static final long FIRST_TICK = 1000;
+    static final Duration NOTICED_AFTER = Duration.ofMillis(350);
+    private static final Duration ELECTED_AFTER = Duration.ofMillis(420);
+    private static final byte[] GARBAGE = {-1};
+
+    final SimulatedTime time;
+    final Loop world;
+    final SplittableRandom random;
+    final ClusterConfig config;
+    final LogCluster.Ticks ticks = new LogCluster.Ticks();
+    final List<Server> servers = new ArrayList<>();
+    final List<Place> planted = new ArrayList<>();
+    Duration commitTime = Duration.ofMillis(5);
+    long shardVehicles = Long.MAX_VALUE;
+    int calls;
+    int entries;
+    long entryBytes;
+
+    private final int[] leaders;
+    private long index;
+
+    /** Shard s has replicas on server s and the one after it. */
+    SimulatedLog(long seed, int serverCount, int shards, Schedule schedule) {
+        time = new SimulatedTime(seed, Instant.ofEpochMilli(FIRST_TICK * schedule.tickMillis()));
+        world = time.newLoop("world");
+        random = new SplittableRandom(seed);
+        List<Member> members = IntStream.range(0, serverCount)
+                .mapToObj(id -> new Member(id, "host", 0, 0))
+                .toList();
+        config = new ClusterConfig(ClusterConfig.FORMAT, "test", members, shards, 6, schedule, "cost");
+        leaders = IntStream.range(0, shards).map(shard -> shard % serverCount).toArray();
+        members.forEach(member -> servers.add(new Server(member.id())));
+        servers.forEach(server -> server.log.start());
+    }
+
+    long tick() {
+        return config.schedule().tickAt(time.wall().millis());
+    }
+
+    ShardedLog log(int server) {
+        return servers.get(server).log;
+    }
+
+    void advance(long millis) {
+        time.advance(Duration.ofMillis(millis));
+    }
+
+    <T> T await(CompletableFuture<T> future) {
+        return time.await(future, Duration.ofSeconds(10));
+    }
+
+    /** Nothing reaches it or leaves it any more. The others notice, and elect new leaders, a while later. */
+    void cutOff(int server) {
+        servers.get(server).cut = true;
+        world.after(NOTICED_AFTER, () -> servers.get(server).down = true);
+        world.after(ELECTED_AFTER, () -> {
+            for (int shard = 0; shard < leaders.length; shard++) {
+                leaders[shard] = leaders[shard] == server ? (server + 1) % servers.size() : leaders[shard];
+            }
+        });
+    }
+
+    private Duration hop() {
+        return Duration.ofNanos(random.nextLong(500_000, 1_500_000));
+    }
+
+    private void pass(Place place) {
+        if (planted.remove(place)) {
+            throw new IllegalStateException("a planted failure");
+        }
+    }
+
+    final class Server implements Peers, Liveness, Groups {
+        final ShardedLog log;
+        long clockError;
+        int relayed;
+        private final int id;
+        private final Map<Topic, Handler> handlers = new EnumMap<>(Topic.class);
+        final Map<Integer, Machine> machines = new TreeMap<>();
+        private boolean cut;
+        private boolean down;
+
+        private Server(int id) {
+            this.id = id;
+            int count = config.members().size();
+            log = new ShardedLog(
+                    config,
+                    Town.ROADS,
+                    time,
+                    this,
+                    this,
+                    this,
+                    ticks,
+                    () -> shardVehicles,
+                    new ShardedLog.Storage(
+                            () -> new DiskWatch.Disk(LogCluster.DISK_BYTES, LogCluster.DISK_BYTES), _ -> Scratch.NONE));
+            IntStream.range(0, config.shards())
+                    .filter(shard -> shard % count == id || (shard + 1) % count == id)
+                    .forEach(shard -> machines.put(shard, log.newMachine(shard)));
+        }
+
+        @Override
+        public CompletableFuture<byte[]> call(int to, Topic topic, byte[] request, Duration timeout) {
+            pass(Place.CALLING);
+            Server callee = servers.get(to);
+            calls += to == id ? 0 : 1;
+            callee.relayed += topic == Topic.RELAY_POSITIONS ? 1 : 0;
+            var reply = new CompletableFuture<byte[]>();
+            carry(callee, () -> {
+                var _ = Objects.requireNonNull(callee.handlers.get(topic))
+                        .handle(id, request)
+                        .whenComplete((answer, failure) -> carry(callee, () -> {
+                            if (failure == null) {
+                                reply.complete(planted.remove(Place.READING_THE_REPLY) ? GARBAGE : answer);
+                            } else {
+                                reply.completeExceptionally(failure);
+                            }
+                        }));
+            });
+            return reply;
+        }
+
+        private void carry(Server other, Runnable arrival) {
+            if (other == this) {
+                arrival.run();
+            } else if (!cut && !other.cut) {
+                world.after(hop(), arrival);
+            }
+        }
+
+        @Override
+        public CompletableFuture<byte[]> propose(int group, byte[] entry) {
+            pass(Place.PROPOSING);
+            entries++;
+            entryBytes += entry.length;
+            var reply = new CompletableFuture<byte[]>();
+            if (!cut) {
+                world.after(commitTime, () -> {
+                    byte[] verdicts = GARBAGE;
+                    index++;
+                    for (Server server : servers) {
+                        Machine machine = server.machines.get(group - 1);
+                        verdicts = machine == null ? verdicts : machine.apply(index, ByteBuffer.wrap(entry));
+                    }
+                    reply.complete(planted.remove(Place.READING_THE_VERDICTS) ? GARBAGE : verdicts);
+                });
+            }
+            return reply;
+        }
+
+        @Override
+        public OptionalInt leader(int group) {
+            pass(Place.FINDING_THE_LEADER);
+            return OptionalInt.of(leaders[group - 1]);
+        }
+
+        @Override
+        public boolean leads(int group) {
+            return leaders[group - 1] == id;
+        }
+
+        @Override
+        public List<Integer> replicas(int group) {
+            return List.of((group - 1) % servers.size(), group % servers.size());
+        }
+
+        @Override
+        public List<String> problems() {
+            return List.of();
+        }
+
+        @Override
+        public int self() {
+            return id;
+        }
+
+        @Override
+        public void serve(Topic topic, Handler handler) {
+            handlers.put(topic, handler);
+        }
+
+        @Override
+        public List<Member> members() {
+            return config.members();
+        }
+
+        @Override
+        public void setMembers(long version, List<Member> members) {}
+
+        @Override
+        public boolean hasMajority() {
+            return !down;
+        }
+
+        @Override
+        public boolean isUp(int server) {
+            return !down && !servers.get(server).down;
+        }
+
+        @Override
+        public long nowMillis() {
+            return time.wall().millis() + clockError;
+        }
+
+        @Override
+        public void announce(String subject, byte[] value) {}
+
+        @Override
+        public Optional<byte[]> announced(int server, String subject) {
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package io.tailwatch.log;
+
+import io.tailwatch.model.Outcome;
+import io.tailwatch.paths.PathRoster;
+import io.tailwatch.paths.RegionMap;
+import io.tailwatch.paths.RegionView;
+import io.tailwatch.paths.Window;
+import io.tailwatch.roads.Point;
+import io.tailwatch.roads.city.CityGenerator;
+import io.tailwatch.roads.distance.RoadIndex;
+import io.tailwatch.roads.distance.RoadIndexes;
+import io.tailwatch.transport.ClusterConfig;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** A small road graph for the log's tests, and ways to make and read positions on it. */
+final class Town {
+    static final RoadIndex ROADS = RoadIndexes.build(CityGenerator.generate(200, 1));
+
+    private Town() {}
+
+    static long point(SplittableRandom random) {
+        int edge = random.nextInt(ROADS.graph().edgeCount());
+        return Point.of(edge, random.nextInt(ROADS.graph().lengthDm(edge) + 1));
+    }
+
+    static long[] points(SplittableRandom random, int count) {
+        return LongStream.generate(() -> point(random)).limit(count).toArray();
+    }
+
+    /** A new region's request for all of a shard's paths. */
+    static byte[] allPaths(ClusterConfig config, int shard, long tick) {
+        var window = new Window(config.window());
+        var want = new RegionView(tick, window.epochOf(tick), RegionMap.even(1, new int[] {0}));
+        return new PathRoster(window, config.shards(), 0, 1).request(shard, want);
+    }
+
+    static List<Outcome> outcomes(byte[] codes) {
+        return IntStream.range(0, codes.length)
+                .mapToObj(i -> Outcome.ofCode(codes[i]))
+                .toList();
+    }
+}

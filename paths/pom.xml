@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.tailwatch</groupId>
+    <artifactId>tailwatch</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>tailwatch-paths</artifactId>
+  <description>A shard's store, and the windows that it serves to regions</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.tailwatch</groupId>
+      <artifactId>tailwatch-roads</artifactId>
+    </dependency>
+  </dependencies>
+</project>

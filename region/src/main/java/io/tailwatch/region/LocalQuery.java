@@ -1,0 +1,143 @@
+package io.tailwatch.region;
+
+import io.tailwatch.engine.Matches;
+import io.tailwatch.engine.Watch;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.Result;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** A query whose rider's path is in this region, and what its last search learnt. */
+final class LocalQuery {
+    // CPU nanoseconds for each match, when the query is warm and when it is cold.
+    private static final int WARM_NANOS = 250;
+    private static final int COLD_NANOS = 5500;
+
+    /** Each rank of cost ends at this many times the one before. */
+    private static final int RANK_BITS = 4;
+
+    private static final int FIRST_RANK_BITS = 19;
+
+    /**
+     * A k-th score is expected to go on rising as it did, plus a margin. That is a quarter of it, but at least the first
+     * of these, and at most the second and twice the recent changes in its rise.
+     */
+    private static final long LEAST_MARGIN_DM = 1000;
+
+    private static final long MOST_MARGIN_DM = 30_000;
+
+    /** From this limit on, a guess that fails is raised in steps: with no limit, most regions would search. */
+    private static final long WIDE_DM = 600_000;
+
+    final Query query;
+    final long[] leftOut;
+
+    int slot;
+    /** The rider's mean position in {@code centreEpoch}, and its place on the curve. */
+    long centre;
+
+    long key;
+    long centreEpoch = Long.MIN_VALUE;
+
+    /** What its last search took beyond an ordinary one's, in all regions. */
+    long extraNanos;
+
+    /** Only while a search is being revised: the result that the new one may keep. */
+    @Nullable
+    Result onDraft;
+
+    private long kthDm = Watch.NO_LIMIT;
+    private long kthTick;
+    private long riseDm;
+    private long swingDm;
+    private long guessDm = Watch.NO_LIMIT;
+    private Watches.@Nullable Entry entry;
+
+    LocalQuery(Query query, int slot) {
+        this.query = query;
+        this.slot = slot;
+        leftOut = LongStream.concat(
+                        LongStream.of(query.rider()), query.exclude().stream().mapToLong(Long::longValue))
+                .toArray();
+    }
+
+    /** The watches that these queries used last. */
+    static List<Watch> watches(List<LocalQuery> homes) {
+        List<Watch> watches = new ArrayList<>(homes.size());
+        for (LocalQuery home : homes) {
+            if (home.entry != null) {
+                watches.add(home.entry.watch());
+            }
+        }
+        return watches;
+    }
+
+    /** Whether its last search here would still find the same. */
+    boolean stands() {
+        return entry != null && entry.watch().stands();
+    }
+
+    boolean coldAt(long tick) {
+        return entry == null || entry.idleAt(tick);
+    }
+
+    /** What its next search is expected to take. */
+    long nanosAt(long tick) {
+        return (long) query.k() * (coldAt(tick) ? COLD_NANOS : WARM_NANOS) + extraNanos;
+    }
+
+    /** 0 for a warm query of an ordinary rider; then 1 under half a millisecond, 2 under eight, and so on. */
+    int rankAt(long tick) {
+        int bits = Long.SIZE - Long.numberOfLeadingZeros(nanosAt(tick) >> FIRST_RANK_BITS);
+        return extraNanos == 0 && !coldAt(tick) ? 0 : 1 + Math.ceilDiv(bits, RANK_BITS);
+    }
+
+    /**
+     * A limit that its k-th score is likely to be under. Where other regions supply many of the matches, the k-th score
+     * here is far too high a one. A rider that has just come here was probed for with about the right limit.
+     */
+    long guess(Watches watches, long tick) {
+        if (coldAt(tick)) {
+            long probedDm = entry(watches, tick).probedDm;
+            guessDm = probedDm == Watch.NO_LIMIT ? probedDm : probedDm + probedDm / 32;
+            kthDm = Watch.NO_LIMIT;
+        }
+        return guessDm;
+    }
+
+    /** The limit to try after one that fewer than k were under. */
+    long raise(long failedDm) {
+        long stepDm = 3 * (failedDm - guessDm) + guessDm / 16;
+        return failedDm >= WIDE_DM && stepDm < 2 * guessDm ? failedDm + stepDm : Watch.NO_LIMIT;
+    }
+
+    /** Takes the tick's k-th score, or no limit if it has none. */
+    void found(long tick, long scoreDm, boolean shared) {
+        if (tick != kthTick) {
+            boolean follows = tick == kthTick + 1 && kthDm != Watch.NO_LIMIT && scoreDm != Watch.NO_LIMIT;
+            long rise = follows ? scoreDm - kthDm : 0;
+            swingDm = follows ? Math.max(swingDm / 2, Math.abs(rise - riseDm)) : scoreDm / 64;
+            riseDm = rise;
+        }
+        kthDm = scoreDm;
+        kthTick = tick;
+        long marginDm = LEAST_MARGIN_DM + Math.min(scoreDm / 4, MOST_MARGIN_DM + 2 * swingDm);
+        guessDm = shared && scoreDm != Watch.NO_LIMIT ? scoreDm + Math.max(0, riseDm) + marginDm : Watch.NO_LIMIT;
+    }
+
+    Matches search(Watches watches, long tick, long limitDm) {
+        Watch watch = entry(watches, tick).at(tick);
+        Matches matches = watch.search(slot, limitDm);
+        extraNanos = watch.extraNanos();
+        return matches;
+    }
+
+    private Watches.Entry entry(Watches watches, long tick) {
+        if (entry == null || entry.idleAt(tick)) {
+            entry = watches.of(query.id(), query.k(), leftOut, tick);
+        }
+        return entry;
+    }
+}

@@ -1,0 +1,211 @@
+package io.tailwatch.region;
+
+import io.tailwatch.control.QuerySet;
+import io.tailwatch.engine.Engine;
+import io.tailwatch.engine.Matches;
+import io.tailwatch.engine.PredictingEngine;
+import io.tailwatch.engine.partition.CostProfile;
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.paths.Cover;
+import io.tailwatch.paths.PathKeys;
+import io.tailwatch.paths.PathRoster;
+import io.tailwatch.paths.RegionView;
+import io.tailwatch.paths.Window;
+import io.tailwatch.paths.Workers;
+import io.tailwatch.roads.distance.Plane;
+import io.tailwatch.roads.distance.RoadIndex;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One server's share of the paths, and the matching on them. Each tick its driver calls {@link #load}, then {@link
+ * #search} while {@link #answer} serves other regions, and once all regions have finished, {@link #prepare}, after
+ * another load if paths are to change owner. Loading and preparing must overlap nothing else.
+ *
+ * <p>A load may bring drafts. Results are then only provisional until the drafts have been amended, and if that brought
+ * stragglers, until the search has been {@link #revise revised}.
+ */
+public final class Region {
+    /** A query that the region had no time to search has predicted nothing, but will cost about this much a tick. */
+    private static final float COLD_QUERY_NANOS = 10_000;
+
+    private final Window window;
+    private final Plane plane;
+    private final int server;
+    private final Engine engine;
+    private final PathKeys keys;
+    private final PathRoster roster;
+    private final LocalQueries homes;
+    private final Watches watches;
+    private @Nullable RegionView held;
+    private @Nullable Cover cover;
+
+    /** The reader id tells this region's requests from all others', so that shards can remember what it holds. */
+    public Region(RoadIndex roads, Window window, int shards, int server, long readerId) {
+        this.window = window;
+        this.server = server;
+        plane = roads.plane();
+        engine = new PredictingEngine(roads, window);
+        keys = new PathKeys(window, plane);
+        roster = new PathRoster(window, shards, server, readerId);
+        homes = new LocalQueries(engine, keys);
+        watches = new Watches(engine);
+    }
+
+    /** What was loaded last; null before the first load. */
+    public @Nullable RegionView held() {
+        return held;
+    }
+
+    /** What to ask a shard for, to get from what is held to what is wanted. */
+    public byte[] request(int shard, RegionView want) {
+        return roster.request(shard, want);
+    }
+
+    public void load(RegionView want, byte[][] replies, Workers workers) {
+        engine.beginLoad(want.tick());
+        roster.apply(want, replies, homes, workers);
+        engine.endLoad(workers);
+        if (held == null || held.map().number() != want.map().number()) {
+            cover = new Cover(window, plane, want.map());
+        }
+        held = want;
+    }
+
+    /** Whether shards may answer the requests for this with drafts. */
+    public boolean takesDraft(RegionView want) {
+        return roster.takesDraft(want);
+    }
+
+    /** The shards whose part of the held tick is a draft. */
+    public int[] drafts() {
+        return roster.drafts();
+    }
+
+    public byte[] amendmentRequest(int shard) {
+        return roster.amendmentRequest(shard);
+    }
+
+    /** Given the reply for each of the {@link #drafts}: whether any region's paths may differ from the sealed ones. */
+    public boolean hasStragglers(byte[][] amendments) {
+        return roster.hasStragglers(amendments);
+    }
+
+    /** With stragglers this is a load. Without, it changes no path and may overlap searches. */
+    public void amend(byte[][] amendments, Workers workers) {
+        if (hasStragglers(amendments)) {
+            engine.beginLoad(Objects.requireNonNull(held).tick());
+            roster.amend(amendments, homes, workers);
+            engine.endLoad(workers);
+        } else {
+            roster.amend(amendments, homes, Workers.INLINE);
+        }
+    }
+
+    /** Tells apart the states of the held tick: see {@link PathRoster#positions}. It rises with each straggler. */
+    public long edition() {
+        return roster.positions();
+    }
+
+    /** Takes the place of a search, finished or not, that began before the last amendment. */
+    public TickSearch revise(TickSearch onDraft, QuerySet queries, Workers workers) {
+        return onDraft.revised(homes.update(queries, Objects.requireNonNull(held), workers));
+    }
+
+    public TickSearch search(QuerySet queries, Workers workers) {
+        RegionView now = Objects.requireNonNull(held);
+        List<LocalQuery> atHome = homes.update(queries, now, workers);
+        return new TickSearch(engine, watches, Objects.requireNonNull(cover), server, now.tick(), atHome);
+    }
+
+    /** Answers a {@link ProbeBatch#request} from a region that holds the same edition of a tick under the same map. */
+    public byte[] answer(byte[] request, Workers workers) {
+        return answer(request, workers, () -> false);
+    }
+
+    /** The same, but if it is told to stop it does so between two probes, and its answer is empty and useless. */
+    public byte[] answer(byte[] request, Workers workers, BooleanSupplier stop) {
+        ByteReader in = new ByteReader(request);
+        in.unsignedInt();
+        List<byte[]> probes = new ArrayList<>();
+        while (in.hasMore()) {
+            probes.add(in.block());
+        }
+        @Nullable Matches[] replies = new Matches[probes.size()];
+        int[] extraNanos = new int[probes.size()];
+        long tick = Objects.requireNonNull(held).tick();
+        Chunks.forEachIndex(workers, replies.length, i -> {
+            if (!stop.getAsBoolean()) {
+                Probe probe = Probe.decode(probes.get(i));
+                Watches.Entry entry = watches.of(probe.query(), probe.k(), probe.leftOut(), tick);
+                synchronized (entry) {
+                    entry.probedDm = probe.limitDm();
+                    replies[i] = entry.at(tick).search(probe.riderPoints(), probe.limitDm());
+                    extraNanos[i] = entry.watch().extraNanos();
+                }
+            }
+        });
+        ByteWriter out = new ByteWriter(16 * replies.length);
+        for (int i = 0; i < replies.length; i++) {
+            Matches reply = replies[i];
+            if (reply == null) {
+                return new byte[0];
+            }
+            reply.write(out.unsigned(extraNanos[i]));
+        }
+        return out.toArray();
+    }
+
+    /** Plans the next tick, and starts the queries that will be new here, so that neither happens after it closes. */
+    public void prepare(QuerySet nextQueries, Workers workers, BooleanSupplier hurry) {
+        RegionView now = Objects.requireNonNull(held);
+        watches.sweep(now.tick());
+        List<LocalQuery> atHome = homes.update(nextQueries, now, workers);
+        engine.plan(workers, hurry);
+        warm(atHome.stream().filter(home -> home.coldAt(now.tick())).toList(), now, workers, hurry);
+    }
+
+    /** Searches the loaded tick with no other region's help, and drops the answers: only the predictions are kept. */
+    public void rehearse(QuerySet queries, Workers workers, BooleanSupplier hurry) {
+        RegionView now = Objects.requireNonNull(held);
+        warm(homes.update(queries, now, workers), now, workers, hurry);
+    }
+
+    private void warm(List<LocalQuery> chosen, RegionView now, Workers workers, BooleanSupplier hurry) {
+        Chunks.forEach(workers, chosen, home -> {
+            if (home.extraNanos == 0 && !hurry.getAsBoolean()) {
+                home.search(watches, now.tick(), home.guess(watches, now.tick()));
+            }
+        });
+    }
+
+    public CostProfile profile(long measuredCpuNanosPerTick, boolean byCount) {
+        RegionView now = Objects.requireNonNull(held);
+        float[] costs = engine.predictedCosts();
+        homes.forEachColdRider(now.tick(), slot -> costs[slot] += COLD_QUERY_NANOS);
+        return CostProfile.sample(engine, costs, keys, now, measuredCpuNanosPerTick, byCount);
+    }
+
+    public int pathCount() {
+        return engine.pathCount();
+    }
+
+    /** The heap that its paths, index and predictions take, by its own estimate. Not during a load or a plan. */
+    public long bytes() {
+        return engine.bytes();
+    }
+
+    /** Exact distances read so far. */
+    public long lookups() {
+        return engine.lookups();
+    }
+
+    /** Paths taken over from other regions so far. */
+    public long migrated() {
+        return roster.migrated();
+    }
+}

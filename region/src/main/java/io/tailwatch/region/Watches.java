@@ -1,0 +1,79 @@
+package io.tailwatch.region;
+
+import io.tailwatch.engine.Engine;
+import io.tailwatch.engine.Watch;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * A region's watches, by query id. A watch serves its query whether the rider is here or in another region, so it
+ * stays warm when the rider crosses the border.
+ */
+final class Watches {
+    /** Queries near a border need a neighbour on some ticks only, so its watch outlives a short silence. */
+    private static final int IDLE_TICKS = 4;
+
+    /** Lock it while searching: a repeated probe may overlap the first. */
+    static final class Entry {
+        private final Watch watch;
+        private final int k;
+        private final long[] leftOut;
+        private long usedTick;
+
+        /** The limit of the last probe. */
+        long probedDm = Watch.NO_LIMIT;
+
+        private Entry(Watch watch, int k, long[] leftOut, long tick) {
+            this.watch = watch;
+            this.k = k;
+            this.leftOut = leftOut;
+            this.usedTick = tick;
+        }
+
+        Watch watch() {
+            return watch;
+        }
+
+        Watch at(long tick) {
+            usedTick = tick;
+            return watch;
+        }
+
+        boolean idleAt(long tick) {
+            return tick - usedTick > IDLE_TICKS;
+        }
+    }
+
+    private final Engine engine;
+    private final Map<Long, Entry> byQuery = new ConcurrentHashMap<>();
+
+    Watches(Engine engine) {
+        this.engine = engine;
+    }
+
+    /** An id may be used again by a different query, which then gets a watch of its own. */
+    Entry of(long query, int k, long[] leftOut, long tick) {
+        return Objects.requireNonNull(byQuery.compute(query, (_, known) -> {
+            if (known != null && known.k == k && Arrays.equals(known.leftOut, leftOut)) {
+                return known;
+            }
+            if (known != null) {
+                known.watch.close();
+            }
+            return new Entry(engine.watch(k, leftOut), k, leftOut, tick);
+        }));
+    }
+
+    /** Closes the idle ones. An entry that is not {@link Entry#idleAt idle} is still open. */
+    void sweep(long tick) {
+        byQuery.values().removeIf(entry -> {
+            boolean idle = entry.idleAt(tick);
+            if (idle) {
+                entry.watch.close();
+            }
+            return idle;
+        });
+    }
+}

@@ -1,0 +1,114 @@
+package io.tailwatch.region.results;
+
+import io.tailwatch.model.Result;
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.model.wire.ResultCodec;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Results in order of query id, each a {@link ResultCodec} record behind its length, with an index of pages.
+ *
+ * @param starts where each page starts, and then where the last ends
+ * @param records on the heap or in a mapped file
+ */
+record PackedResults(long[] firstIds, int[] starts, ByteBuffer records) {
+    /** A page ends with the record that takes it past this. Finding one query reads one page. */
+    private static final int PAGE_BYTES = 8 << 10;
+
+    private static final int USUAL_RECORD_BYTES = 144;
+    private static final int FIXED_BYTES = 512;
+
+    /** Encodes the results in the order given, which is that of their memory, and only then sorts them. */
+    static PackedResults of(List<Result> results) {
+        long[] ids = new long[results.size()];
+        long[] places = new long[ids.length];
+        ByteWriter unsorted = new ByteWriter(USUAL_RECORD_BYTES * ids.length);
+        int size = 0;
+        for (int i = 0; i < ids.length; i++) {
+            int start = unsorted.size();
+            ids[i] = results.get(i).query();
+            ResultCodec.write(results.get(i), unsorted);
+            int length = unsorted.size() - start;
+            places[i] = (long) start << Integer.SIZE | length;
+            size += ByteWriter.unsignedBytes(length) + length;
+        }
+        LongArrays.radixSort(ids, places);
+        LongArrayList firstIds = new LongArrayList();
+        IntArrayList starts = new IntArrayList();
+        ByteWriter out = ByteWriter.ofSize(size);
+        for (int i = 0; i < ids.length; i++) {
+            if (i == 0 || out.size() - starts.topInt() >= PAGE_BYTES) {
+                firstIds.add(ids[i]);
+                starts.add(out.size());
+            }
+            int length = (int) places[i];
+            out.unsigned(length).raw(unsorted.array(), (int) (places[i] >>> Integer.SIZE), length);
+        }
+        starts.add(size);
+        return new PackedResults(firstIds.toLongArray(), starts.toIntArray(), ByteBuffer.wrap(out.toArray()));
+    }
+
+    /** Copies out the records of the wanted queries, whose ids rise. */
+    void select(long[] wanted, ByteWriter out) {
+        for (int next = 0; next < wanted.length; ) {
+            int found = Arrays.binarySearch(firstIds, wanted[next]);
+            int page = found >= 0 ? found : -found - 2;
+            int end = next;
+            while (end < wanted.length && (page + 1 == firstIds.length || wanted[end] < firstIds[page + 1])) {
+                end++;
+            }
+            if (page >= 0) {
+                select(page, wanted, next, end, out);
+            }
+            next = end;
+        }
+    }
+
+    private void select(int page, long[] wanted, int from, int to, ByteWriter out) {
+        int length = starts[page + 1] - starts[page];
+        byte[] bytes = isOnHeap() ? heapRecords() : new byte[length];
+        if (!isOnHeap()) {
+            records.get(starts[page], bytes);
+        }
+        int next = from;
+        int first = isOnHeap() ? starts[page] : 0;
+        for (int at = first; at < first + length && next < to; ) {
+            ByteReader in = new ByteReader(bytes, at);
+            int end = in.unsignedInt() + in.skip(0);
+            long id = in.unsigned();
+            while (next < to && wanted[next] < id) {
+                next++;
+            }
+            if (next < to && wanted[next] == id) {
+                out.raw(bytes, at, end - at);
+                next++;
+            }
+            at = end;
+        }
+    }
+
+    @SuppressWarnings("ByteBufferBackingArray") // It wraps a whole array.
+    byte[] heapRecords() {
+        return records.array();
+    }
+
+    boolean isOnHeap() {
+        return records.hasArray();
+    }
+
+    long heapBytes() {
+        return FIXED_BYTES
+                + (long) (Long.BYTES + Integer.BYTES) * firstIds.length
+                + (isOnHeap() ? records.capacity() : 0);
+    }
+
+    long fileBytes() {
+        return isOnHeap() ? 0 : records.capacity();
+    }
+}

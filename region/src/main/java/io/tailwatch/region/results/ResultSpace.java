@@ -1,0 +1,26 @@
+package io.tailwatch.region.results;
+
+import io.tailwatch.log.ScratchFiles;
+import io.tailwatch.paths.Scratch;
+import java.nio.file.Path;
+
+/**
+ * The room for a region's past results.
+ *
+ * @param heapBytes exceeded only if its two newest searches' results are larger
+ */
+public record ResultSpace(long heapBytes, Scratch scratch, long fileBytes) {
+    public static final long HEAP_BYTES = 16L << 20;
+    public static final ResultSpace HEAP_ONLY = new ResultSpace(HEAP_BYTES, Scratch.NONE, 0);
+
+    /** Their indexes then take a fifth of the heap's share. */
+    private static final long MAX_FILE_BYTES = 2L << 30;
+
+    /** Takes at most a tenth of the disk's free space. */
+    public static ResultSpace in(Path data) {
+        return new ResultSpace(
+                HEAP_BYTES,
+                new ScratchFiles(data.resolve("scratch").resolve("results")),
+                Math.min(MAX_FILE_BYTES, data.toFile().getUsableSpace() / 10));
+    }
+}

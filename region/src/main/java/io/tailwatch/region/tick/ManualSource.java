@@ -1,0 +1,96 @@
+package io.tailwatch.region.tick;
+
+import io.tailwatch.control.ControlView;
+import io.tailwatch.control.steering.Progress;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.runtime.Loop;
+import java.util.stream.IntStream;
+
+/**
+ * Ticks that a client closes. Every tick with a query and a live vehicle is done, however long that takes. Long stretches
+ * without one are skipped, so that a close far ahead costs nothing. No result in such a stretch depends on the regions,
+ * so each may skip on its own.
+ */
+final class ManualSource implements TickSource {
+    /** A run that is less far behind does not look for a silence. */
+    private static final int LEAST_SILENT_TICKS = Schedule.KEPT_TICKS;
+
+    private final TickParts parts;
+    private final Loop loop;
+    private final Runnable onSilence;
+    private long queriedTick = -1;
+    private long silentFrom;
+    private long silentUntil;
+
+    /** The shards are not asked about a silence before this tick, nor while they are being asked. */
+    private long nextSurvey;
+
+    ManualSource(TickParts parts, Loop loop, Runnable onSilence) {
+        this.parts = parts;
+        this.loop = loop;
+        this.onSilence = onSilence;
+    }
+
+    @Override
+    public long first() {
+        return Math.max(parts.control().published() + 1, silentUntil);
+    }
+
+    /** A server that starts with an old view sets out from a published tick, whose regions may be gone for good. */
+    @Override
+    public long skipFrom(long wanted) {
+        long tick = Math.max(wanted, parts.control().published() + 1);
+        long next = skipUnqueried(silentFrom <= tick && tick < silentUntil ? silentUntil : tick);
+        long closed = parts.control().closed();
+        if (closed - next >= LEAST_SILENT_TICKS && next >= nextSurvey) {
+            survey(next, closed);
+        }
+        return next;
+    }
+
+    private long skipUnqueried(long tick) {
+        ControlView control = parts.control();
+        if (tick == queriedTick) {
+            return tick;
+        }
+        long turn = Math.min(control.closed(), control.nextTurn(tick));
+        if (turn - tick <= parts.config().window()) {
+            return tick;
+        }
+        if (control.queriesAt(tick).isEmpty()) {
+            return turn;
+        }
+        queriedTick = tick;
+        return tick;
+    }
+
+    /** Finds the first tick, from this one on, that has a position in its window. */
+    private void survey(long tick, long closed) {
+        int window = parts.config().window();
+        nextSurvey = Long.MAX_VALUE;
+        ShardReads<Long> firsts = new ShardReads<>(
+                IntStream.range(0, parts.config().shards()),
+                shard -> parts.log().firstNotSilent(shard, Math.max(0, tick - window + 1), closed));
+        firsts.whenEnded(loop, () -> {
+            long until = firsts.failed() ? tick : firsts.replies().stream().reduce(closed, Math::min);
+            nextSurvey = until > tick ? until : until + window;
+            if (until > tick) {
+                parts.results().addSilence(tick, until);
+                silentFrom = tick;
+                silentUntil = until;
+                onSilence.run();
+            }
+        });
+    }
+
+    @Override
+    public long closeMillis(long tick) {
+        return Course.NEVER;
+    }
+
+    /** A tick is published once all regions are known to have finished it, and a replay waits for that. */
+    @Override
+    public void tell(Progress progress) {
+        parts.liveness().announce(Progress.SUBJECT, progress.encode());
+    }
+}

@@ -1,0 +1,45 @@
+package io.tailwatch.region.tick;
+
+import java.util.Set;
+
+/** Where a {@link Run} is with its tick, and every way to go on from there. */
+public enum Phase {
+    /** Between two ticks, or with nothing to do. */
+    IDLE,
+    /** Waits for every shard's part of the tick, which may be a draft. */
+    READING,
+    LOADING,
+    /** Searches for its own queries and answers probes. A draft's results count only once the seal confirms them. */
+    SEARCHING,
+    /** Adds the positions that a draft lacked. */
+    AMENDING,
+    /** Has stored its results, and answers probes until all regions have. */
+    FINISHED,
+    /** Searches a region that this server does not have yet, only to be ready for it. */
+    REHEARSING,
+    /** Lets the results go out before a handover, whose reads would share their threads. */
+    DELIVERING,
+    /** Waits for the paths that change owner for the next tick. */
+    HANDING_OVER,
+    /** Makes the next tick cheaper, until that tick is waiting. */
+    PLANNING;
+
+    /** A new map, a jump ahead or a failure leads back to {@link #IDLE} from anywhere. */
+    Phase to(Phase next) {
+        Set<Phase> legal = switch (this) {
+            case IDLE -> Set.of(READING, AMENDING);
+            case READING -> Set.of(LOADING);
+            case LOADING -> Set.of(SEARCHING, REHEARSING);
+            case SEARCHING -> Set.of(AMENDING, FINISHED);
+            case AMENDING -> Set.of(SEARCHING);
+            case FINISHED, REHEARSING -> Set.of(DELIVERING, PLANNING);
+            case DELIVERING -> Set.of(HANDING_OVER);
+            case HANDING_OVER -> Set.of(PLANNING);
+            case PLANNING -> Set.of();
+        };
+        if (next != IDLE && !legal.contains(next)) {
+            throw new IllegalStateException("a run cannot go from " + this + " to " + next);
+        }
+        return next;
+    }
+}

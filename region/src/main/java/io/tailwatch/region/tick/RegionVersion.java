@@ -1,0 +1,37 @@
+package io.tailwatch.region.tick;
+
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
+import java.util.Comparator;
+
+/**
+ * One state of a region's paths. A probe is answered only in the asker's own stage, so no merge can mix two states.
+ *
+ * @param edition which state of the tick it is, as drafts may differ: see {@code Region.edition}
+ */
+record RegionVersion(long tick, long map, long edition) implements Comparable<RegionVersion> {
+    static final RegionVersion FIRST = new RegionVersion(Long.MIN_VALUE, 0, 0);
+    static final RegionVersion LAST = new RegionVersion(Long.MAX_VALUE, 0, 0);
+
+    private static final Comparator<RegionVersion> ORDER = Comparator.comparingLong(RegionVersion::tick)
+            .thenComparingLong(RegionVersion::map)
+            .thenComparingLong(RegionVersion::edition);
+
+    /** The earliest that can follow this one. */
+    RegionVersion next() {
+        return new RegionVersion(tick, map, edition + 1);
+    }
+
+    @Override
+    public int compareTo(RegionVersion other) {
+        return ORDER.compare(this, other);
+    }
+
+    ByteWriter write(ByteWriter out) {
+        return out.signed(tick).unsigned(map).unsigned(edition);
+    }
+
+    static RegionVersion read(ByteReader in) {
+        return new RegionVersion(in.signed(), in.unsigned(), in.unsigned());
+    }
+}

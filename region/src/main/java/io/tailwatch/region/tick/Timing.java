@@ -1,0 +1,38 @@
+package io.tailwatch.region.tick;
+
+import java.time.Duration;
+
+/** Every duration of the tick driver. */
+record Timing(long tickMillis) {
+    /** A healthy region answers a cheap probe well within this, so the way to it is checked for a stall. */
+    static final Duration OVERDUE = Duration.ofMillis(15);
+
+    /** Between looks at what sends no event, such as heartbeats' news, and between tries of a call that failed. */
+    static final Duration RECHECK = Duration.ofMillis(50);
+
+    /** How long a probe, or an arrival at the barrier, is held for its caller. The caller then asks again. */
+    static final Duration HOLD = Duration.ofSeconds(5);
+
+    /** Only for a reply that is lost with its connection still open. An answer itself has no time limit. */
+    static final Duration CALL = HOLD.multipliedBy(12);
+
+    /** How long a region searches before it sends its probes and turns to others'. A shorter time costs more messages. */
+    Duration slice() {
+        return Duration.ofMillis(tickMillis).dividedBy(32);
+    }
+
+    /** A healthy tick's results have reached their subscribers this long after the last region finished. */
+    long deliveryMillis() {
+        return tickMillis / 16;
+    }
+
+    /** What a tick's search may take. The rest of the time to the deadline is for delivering the results. */
+    long searchMillis() {
+        return tickMillis * 3 / 4;
+    }
+
+    /** With too much to search, no query is begun after this. Delivering is slower then, and planning needs its turn. */
+    long lastSliceMillis() {
+        return tickMillis * 3 / 5;
+    }
+}

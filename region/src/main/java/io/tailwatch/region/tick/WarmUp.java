@@ -1,0 +1,131 @@
+package io.tailwatch.region.tick;
+
+import io.tailwatch.control.QuerySet;
+import io.tailwatch.model.Query;
+import io.tailwatch.paths.PathKeys;
+import io.tailwatch.paths.PathServer;
+import io.tailwatch.paths.PositionTable;
+import io.tailwatch.paths.RegionMap;
+import io.tailwatch.paths.RegionView;
+import io.tailwatch.paths.Window;
+import io.tailwatch.paths.Workers;
+import io.tailwatch.region.ProbeBatch;
+import io.tailwatch.region.Region;
+import io.tailwatch.region.TickSearch;
+import io.tailwatch.roads.distance.RoadIndex;
+import io.tailwatch.runtime.Platform;
+import io.tailwatch.runtime.Priority;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Matches made-up traffic while a new server has none, so that the first real ticks and the first recovery run compiled code.
+ * It shares nothing with the real run but the read-only index.
+ */
+public final class WarmUp {
+    /** On a busy machine it may be far from a place to stop by then, so nothing should wait for it longer. */
+    public static final Duration LONGEST = Duration.ofSeconds(5);
+
+    /** A small graph carries little traffic, and its server should start at once. */
+    private static final int NODES_PER_VEHICLE = 25;
+
+    private static final int MOST_VEHICLES = 20_000;
+    private static final int VEHICLES_PER_QUERY = 40;
+    private static final int SERVERS = 3;
+
+    private final Window window;
+    private final Workers workers;
+    private final Wanderers traffic;
+    private final PositionTable table;
+    private final PathServer shard;
+    private final List<Region> regions;
+    private final QuerySet queries;
+    private final long[] startKeys;
+
+    private WarmUp(RoadIndex roads, Window window, int vehicles, Workers workers) {
+        this.window = window;
+        this.workers = workers;
+        traffic = new Wanderers(roads.graph(), vehicles);
+        PathKeys keys = new PathKeys(window, roads.plane());
+        startKeys = IntStream.range(0, vehicles)
+                .mapToLong(vehicle -> keys.key(roads.plane().locate(traffic.point(vehicle))))
+                .sorted()
+                .toArray();
+        table = new PositionTable(window);
+        shard = new PathServer(table, window, roads.plane());
+        regions = IntStream.range(0, SERVERS)
+                .mapToObj(server -> new Region(roads, window, 1, server, server))
+                .toList();
+        queries = new QuerySet(LongStream.range(0, vehicles / VEHICLES_PER_QUERY)
+                .mapToObj(id -> Query.of(id, id, Query.DEFAULT_K))
+                .toList());
+    }
+
+    /** Gives how many results it computed. It ends early once {@code realWork} is done, as that warms the code better. */
+    public static CompletableFuture<Long> start(
+            RoadIndex roads, Window window, Platform platform, CompletableFuture<?> realWork) {
+        int vehicles = Math.min(MOST_VEHICLES, roads.graph().nodeCount() / NODES_PER_VEHICLE);
+        if (vehicles < VEHICLES_PER_QUERY) {
+            return CompletableFuture.completedFuture(0L);
+        }
+        Workers workers = (count, task) -> platform.forEach(Priority.PLANNING, count, task);
+        return CompletableFuture.supplyAsync(
+                () -> new WarmUp(roads, window, vehicles, workers).play(platform, realWork),
+                platform.workers(Priority.PLANNING));
+    }
+
+    private long play(Platform platform, CompletableFuture<?> realWork) {
+        long endNanos = platform.nanos() + LONGEST.toNanos();
+        long results = 0;
+        RegionMap map = dividing(1, SERVERS);
+        for (long tick = 0; tick < window.size() + 2L * window.period(); tick++) {
+            if (realWork.isDone() || platform.nanos() - endNanos > 0) {
+                break;
+            }
+            traffic.report(tick, table);
+            table.seal(tick);
+            results += search(tick, map);
+            if (tick % (window.period() + 1) == window.period() / 2) {
+                map = dividing(map.number() + 1, map.servers().length == SERVERS ? SERVERS - 1 : SERVERS);
+                results += search(tick, map);
+            }
+            load(new RegionView(tick, window.epochOf(tick + 1), map));
+            regions.forEach(region -> region.prepare(queries, workers, () -> false));
+        }
+        return results;
+    }
+
+    /** Cuts the curve among the vehicles, which fill only a little of it. */
+    private RegionMap dividing(long number, int servers) {
+        long[] keys = new long[servers];
+        Arrays.setAll(keys, i -> i == 0 ? 0 : startKeys[i * startKeys.length / servers] + i);
+        int[] owners = IntStream.range(0, servers).toArray();
+        return new RegionMap(number, owners, keys, new long[servers], owners);
+    }
+
+    private void load(RegionView want) {
+        regions.forEach(region -> region.load(want, new byte[][] {shard.answer(region.request(0, want))}, workers));
+    }
+
+    private int search(long tick, RegionMap map) {
+        load(new RegionView(tick, window.epochOf(tick), map));
+        int results = 0;
+        for (Region region : regions) {
+            TickSearch search = region.search(queries, workers);
+            while (search.hasUnsearched()) {
+                ArrayDeque<ProbeBatch> probes = new ArrayDeque<>(search.advance(workers));
+                for (ProbeBatch batch = probes.poll(); batch != null; batch = probes.poll()) {
+                    byte[] matches = regions.get(batch.server()).answer(batch.request(), workers);
+                    probes.addAll(search.accept(batch, matches, workers));
+                }
+            }
+            results += search.results().size();
+        }
+        return results;
+    }
+}

@@ -1,0 +1,74 @@
+package io.tailwatch.region;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.control.QuerySet;
+import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.Result;
+import io.tailwatch.paths.RegionMap;
+import io.tailwatch.paths.RegionView;
+import io.tailwatch.paths.Window;
+import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.roads.city.CityGenerator;
+import io.tailwatch.roads.distance.RoadIndex;
+import io.tailwatch.roads.distance.RoadIndexes;
+import io.tailwatch.simulator.Scenario;
+import io.tailwatch.simulator.Traffic;
+import io.tailwatch.simulator.oracle.Oracle;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A rider that jumps and stays makes only its own query incomplete, however little time costly work is given. */
+class OverloadTest {
+    private static final RoadGraph GRAPH = CityGenerator.generate(4000, 3);
+    private static final RoadIndex ROADS = RoadIndexes.build(GRAPH);
+    private static final Window WINDOW = new Window(30);
+    private static final int RIDERS = 6;
+    private static final int K = 3;
+    private static final long TELEPORTED = 1;
+    private static final long JUMP_TICK = 90;
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "3, 0", "3, 60"})
+    void onlyTheCostlyQueryIsGivenUp(int regions, int percentOfCostlyWorkDone) {
+        Traffic traffic = new Traffic(GRAPH, Scenario.TELEPORTS, 8000, RIDERS, 5);
+        Oracle oracle = new Oracle(GRAPH, WINDOW.size());
+        SteppedCluster cluster = new SteppedCluster(ROADS, WINDOW);
+        RegionMap map = RegionMap.even(1, IntStream.range(0, regions).toArray());
+        List<Query> queries = IntStream.range(0, RIDERS)
+                .mapToObj(id -> Query.of(id, traffic.riders()[id], K))
+                .toList();
+        QuerySet set = new QuerySet(queries);
+        SplittableRandom random = new SplittableRandom(1);
+        int givenUp = 0;
+        for (long tick = 0; tick < JUMP_TICK + WINDOW.size() + 10; tick++) {
+            PositionBatch batch = traffic.next(tick);
+            oracle.add(batch);
+            cluster.storeAndSeal(batch);
+            if (tick < JUMP_TICK - 5) {
+                continue;
+            }
+            boolean split = tick >= JUMP_TICK && tick < JUMP_TICK + WINDOW.size();
+            cluster.load(new RegionView(tick, WINDOW.epochOf(tick), map));
+            Map<Long, Result> results =
+                    cluster.search(set, () -> !split || random.nextInt(100) < percentOfCostlyWorkDone);
+            cluster.load(new RegionView(tick, WINDOW.epochOf(tick + 1), map));
+            cluster.prepare(set);
+            for (Query query : queries) {
+                Result result = results.get(query.id());
+                boolean excused = split && query.id() == TELEPORTED;
+                if (excused && Result.incomplete(query.id(), tick).toString().equals(String.valueOf(result))) {
+                    givenUp++;
+                } else {
+                    assertThat(result).hasToString(oracle.answer(query, tick).toString());
+                }
+            }
+        }
+        assertThat(givenUp).isPositive();
+    }
+}

@@ -1,0 +1,170 @@
+package io.tailwatch.region;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.control.QuerySet;
+import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.Result;
+import io.tailwatch.paths.Cut;
+import io.tailwatch.paths.PathKeys;
+import io.tailwatch.paths.RegionMap;
+import io.tailwatch.paths.RegionView;
+import io.tailwatch.paths.Window;
+import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.roads.city.CityGenerator;
+import io.tailwatch.roads.distance.RoadIndex;
+import io.tailwatch.roads.distance.RoadIndexes;
+import io.tailwatch.simulator.Scenario;
+import io.tailwatch.simulator.Traffic;
+import io.tailwatch.simulator.oracle.Oracle;
+import io.tailwatch.testkit.OddGraphs;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Any number of regions, with drafts, under maps that keep changing and servers that die in mid-handoff, equal the oracle. */
+class RegionTest {
+    private static final int VEHICLES = 160;
+    private static final int RIDERS = 12;
+
+    static Stream<Arguments> cases() {
+        int[] windows = {1, 2, 7, 12, 20, 60};
+        int[] regions = {1, 2, 5, 9};
+        return IntStream.range(0, 4 * Scenario.values().length)
+                .mapToObj(seed -> Arguments.of(
+                        seed,
+                        List.of(Scenario.values()).get(seed / 4),
+                        windows[seed % windows.length],
+                        regions[seed % regions.length]));
+    }
+
+    @ParameterizedTest
+    @MethodSource("cases")
+    void equalsTheOracle(int seed, Scenario scenario, int windowSize, int regionCount) {
+        SplittableRandom random = new SplittableRandom(seed);
+        SplittableRandom drafting = new SplittableRandom(~seed);
+        RoadGraph graph = seed % 3 == 0 ? OddGraphs.random(seed, 80) : CityGenerator.generate(1000, seed);
+        RoadIndex roads = RoadIndexes.build(graph);
+        Window window = new Window(windowSize);
+        Traffic traffic = new Traffic(graph, scenario, VEHICLES, RIDERS, seed);
+        Oracle oracle = new Oracle(graph, windowSize);
+        SteppedCluster cluster = new SteppedCluster(roads, window);
+        int[] servers = IntStream.range(0, regionCount).toArray();
+        RegionMap map = RegionMap.even(1, servers);
+        List<Query> queries = List.of();
+        QuerySet set = QuerySet.EMPTY;
+        long start = seed % 2 == 0 ? 0 : 1_800_000_003L;
+        for (long tick = start; tick < start + 2L * windowSize + 25; tick++) {
+            PositionBatch batch = withSilences(traffic.next(tick), windowSize);
+            oracle.add(batch);
+            RegionView next = new RegionView(tick, window.epochOf(tick), map);
+            if (tick > start && drafting.nextInt(4) > 0 && cluster.takesDraft(next)) {
+                // None, a few or most of the positions come after the draft, whose search may be cut short.
+                int lateOneIn = new int[] {Integer.MAX_VALUE, 100, 10, 2}[drafting.nextInt(4)];
+                cluster.store(batch.select(IntStream.range(0, batch.size())
+                        .filter(_ -> drafting.nextInt(lateOneIn) > 0)
+                        .toArray()));
+                cluster.draft(next, set, () -> drafting.nextInt(20) > 0);
+                cluster.storeAndSeal(batch);
+                cluster.amend();
+                assertExact(cluster.search(set), queries, oracle, tick);
+            } else {
+                cluster.storeAndSeal(batch);
+            }
+            if (tick % 7 == 3) {
+                // As in a recovery, which goes straight to the next tick's epoch.
+                cluster.load(new RegionView(tick, window.epochOf(tick + 1), map));
+                assertExact(cluster.search(set), queries, oracle, tick);
+            }
+            cluster.load(new RegionView(tick, window.epochOf(tick), map));
+            assertExact(cluster.search(set), queries, oracle, tick);
+            if (random.nextInt(3) == 0) {
+                map = cutAtVehicles(map.number() + 1, servers, batch, roads, window, random);
+            }
+            cluster.load(new RegionView(tick, window.epochOf(tick + 1), map));
+            if (regionCount > 1 && random.nextInt(8) == 0) {
+                int dead = random.nextInt(regionCount);
+                cluster.kill(dead);
+                map = cutAtVehicles(
+                        map.number() + 1,
+                        Arrays.stream(servers).filter(server -> server != dead).toArray(),
+                        batch,
+                        roads,
+                        window,
+                        random);
+                cluster.load(new RegionView(tick, window.epochOf(tick), map));
+                assertExact(cluster.search(set), queries, oracle, tick);
+            }
+            if (tick == start || random.nextInt(12) == 0) {
+                queries = changed(queries, traffic.riders(), batch, random);
+                set = new QuerySet(queries);
+            }
+            if (random.nextInt(6) > 0) {
+                cluster.prepare(set);
+            }
+        }
+        assertThat(cluster.probes() > 0).isEqualTo(regionCount > 1);
+    }
+
+    private static void assertExact(Map<Long, Result> results, List<Query> queries, Oracle oracle, long tick) {
+        assertThat(queries.stream().map(Query::id).toList()).containsAll(results.keySet());
+        for (Query query : queries) {
+            assertThat(results.getOrDefault(query.id(), Result.noPath(query.id(), tick)))
+                    .hasToString(oracle.answer(query, tick).toString());
+        }
+    }
+
+    /** A third of the vehicles, riders too, fall silent for about a window at a time, so trips end and restart. */
+    private static PositionBatch withSilences(PositionBatch batch, int window) {
+        int[] kept = IntStream.range(0, batch.size())
+                .filter(i -> {
+                    long vehicle = batch.vehicles()[i];
+                    return vehicle % 3 != 0
+                            || Math.floorMod(batch.tick() + vehicle, window + 8) >= window - 2 + vehicle % 5;
+                })
+                .toArray();
+        return new PositionBatch(
+                batch.tick(),
+                Arrays.stream(kept).mapToLong(i -> batch.vehicles()[i]).toArray(),
+                Arrays.stream(kept).map(i -> batch.edgeIds()[i]).toArray(),
+                Arrays.stream(kept).map(i -> batch.offsetsDm()[i]).toArray());
+    }
+
+    /** Replaces about half of the queries, under the same ids. */
+    private static List<Query> changed(List<Query> old, long[] riders, PositionBatch batch, SplittableRandom random) {
+        List<Query> queries = new ArrayList<>();
+        for (int id = 0; id <= riders.length; id++) {
+            int k = new int[] {1, 3, 10, 100}[random.nextInt(4)];
+            List<Long> exclude = List.of(batch.vehicles()[random.nextInt(batch.size())]);
+            Query fresh = new Query(
+                    id, riders[random.nextInt(riders.length)], k, "feed", exclude, Query.AT_ONCE, Query.FOREVER);
+            queries.add(old.isEmpty() || random.nextBoolean() ? fresh : old.get(id));
+        }
+        return queries;
+    }
+
+    /** Cuts where vehicles are, so that borders run through the traffic and through parked crowds. */
+    private static RegionMap cutAtVehicles(
+            long number, int[] servers, PositionBatch batch, RoadIndex roads, Window window, SplittableRandom random) {
+        PathKeys keys = new PathKeys(window, roads.plane());
+        NavigableMap<Cut, Integer> ownerFrom = new TreeMap<>(Map.of(Cut.FIRST, servers[0]));
+        long[] parked = new long[window.size()];
+        for (int range = 1; range < 3 * servers.length; range++) {
+            int i = random.nextInt(batch.size());
+            Arrays.fill(parked, roads.graph().point(batch.edgeIds()[i], batch.offsetsDm()[i]));
+            long key = keys.key(keys.centre(parked, batch.tick(), window.epochOf(batch.tick())));
+            ownerFrom.put(new Cut(key, batch.vehicles()[i]), servers[range % servers.length]);
+        }
+        return RegionMap.of(number, servers, ownerFrom);
+    }
+}

@@ -1,0 +1,163 @@
+package io.tailwatch.region;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.control.QuerySet;
+import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.Result;
+import io.tailwatch.paths.PathServer;
+import io.tailwatch.paths.PositionTable;
+import io.tailwatch.paths.RegionView;
+import io.tailwatch.paths.Window;
+import io.tailwatch.paths.Workers;
+import io.tailwatch.roads.distance.RoadIndex;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+
+/** Shards and regions in one thread, with messages passed by hand. */
+final class SteppedCluster {
+    private static final int SHARDS = 3;
+
+    private final RoadIndex roads;
+    private final Window window;
+    private final List<PositionTable> tables = new ArrayList<>();
+    private final List<PathServer> shards = new ArrayList<>();
+    private final Map<Integer, Region> regions = new TreeMap<>();
+    private final Map<Integer, TickSearch> drafted = new HashMap<>();
+    private long readers;
+    private int probes;
+
+    SteppedCluster(RoadIndex roads, Window window) {
+        this.roads = roads;
+        this.window = window;
+        for (int shard = 0; shard < SHARDS; shard++) {
+            tables.add(new PositionTable(window));
+            shards.add(new PathServer(tables.getLast(), window, roads.plane()));
+        }
+    }
+
+    void storeAndSeal(PositionBatch batch) {
+        store(batch);
+        tables.forEach(table -> table.seal(batch.tick()));
+    }
+
+    void store(PositionBatch batch) {
+        for (int i = 0; i < batch.size(); i++) {
+            long vehicle = batch.vehicles()[i];
+            long point = roads.graph().point(batch.edgeIds()[i], batch.offsetsDm()[i]);
+            tables.get((int) (vehicle % SHARDS))
+                    .store(batch.tick(), new long[] {vehicle}, new long[] {point}, 1, new byte[1]);
+        }
+    }
+
+    boolean takesDraft(RegionView want) {
+        return regions.size() == want.map().servers().length
+                && regions.values().stream().allMatch(region -> region.takesDraft(want));
+    }
+
+    /** Loads what is stored so far and searches it, for as long as there is time. */
+    void draft(RegionView want, QuerySet queries, BooleanSupplier timeLeft) {
+        regions.values().forEach(region -> {
+            byte[][] replies = new byte[SHARDS][];
+            Arrays.setAll(replies, shard -> shards.get(shard).answerEarly(region.request(shard, want)));
+            region.load(want, replies, Workers.INLINE);
+            assertThat(region.drafts()).hasSize(SHARDS);
+        });
+        regions.forEach((server, region) -> {
+            TickSearch search = region.search(queries, Workers.INLINE);
+            ArrayDeque<ProbeBatch> pending = new ArrayDeque<>();
+            while (search.hasUnsearched() && timeLeft.getAsBoolean()) {
+                pending.addAll(search.advance(Workers.INLINE));
+            }
+            while (!pending.isEmpty() && timeLeft.getAsBoolean()) {
+                pending.addAll(answer(search, pending.remove()));
+            }
+            drafted.put(server, search);
+        });
+    }
+
+    /** Brings the drafts up to the sealed tick. The next search revises the drafts' searches. */
+    void amend() {
+        regions.values().forEach(region -> {
+            byte[][] replies = new byte[SHARDS][];
+            Arrays.setAll(replies, shard -> shards.get(shard).answer(region.amendmentRequest(shard)));
+            region.amend(replies, Workers.INLINE);
+        });
+    }
+
+    private List<ProbeBatch> answer(TickSearch search, ProbeBatch batch) {
+        byte[] reply = regions.get(batch.server()).answer(batch.request(), Workers.INLINE);
+        return search.accept(batch, reply, Workers.INLINE);
+    }
+
+    void kill(int server) {
+        regions.remove(server);
+    }
+
+    void load(RegionView want) {
+        regions.keySet().retainAll(Arrays.stream(want.map().servers()).boxed().toList());
+        for (int server : want.map().servers()) {
+            Region region = regions.computeIfAbsent(server, _ -> new Region(roads, window, SHARDS, server, readers++));
+            byte[][] replies = new byte[SHARDS][];
+            Arrays.setAll(replies, shard -> shards.get(shard).answer(region.request(shard, want)));
+            region.load(want, replies, Workers.INLINE);
+        }
+    }
+
+    /** Every region's results, by query. */
+    Map<Long, Result> search(QuerySet queries) {
+        return search(queries, () -> true);
+    }
+
+    /** The same, but each costly slice is searched and each costly batch answered only if there is time for it. */
+    Map<Long, Result> search(QuerySet queries, BooleanSupplier timeLeft) {
+        Map<Long, Result> results = new HashMap<>();
+        for (int server : regions.keySet()) {
+            TickSearch onDraft = drafted.remove(server);
+            TickSearch search = onDraft == null
+                    ? regions.get(server).search(queries, Workers.INLINE)
+                    : regions.get(server).revise(onDraft, queries, Workers.INLINE);
+            boolean unanswered = false;
+            ArrayDeque<ProbeBatch> pending = new ArrayDeque<>();
+            while (search.hasUnsearched() && (search.nextCost() == 0 || timeLeft.getAsBoolean())) {
+                pending.addAll(search.advance(Workers.INLINE));
+            }
+            for (ProbeBatch batch = pending.poll(); batch != null; batch = pending.poll()) {
+                if (ProbeBatch.costOf(batch.request()) > 0 && !timeLeft.getAsBoolean()) {
+                    unanswered = true;
+                    continue;
+                }
+                probes += 1;
+                pending.addAll(answer(search, batch));
+            }
+            if (unanswered || search.hasUnsearched()) {
+                assertThat(search.complete()).isFalse();
+                search.giveUp();
+            }
+            assertThat(search.complete()).isTrue();
+            search.results()
+                    .forEach(result -> assertThat(results.put(result.query(), result))
+                            .as("a second home")
+                            .isNull());
+        }
+        return results;
+    }
+
+    void prepare(QuerySet next) {
+        regions.values().forEach(region -> region.prepare(next, Workers.INLINE, () -> false));
+    }
+
+    long lookups() {
+        return regions.values().stream().mapToLong(Region::lookups).sum();
+    }
+
+    int probes() {
+        return probes;
+    }
+}

@@ -1,5 +1,0 @@
-/** The HTTP API: its routes, request formats, limits and access rights. */
-@NullMarked
-package io.tailwatch.server.http;
-
-import org.jspecify.annotations.NullMarked;

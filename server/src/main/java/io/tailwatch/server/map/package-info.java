@@ -1,5 +1,0 @@
-/** What the live map draws: the graph's roads, and the regions laid over them. */
-@NullMarked
-package io.tailwatch.server.map;
-
-import org.jspecify.annotations.NullMarked;

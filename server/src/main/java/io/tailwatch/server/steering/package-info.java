@@ -1,5 +1,0 @@
-/** What the control leader decides: each tick's queries, the region maps, and which ticks to compute again. */
-@NullMarked
-package io.tailwatch.server.steering;
-
-import org.jspecify.annotations.NullMarked;

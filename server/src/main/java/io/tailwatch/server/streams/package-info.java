@@ -1,5 +1,0 @@
-/** Delivers results to subscribers: one event a tick, in order, from wherever each one left off. */
-@NullMarked
-package io.tailwatch.server.streams;
-
-import org.jspecify.annotations.NullMarked;

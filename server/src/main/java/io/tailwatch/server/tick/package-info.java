@@ -1,5 +1,0 @@
-/** Drives this server's region through the ticks, in step with the other servers' regions. */
-@NullMarked
-package io.tailwatch.server.tick;
-
-import org.jspecify.annotations.NullMarked;

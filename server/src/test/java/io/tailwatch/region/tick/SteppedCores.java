@@ -1,0 +1,143 @@
+package io.tailwatch.region.tick;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tailwatch.consensus.SoleVoter;
+import io.tailwatch.log.DiskWatch;
+import io.tailwatch.log.ShardedLog;
+import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.Result;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.model.Status;
+import io.tailwatch.paths.Scratch;
+import io.tailwatch.region.results.ResultCollector;
+import io.tailwatch.region.results.ResultSpace;
+import io.tailwatch.region.results.TickResults;
+import io.tailwatch.roads.Point;
+import io.tailwatch.roads.city.CityGenerator;
+import io.tailwatch.roads.distance.RoadIndex;
+import io.tailwatch.roads.distance.RoadIndexes;
+import io.tailwatch.server.Core;
+import io.tailwatch.simulator.Scenario;
+import io.tailwatch.simulator.Traffic;
+import io.tailwatch.simulator.oracle.Oracle;
+import io.tailwatch.testkit.SimulatedTime;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.SteppedNetwork;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Whole servers in simulated time. Server 0 has the only replica of every group, and is the gateway. */
+final class SteppedCores {
+    static final int QUERIES = 60;
+    static final int WINDOW = 12;
+
+    private static final RoadIndex ROADS = RoadIndexes.build(CityGenerator.generate(400, 1));
+
+    final SimulatedTime time;
+    final SteppedNetwork network;
+    final List<SlowPlatform> platforms = new ArrayList<>();
+    final Core gateway;
+    final ResultCollector collector;
+
+    private final Schedule schedule;
+    private final Traffic traffic;
+    private final Oracle oracle = new Oracle(ROADS.graph(), WINDOW);
+    private final List<Query> queries;
+    private long reported;
+
+    SteppedCores(int servers, Schedule schedule, long seed) {
+        this.schedule = schedule;
+        time = new SimulatedTime(seed, Instant.ofEpochSecond(1000));
+        network = new SteppedNetwork(time, servers);
+        ClusterConfig config = new ClusterConfig(1, "test", network.members, 2, WINDOW, schedule, "cost");
+        ShardedLog.Storage storage =
+                new ShardedLog.Storage(() -> new DiskWatch.Disk(1L << 40, 1L << 40), _ -> Scratch.NONE);
+        List<Core> cores = new ArrayList<>();
+        for (SteppedNetwork.End end : network.ends) {
+            platforms.add(new SlowPlatform(time));
+            cores.add(new Core(
+                    platforms.getLast(),
+                    end,
+                    end,
+                    new SoleVoter(end.self(), 1 + config.shards()),
+                    config,
+                    ROADS,
+                    storage,
+                    ResultSpace.HEAP_ONLY,
+                    new SimpleMeterRegistry()));
+        }
+        cores.forEach(Core::start);
+        gateway = cores.getFirst();
+        SteppedNetwork.End end = network.ends.getFirst();
+        collector = new ResultCollector(time.newLoop("collector"), schedule, end, end, () -> reported, _ -> {});
+        traffic = new Traffic(ROADS.graph(), Scenario.STEADY, 600, QUERIES, seed);
+        long[] riders = traffic.riders();
+        queries = IntStream.range(0, QUERIES)
+                .mapToObj(id -> Query.of(id, riders[id], 10))
+                .toList();
+        time.advance(Duration.ofMillis(500));
+        var added = gateway.queries()
+                .version()
+                .thenCompose(version -> gateway.queries().add(queries, version));
+        time.advance(Duration.ofMillis(1500));
+        assertThat(added).isCompleted();
+    }
+
+    long nowMillis() {
+        return time.wall().millis();
+    }
+
+    void advanceTo(long millis) {
+        time.advance(Duration.ofMillis(Math.max(0, millis - nowMillis())));
+    }
+
+    /** The traffic's next positions, for this tick. The oracle counts them all, so the test must save them all. */
+    PositionBatch positions(long tick) {
+        PositionBatch next = traffic.next(reported++);
+        PositionBatch batch = new PositionBatch(tick, next.vehicles(), next.edgeIds(), next.offsetsDm());
+        oracle.add(batch);
+        return batch;
+    }
+
+    void save(PositionBatch batch) {
+        long[] points = new long[batch.size()];
+        Arrays.setAll(points, i -> Point.of(ROADS.graph().edgeIndex(batch.edgeIds()[i]), batch.offsetsDm()[i]));
+        var _ = gateway.log().save(batch.tick(), batch.vehicles(), points);
+    }
+
+    /** Gathers a tick's results as a stream would. */
+    TickResults follow(long tick) {
+        TickResults gathering = gathering(tick);
+        collector.follow(gathering, schedule.manual() ? ResultCollector.NEVER : schedule.cutoffMillis(tick), () -> {});
+        return gathering;
+    }
+
+    /** Gathers what the regions have of a past tick. */
+    TickResults fetch(long tick) {
+        TickResults gathering = gathering(tick);
+        collector.fetch(List.of(gathering), () -> {});
+        return gathering;
+    }
+
+    private TickResults gathering(long tick) {
+        return new TickResults(tick, queries.stream().mapToLong(Query::id).toArray());
+    }
+
+    /** How many of the results are certain. Each of those must be the oracle's. */
+    long countCertain(TickResults gathering) {
+        List<Result> results =
+                gathering.results(IntStream.range(0, QUERIES).toArray()).get();
+        return IntStream.range(0, QUERIES)
+                .filter(place -> results.get(place).status() != Status.INCOMPLETE)
+                .peek(place -> assertThat(results.get(place))
+                        .matches(oracle.answer(queries.get(place), gathering.tick())::sameAnswer))
+                .count();
+    }
+}

@@ -1,0 +1,245 @@
+package io.tailwatch.region.tick;
+
+import static io.tailwatch.region.tick.SteppedCores.QUERIES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import io.tailwatch.control.Backfill;
+import io.tailwatch.control.Command;
+import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.paths.RegionMap;
+import io.tailwatch.region.results.TickResults;
+import io.tailwatch.runtime.Loop;
+import io.tailwatch.runtime.Priority;
+import io.tailwatch.transport.Topic;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TickDriverTest {
+    private static final Schedule WALL = Schedule.WALL;
+
+    /** Servers on the wall clock, with a tick's positions saved as it ends, and a few of them just before its close. */
+    private static final class Live {
+        final SteppedCores cores;
+        final Loop clock;
+        int stragglers;
+        long tick;
+
+        Live(int servers, long seed) {
+            cores = new SteppedCores(servers, WALL, seed);
+            clock = cores.time.newLoop("test");
+            tick = WALL.tickAt(cores.nowMillis());
+            report(tick);
+            for (int warm = 0; warm < 3; warm++) {
+                assertThat(certainBy(50)).isEqualTo(QUERIES);
+            }
+        }
+
+        private void report(long next) {
+            PositionBatch batch = cores.positions(next);
+            at(WALL.closeMillis(next) - 600, () -> {
+                int held = stragglers;
+                cores.save(batch.slice(held, batch.size()));
+                at(WALL.closeMillis(next) - 140, () -> cores.save(batch.slice(0, held)));
+                report(next + 1);
+            });
+        }
+
+        void at(long millis, Runnable event) {
+            clock.after(Duration.ofMillis(millis - cores.nowMillis()), event);
+        }
+
+        /** Goes on to that long after the next tick's close, and counts its certain results. */
+        long certainBy(long millis) {
+            cores.advanceTo(WALL.closeMillis(tick) - 10);
+            TickResults gathering = cores.follow(tick);
+            cores.advanceTo(WALL.closeMillis(tick) - 1);
+            assertThat(cores.countCertain(gathering)).as("before the seal").isZero();
+            cores.advanceTo(WALL.closeMillis(tick++) + millis);
+            return cores.countCertain(gathering);
+        }
+
+        RegionMap map() {
+            return cores.gateway
+                    .control()
+                    .view()
+                    .layout()
+                    .latestPlan()
+                    .orElseThrow()
+                    .map();
+        }
+
+        long certainNow(long past) {
+            TickResults gathering = cores.fetch(past);
+            cores.time.advance(Duration.ofMillis(10));
+            return cores.countCertain(gathering);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 20, 300})
+    void everyTickIsExactJustAfterItsSealHoweverManyPositionsCameLate(int stragglers) {
+        Live live = new Live(4, stragglers);
+        live.stragglers = stragglers;
+        for (int i = 0; i < 2 * SteppedCores.WINDOW; i++) {
+            assertThat(live.certainBy(50)).isEqualTo(QUERIES);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 12})
+    void theBarrierCostsEachServerOneCallATick(int servers) {
+        Live live = new Live(servers, 1);
+        live.cores.network.calls.clear();
+        for (int i = 0; i < 5; i++) {
+            live.certainBy(50);
+        }
+        assertThat(live.cores.network.calls.get(Topic.REGION_DONE)).isEqualTo(5 * (servers - 1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-400, -249, -240, -100, -1, 2, 4, 6})
+    void aServerThatIsLostInAnyPhaseMakesNoResultStale(int millisAfterClose) {
+        Live live = new Live(4, millisAfterClose);
+        live.stragglers = 10;
+        live.at(WALL.closeMillis(live.tick) + millisAfterClose, () -> live.cores.network.down.add(2));
+        for (int i = 0; i < 5; i++) {
+            assertThat(live.certainBy(500)).isEqualTo(QUERIES);
+        }
+        assertThat(live.map().servers()).containsExactly(0, 1, 3);
+    }
+
+    @Test
+    void overloadedRegionsDeliverWhatFitsInTimeAndAllOnceItEnds() {
+        Live live = new Live(3, 1);
+        live.cores.platforms.forEach(platform -> platform.jobTimes.put(Priority.MATCHING, Duration.ofMillis(35)));
+        for (int i = 0; i < 10; i++) {
+            assertThat(live.certainBy(850)).isBetween(QUERIES * 2L / 5, QUERIES - 1L);
+        }
+        live.cores.platforms.forEach(platform -> platform.jobTimes.clear());
+        assertThat(live.certainBy(850)).isEqualTo(QUERIES);
+        assertThat(live.certainBy(50)).isEqualTo(QUERIES);
+    }
+
+    @Test
+    void aRegionThatHangsCostsOnlyTheResultsThatNeedItAndCatchesUpAfterwards() {
+        Live live = new Live(4, 1);
+        live.cores.platforms.get(3).jobTimes.put(Priority.MATCHING, Duration.ofSeconds(6));
+        for (int i = 0; i < 5; i++) {
+            assertThat(live.certainBy(850)).isBetween(1L, QUERIES - 1L);
+        }
+        live.cores.platforms.get(3).jobTimes.clear();
+        live.certainBy(850);
+        live.certainBy(850);
+        assertThat(live.certainBy(50)).isEqualTo(QUERIES);
+    }
+
+    @Test
+    void aTickThatAFaultDelaysPastItsDeadlineIsStillFinished() {
+        Live live = new Live(3, 1);
+        long delayed = live.tick;
+        live.cores.platforms.getFirst().jobTimes.put(Priority.LIVE, Duration.ofMillis(1500));
+        live.at(WALL.closeMillis(delayed) - 100, live.cores.platforms.getFirst().jobTimes::clear);
+        assertThat(live.certainBy(850)).isZero();
+        assertThat(live.certainBy(850)).isEqualTo(QUERIES);
+        assertThat(live.certainNow(delayed)).isEqualTo(QUERIES);
+    }
+
+    @Test
+    void ticksThatAnOutageMadeTooLateToSearchAreStillOwedToStreamsThatResume() {
+        Live live = new Live(3, 1);
+        long first = live.tick;
+        Map<Priority, Duration> atShards = live.cores.platforms.getFirst().jobTimes;
+        atShards.put(Priority.LIVE, Duration.ofSeconds(15));
+        live.at(WALL.closeMillis(first) - 100, atShards::clear);
+        // The last ticks are still out of time when the reads come back, and the next has yet to be searched.
+        live.cores.advanceTo(WALL.closeMillis(first) + 14_950);
+
+        TickResults skipped = live.cores.fetch(first + 5);
+        live.cores.time.advance(Duration.ofMillis(10));
+        assertThat(IntStream.range(0, QUERIES).mapToObj(skipped::prospect))
+                .containsOnly(TickResults.Prospect.RECOMPUTE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.1, 0.2})
+    void aBackfillStarvesWithCatchingUpOnlyIfMatchingNeedsTheCores(double matchingShare) {
+        Live live = new Live(4, 1);
+        live.cores.platforms.forEach(platform -> platform.matchingShare = matchingShare);
+        long lost = live.tick - 2;
+        live.cores.network.down.add(2);
+        for (int i = 0; i < 5; i++) {
+            live.certainBy(500);
+        }
+
+        live.cores.platforms.forEach(platform -> platform.jobTimes.put(Priority.CATCHING_UP, Duration.ofSeconds(2)));
+        var _ = live.cores
+                .gateway
+                .control()
+                .submit(new Command.SetBackfill(new Backfill(7, lost - 1, lost, live.map())));
+        assertThat(live.certainBy(50)).isEqualTo(QUERIES);
+        assertThat(live.certainBy(50)).isEqualTo(QUERIES);
+        assertThat(live.certainNow(lost) == QUERIES).isEqualTo(matchingShare < 0.125);
+    }
+
+    @Test
+    void aBackfillRestoresLostResultsAndHoldsUpNoLiveTickHoweverSlowItIs() {
+        Live live = new Live(4, 1);
+        long lost = live.tick - 2;
+        live.cores.network.down.add(2);
+        assertThat(live.certainBy(500)).isEqualTo(QUERIES);
+        assertThat(live.certainNow(lost)).isLessThan(QUERIES);
+
+        for (Priority priority : List.of(Priority.RECOVERING, Priority.CATCHING_UP)) {
+            live.cores.platforms.forEach(platform -> platform.jobTimes.put(priority, Duration.ofSeconds(2)));
+        }
+        var _ = live.cores
+                .gateway
+                .control()
+                .submit(new Command.SetBackfill(new Backfill(7, lost - 1, lost, live.map())));
+        for (int i = 0; i < 6; i++) {
+            assertThat(live.certainBy(50)).isEqualTo(QUERIES);
+        }
+        assertThat(live.cores.gateway.control().view().layout().backfill()).isNotNull();
+        live.cores.platforms.forEach(platform -> platform.jobTimes.clear());
+        for (int i = 0; i < 3; i++) {
+            live.certainBy(50);
+        }
+        assertThat(live.certainNow(lost)).isEqualTo(QUERIES);
+        assertThat(live.cores.gateway.control().view().layout().backfill()).isNull();
+    }
+
+    @Test
+    void theManualClockWaitsForSlowWorkAndCrossesASilenceAtOnce() {
+        SteppedCores cores = new SteppedCores(3, Schedule.MANUAL, 1);
+        long far = 1_000_000;
+        for (long tick : new long[] {0, 1, far}) {
+            cores.save(cores.positions(tick));
+        }
+        cores.time.advance(Duration.ofSeconds(1));
+        cores.platforms.getLast().jobTimes.put(Priority.MATCHING, Duration.ofSeconds(3));
+        var _ = cores.gateway.queries().close(1);
+        cores.time.advance(Duration.ofSeconds(400));
+        TickResults slow = cores.follow(1);
+        cores.time.advance(Duration.ofSeconds(1));
+        assertThat(cores.countCertain(slow)).isEqualTo(QUERIES);
+
+        cores.platforms.getLast().jobTimes.clear();
+        var _ = cores.gateway.queries().close(far);
+        cores.time.advance(Duration.ofSeconds(2));
+        TickResults last = cores.follow(far);
+        cores.time.advance(Duration.ofSeconds(1));
+        assertThat(cores.countCertain(last)).isEqualTo(QUERIES);
+    }
+
+    @Test
+    void aMoveThatIsNotInTheTableIsRefused() {
+        assertThatIllegalStateException().isThrownBy(() -> Phase.READING.to(Phase.FINISHED));
+    }
+}

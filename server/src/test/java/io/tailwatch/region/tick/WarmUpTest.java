@@ -1,0 +1,48 @@
+package io.tailwatch.region.tick;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.paths.Window;
+import io.tailwatch.roads.city.CityGenerator;
+import io.tailwatch.roads.distance.RoadIndex;
+import io.tailwatch.roads.distance.RoadIndexes;
+import io.tailwatch.testkit.OddGraphs;
+import io.tailwatch.testkit.SimulatedTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A warm-up that threw would keep a server from starting, whatever the graph and the window. */
+class WarmUpTest {
+    private final SimulatedTime time = new SimulatedTime(1, Instant.EPOCH);
+
+    private long warmUp(RoadIndex roads, int window, CompletableFuture<?> realWork) {
+        CompletableFuture<Long> results = WarmUp.start(roads, new Window(window), time, realWork);
+        time.advance(Duration.ZERO);
+        return results.resultNow();
+    }
+
+    @Test
+    void makesWayForRealWork() {
+        RoadIndex roads = RoadIndexes.build(CityGenerator.generate(3000, 1));
+        assertThat(warmUp(roads, 60, CompletableFuture.completedFuture(null))).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 7, 60})
+    void matchesOnCitiesAndOddGraphs(int window) {
+        assertThat(warmUp(RoadIndexes.build(CityGenerator.generate(3000, window)), window, new CompletableFuture<>()))
+                .isPositive();
+        assertThat(warmUp(RoadIndexes.build(OddGraphs.random(window, 1200)), window, new CompletableFuture<>()))
+                .isPositive();
+    }
+
+    @Test
+    void skipsASmallGraph() {
+        assertThat(warmUp(RoadIndexes.build(OddGraphs.random(1, 80)), 60, new CompletableFuture<>()))
+                .isZero();
+    }
+}

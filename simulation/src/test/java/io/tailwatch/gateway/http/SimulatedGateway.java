@@ -1,0 +1,137 @@
+package io.tailwatch.gateway.http;
+
+import io.tailwatch.control.QueryBook;
+import io.tailwatch.control.QueryBook.ChangeException;
+import io.tailwatch.gateway.streams.Format;
+import io.tailwatch.gateway.streams.Sink;
+import io.tailwatch.gateway.streams.Streams;
+import io.tailwatch.gateway.streams.Subject;
+import io.tailwatch.gateway.streams.Subscription;
+import io.tailwatch.log.PositionLog;
+import io.tailwatch.model.Outcome;
+import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.roads.Point;
+import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.transport.Failures;
+import io.tailwatch.transport.Liveness;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** What the routes do between a parsed request and its reply. A refusal is thrown, or fails the future. */
+public record SimulatedGateway(
+        Executor eventLoop,
+        Schedule schedule,
+        RoadGraph graph,
+        Liveness liveness,
+        PositionLog log,
+        QueryBook book,
+        Streams streams) {
+
+    public static int statusOf(Throwable failure) {
+        return Refusal.of(failure).status();
+    }
+
+    public CompletableFuture<?> save(PositionBatch batch) {
+        Refusal.requireMajority(liveness);
+        long tick = batch.tick();
+        long[] points = IntStream.range(0, batch.size())
+                .mapToLong(i -> graph.point(batch.edgeIds()[i], batch.offsetsDm()[i]))
+                .toArray();
+        if (!schedule.manual() && tick > schedule.tickAt(liveness.nowMillis()) + 2) {
+            byte[] outcomes = new byte[points.length];
+            for (int i = 0; i < outcomes.length; i++) {
+                outcomes[i] = (points[i] == Point.NONE ? Outcome.INVALID : Outcome.EARLY).code();
+            }
+            return CompletableFuture.completedFuture(receipt(tick, outcomes));
+        }
+        CompletableFuture<Void> named = schedule.manual() && book.currentTick().isEmpty()
+                ? Refusal.unavailableIfFails(book.nameTick(tick), "start the manual clock")
+                : CompletableFuture.completedFuture(null);
+        return named.thenCompose(_ -> log.save(tick, batch.vehicles().clone(), points))
+                .thenApply(outcomes -> receipt(tick, outcomes));
+    }
+
+    public CompletableFuture<Long> version() {
+        Refusal.requireMajority(liveness);
+        return book.version();
+    }
+
+    public CompletableFuture<?> put(Query query, OptionalLong unchangedSince) {
+        return change(unchangedSince, since -> book.add(List.of(query), since))
+                .thenApply(added -> QueryJson.Added.of(added.getFirst()));
+    }
+
+    public CompletableFuture<?> delete(long id, OptionalLong unchangedSince) {
+        return change(unchangedSince, since -> book.end(id, since)).thenApply(QueryJson.Shown::of);
+    }
+
+    public CompletableFuture<Void> close(long tick) {
+        return administer(() -> book.close(tick));
+    }
+
+    public CompletableFuture<Void> administer(Supplier<CompletableFuture<Void>> change) {
+        Refusal.requireMajority(liveness);
+        return change.get();
+    }
+
+    public CompletableFuture<Optional<Streams.Handle>> followFeed(String feed, long from, Sink sink) {
+        return sync(schedule.manual())
+                .thenApplyAsync(_ -> open(new Subject.Feed(feed), Format.FEED_EVENTS, from, sink), eventLoop);
+    }
+
+    /** A subscriber that resumes names the tick before as its last event. */
+    public CompletableFuture<Optional<Streams.Handle>> followQuery(long id, long from, boolean resumes, Sink sink) {
+        boolean certain = from <= book.fixedThrough() && book.lives(id).stream().anyMatch(life -> life.covers(from));
+        return sync(!certain)
+                .thenApplyAsync(
+                        _ -> {
+                            Subject subject = (resumes
+                                            ? Subject.Single.after(book, id, from - 1)
+                                            : Subject.Single.from(book, id, from))
+                                    .orElseThrow(() -> new Refusal(404, "there is no query " + id));
+                            return open(subject, Format.QUERY_EVENTS, from, sink);
+                        },
+                        eventLoop);
+    }
+
+    private Optional<Streams.Handle> open(Subject subject, Format format, long from, Sink sink) {
+        return streams.open(new Subscription(subject, format, OptionalLong.of(from), 15_000), sink);
+    }
+
+    private CompletableFuture<Void> sync(boolean needed) {
+        Refusal.requireMajority(liveness);
+        return needed
+                ? Refusal.unavailableIfFails(book.sync(), "read the queries")
+                : CompletableFuture.completedFuture(null);
+    }
+
+    private <T> CompletableFuture<T> change(OptionalLong unchangedSince, LongFunction<CompletableFuture<T>> change) {
+        Refusal.requireMajority(liveness);
+        if (unchangedSince.isPresent()) {
+            return change.apply(unchangedSince.getAsLong());
+        }
+        return book.version()
+                .thenComposeAsync(change::apply, eventLoop)
+                .exceptionallyCompose(failure -> Failures.cause(failure) instanceof ChangeException refused
+                                && refused.kind() == ChangeException.Kind.OVERTAKEN
+                        ? change(unchangedSince, change)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private static PositionRoutes.Receipt receipt(long tick, byte[] outcomes) {
+        List<PositionRoutes.Rejection> rejected = IntStream.range(0, outcomes.length)
+                .filter(i -> outcomes[i] != Outcome.ACCEPTED.code())
+                .mapToObj(i -> new PositionRoutes.Rejection(
+                        i, Outcome.ofCode(outcomes[i]).reason(), null))
+                .toList();
+        return new PositionRoutes.Receipt(tick, outcomes.length - rejected.size(), rejected);
+    }
+}

@@ -1,0 +1,116 @@
+package io.tailwatch.tools;
+
+import com.fasterxml.jackson.core.JacksonException;
+import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.wire.Json;
+import io.tailwatch.runtime.disk.DurableFiles;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Member;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The folder that describes a cluster: its configuration, the servers added and retired since, and any keys. */
+public record ClusterFolder(Path path) {
+    public Path configFile() {
+        return path.resolve("config.json");
+    }
+
+    public Path caCert() {
+        return path.resolve("ca.pem");
+    }
+
+    public Path tokensFile() {
+        return path.resolve("tokens.json");
+    }
+
+    /** Where a server on this machine keeps its data. */
+    public Path dataOf(Member member) {
+        return path.resolve("server-" + member.id());
+    }
+
+    private Path memberFile(int id) {
+        return path.resolve("server-" + id + ".json");
+    }
+
+    private Path retiredMark(int id) {
+        return path.resolve("server-" + id + ".retired");
+    }
+
+    public boolean exists() {
+        return Files.exists(configFile());
+    }
+
+    public boolean usesTls() {
+        return Files.exists(caCert());
+    }
+
+    public void create(ClusterConfig config) throws IOException {
+        DurableFiles.createFolder(path);
+        writeJson(configFile(), config);
+    }
+
+    public ClusterConfig config() throws IOException {
+        if (!exists()) {
+            throw new BadInputException(path + " holds no cluster: it has no config.json");
+        }
+        ClusterConfig config = readJson(configFile(), ClusterConfig.class);
+        if (config.format() != ClusterConfig.FORMAT) {
+            throw new BadInputException("%s has format %d, but this version reads format %d"
+                    .formatted(configFile(), config.format(), ClusterConfig.FORMAT));
+        }
+        return config;
+    }
+
+    /** Founders and added servers, retired or not. Their ids run from 0 without a gap. */
+    public List<Member> everyMember() throws IOException {
+        List<Member> members = new ArrayList<>(config().members());
+        while (Files.exists(memberFile(members.size()))) {
+            members.add(readJson(memberFile(members.size()), Member.class));
+        }
+        return members;
+    }
+
+    public List<Member> members() throws IOException {
+        return everyMember().stream()
+                .filter(member -> !Files.exists(retiredMark(member.id())))
+                .toList();
+    }
+
+    public void add(Member member) throws IOException {
+        writeJson(memberFile(member.id()), member);
+    }
+
+    public void retire(int id) throws IOException {
+        DurableFiles.replace(retiredMark(id), new byte[0]);
+    }
+
+    public URI url(Member member) {
+        try {
+            return new URI(usesTls() ? "https" : "http", null, member.host(), member.httpPort(), null, null, null);
+        } catch (URISyntaxException e) {
+            throw new BadInputException("'" + member.host() + "' is not a host name or address", e);
+        }
+    }
+
+    public List<URI> urls() throws IOException {
+        return members().stream().map(this::url).toList();
+    }
+
+    private static <T> T readJson(Path file, Class<T> type) throws IOException {
+        try {
+            return Json.MAPPER.readValue(file.toFile(), type);
+        } catch (JacksonException e) {
+            throw new BadInputException(file + " is damaged: " + e.getOriginalMessage(), e);
+        }
+    }
+
+    /** A reader sees the whole file or none, even after a power cut. */
+    static void writeJson(Path file, Object value) throws IOException {
+        DurableFiles.replace(file, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(value));
+    }
+}

@@ -1,0 +1,118 @@
+package io.tailwatch.tools;
+
+import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Member;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings that a user named. A null one means the default for a new cluster, and the stored value for an old one.
+ *
+ * @param port the first server's HTTP port
+ * @param clock {@code wall} or {@code manual}
+ * @param partition {@code cost} or {@code count}
+ */
+public record ClusterSettings(
+        @Nullable Integer servers,
+        @Nullable Integer port,
+        @Nullable String clock,
+        @Nullable Integer shards,
+        @Nullable Integer window,
+        @Nullable Long tickMillis,
+        @Nullable Long closeDelayMillis,
+        @Nullable String partition) {
+    public static final int DEFAULT_SERVERS = 3;
+    public static final int DEFAULT_WINDOW = 60;
+    public static final int MAX_WINDOW = 3600;
+    public static final int DEFAULT_PORT = 7400;
+    private static final int MIN_DEFAULT_SHARDS = 12;
+    private static final int MAX_SERVERS = 1000;
+
+    public ClusterSettings {
+        requireRange("--servers", servers, 1, MAX_SERVERS);
+        requireRange("--port", port, 1, 65_536 - Objects.requireNonNullElse(servers, DEFAULT_SERVERS));
+        requireRange("--shards", shards, 1, 4096);
+        requireRange("--window", window, 1, MAX_WINDOW);
+        requireRange("--tick-ms", tickMillis, 50, 3_600_000);
+        requireRange("--close-delay-ms", closeDelayMillis, 0, 3_600_000);
+        requireOneOf("--clock", clock, "wall", "manual");
+        requireOneOf("--partition", partition, "cost", "count");
+    }
+
+    /** This many servers, and otherwise the defaults. */
+    public static ClusterSettings of(int servers) {
+        return new ClusterSettings(servers, null, null, null, null, null, null, null);
+    }
+
+    public ClusterSettings withPort(int newPort) {
+        return new ClusterSettings(servers, newPort, clock, shards, window, tickMillis, closeDelayMillis, partition);
+    }
+
+    /** With no more shards than this, unless a number was named. */
+    public ClusterSettings withShardsAtMost(long most) {
+        int few = Objects.requireNonNullElse(shards, (int) Math.min(most, defaultShards(serverCount())));
+        return new ClusterSettings(servers, port, clock, few, window, tickMillis, closeDelayMillis, partition);
+    }
+
+    /** Every region reads every shard in every tick, so there are only enough for each server to hold a replica. */
+    private static int defaultShards(int servers) {
+        return Math.max(MIN_DEFAULT_SHARDS, servers / 3);
+    }
+
+    public static void requireRange(String option, @Nullable Number value, long min, long max) {
+        if (value != null && (value.longValue() < min || value.longValue() > max)) {
+            throw new BadInputException("%s is %s, but must be from %d to %d".formatted(option, value, min, max));
+        }
+    }
+
+    private static void requireOneOf(String option, @Nullable String value, String one, String other) {
+        if (value != null && !value.equals(one) && !value.equals(other)) {
+            throw new BadInputException("%s is '%s', but must be %s or %s".formatted(option, value, one, other));
+        }
+    }
+
+    public int serverCount() {
+        return Objects.requireNonNullElse(servers, DEFAULT_SERVERS);
+    }
+
+    public ClusterConfig newConfig(List<Member> members) {
+        Schedule schedule = new Schedule(
+                "manual".equals(clock),
+                Objects.requireNonNullElse(tickMillis, Schedule.WALL.tickMillis()),
+                Objects.requireNonNullElse(closeDelayMillis, Schedule.WALL.closeDelayMillis()));
+        return new ClusterConfig(
+                ClusterConfig.FORMAT,
+                UUID.randomUUID().toString(),
+                members,
+                Objects.requireNonNullElse(shards, defaultShards(members.size())),
+                Objects.requireNonNullElse(window, DEFAULT_WINDOW),
+                schedule,
+                Objects.requireNonNullElse(partition, "cost"));
+    }
+
+    /** Refuses a setting that differs from the one an existing cluster was created with. */
+    public void requireAgreement(ClusterConfig stored, Path folder) {
+        Schedule schedule = stored.schedule();
+        requireSame(folder, "--servers", servers, stored.members().size());
+        requireSame(folder, "--port", port, stored.members().getFirst().httpPort());
+        requireSame(folder, "--clock", clock, schedule.manual() ? "manual" : "wall");
+        requireSame(folder, "--shards", shards, stored.shards());
+        requireSame(folder, "--window", window, stored.window());
+        requireSame(folder, "--tick-ms", tickMillis, schedule.tickMillis());
+        requireSame(folder, "--close-delay-ms", closeDelayMillis, schedule.closeDelayMillis());
+        requireSame(folder, "--partition", partition, stored.partition());
+    }
+
+    private static void requireSame(Path folder, String option, @Nullable Object named, Object stored) {
+        if (named != null && !named.equals(stored)) {
+            throw new BadInputException(
+                    "%s holds a cluster created with %s %s, not %s: leave it out, or use another folder"
+                            .formatted(folder, option, stored, named));
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package io.tailwatch.tools;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The Java command of a server that shares this machine with others. */
+final class ServerJvm {
+    private static final String MAIN_CLASS = "io.tailwatch.cli.Main";
+    private static final long MIN_HEAP_MB = 512;
+    private static final long MAX_HEAP_MB = 5632;
+
+    /** Leaves the rest for the index, the servers' native memory and a load generator. */
+    private static final double HEAPS_SHARE_OF_MEMORY = 0.5;
+
+    private ServerJvm() {}
+
+    /** Each server's share of the cores. Without it, every JVM would size its pools for the whole machine. */
+    static int fairThreads(int servers) {
+        return Math.max(1, Math.ceilDiv(Runtime.getRuntime().availableProcessors(), servers));
+    }
+
+    /** The command up to the name of the main class. */
+    static List<String> command(int servers, int threads, Stint stint) throws IOException {
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(
+                switch (stint) {
+                    case LIGHT -> lightened(commonFlags());
+                    case RUSH -> rushed(commonFlags());
+                    case HEAVY -> commonFlags();
+                });
+        command.addAll(archiveFlags());
+        command.add("-Xmx" + heapMegabytes(servers) + "m");
+        command.add("-XX:ActiveProcessorCount=" + Math.max(2, threads));
+        Arrays.stream(System.getenv().getOrDefault("TAILWATCH_JAVA_OPTS", "").split("\\s+"))
+                .filter(flag -> !flag.isEmpty())
+                .forEach(command::add);
+        command.addAll(List.of("-cp", classPath(), MAIN_CLASS));
+        return command;
+    }
+
+    private static List<String> commonFlags() throws IOException {
+        try (InputStream file = Objects.requireNonNull(ServerJvm.class.getResourceAsStream("/server-jvm.options"))) {
+            return new String(file.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> line.startsWith("-"))
+                    .toList();
+        }
+    }
+
+    /** Vector code is slow until the optimising compiler has had it, so its scalar twins run instead. */
+    private static List<String> lightened(List<String> flags) {
+        return Stream.concat(
+                        flags.stream().filter(flag -> !flag.contains("jdk.incubator.vector")),
+                        Stream.of("-XX:TieredStopAtLevel=1", "-XX:-UseTransparentHugePages"))
+                .toList();
+    }
+
+    /**
+     * Copying a growing heap into untouched memory pauses a server for so long that the others take its region. With
+     * small regions large arrays are never copied, and the rest is copied once.
+     */
+    private static List<String> rushed(List<String> flags) {
+        return Stream.concat(flags.stream(), Stream.of("-XX:G1HeapRegionSize=1m", "-XX:MaxTenuringThreshold=0"))
+                .toList();
+    }
+
+    /** The launcher's archive of classes, if it has made one, and the flags that go with it. */
+    private static List<String> archiveFlags() {
+        return System.getProperty("tailwatch.archiveFlags", "").lines().toList();
+    }
+
+    private static long heapMegabytes(int servers) {
+        return Math.clamp((long) (memoryBytes() * HEAPS_SHARE_OF_MEMORY / servers) >> 20, MIN_HEAP_MB, MAX_HEAP_MB);
+    }
+
+    private static double memoryBytes() {
+        return (double)
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    }
+
+    /** The launcher names its libraries with a wildcard, which keeps the command short enough to read. */
+    private static String classPath() {
+        String libraries = System.getProperty("tailwatch.lib");
+        if (libraries != null) {
+            return libraries + File.separator + "*";
+        }
+        return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+                .map(entry -> Path.of(entry).toAbsolutePath().toString())
+                .collect(Collectors.joining(File.pathSeparator));
+    }
+}

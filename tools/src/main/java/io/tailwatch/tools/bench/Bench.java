@@ -1,0 +1,227 @@
+package io.tailwatch.tools.bench;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.client.Receipt;
+import io.tailwatch.client.Subscription;
+import io.tailwatch.client.TailwatchClient;
+import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.FeedEvent;
+import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.simulator.oracle.Oracle;
+import io.tailwatch.tools.Faults;
+import io.tailwatch.tools.Progress;
+import io.tailwatch.tools.TickCosts;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One run: {@link #drive} is timed, and {@link #check} comes afterwards so that it disturbs nothing. */
+public final class Bench {
+    private static final int QUERY_LEAD_TICKS = 3;
+    private static final long COST_POLL_TICKS = 10;
+    private static final Duration LAST_RESULTS_PATIENCE = Duration.ofMinutes(2);
+
+    private final TailwatchClient client;
+    private final RoadGraph graph;
+    private final Workload workload;
+    private final Schedule schedule;
+    private final int window;
+    private final QueryPlan plan;
+    private final List<Tally> tallies;
+    private final Faults faults = new Faults();
+    private final SentPositions sent = new SentPositions();
+    private final ResultLedger ledger;
+    private final SampleCheck samples;
+    private final TickCosts costs;
+    private final ClusterClock clock;
+    private @Nullable PartTraffic unsentTraffic;
+
+    /**
+     * Fixes the run's first tick a few seconds ahead, so call {@link #drive} at once.
+     *
+     * @param freshCluster whether the cluster is known to hold no earlier positions
+     */
+    public Bench(TailwatchClient client, RoadGraph graph, Workload workload, PartTraffic traffic, boolean freshCluster)
+            throws InterruptedException {
+        this.client = client;
+        this.graph = graph;
+        this.workload = workload;
+        JsonNode status = client.status();
+        if (status.path("clock").asText().equals("manual")) {
+            throw new BadInputException("bench needs a cluster on the wall clock; use replay for the manual one");
+        }
+        schedule = new Schedule(
+                false,
+                status.path("tick_ms").asLong(),
+                status.path("close_delay_ms").asLong());
+        window = status.path("window").asInt();
+        unsentTraffic = traffic;
+        clock = new ClusterClock(client);
+        clock.compare();
+        long setUpMillis = 2000L + workload.queries() / workload.part().count() / 25 + workload.streams() / 2;
+        long startMillis = workload.part().startMillis(System.currentTimeMillis(), setUpMillis);
+        plan = new QueryPlan(workload, traffic, schedule.tickAt(startMillis) + 1);
+        tallies = Stream.generate(Tally::new).limit(workload.allTicks()).toList();
+        ledger = new ResultLedger(plan, faults);
+        // Positions that came before this run are in the cluster's windows, but not in the oracle's.
+        long clearOfEarlier = plan.firstTick() + (freshCluster ? 0 : window);
+        samples = new SampleCheck(
+                plan, Math.max(plan.firstMeasuredTick(), clearOfEarlier), workload.samples(), workload.seed());
+        costs = new TickCosts(client);
+    }
+
+    public void drive(PositionLoad.Sender sender) throws InterruptedException {
+        PartTraffic traffic = Objects.requireNonNull(unsentTraffic, "a run can be driven only once");
+        unsentTraffic = null;
+        ExecutorService threads = Executors.newCachedThreadPool();
+        List<Subscription> subscriptions = new ArrayList<>();
+        try {
+            Future<?> load = threads.submit(() -> {
+                new PositionLoad(sender, schedule, workload.batchSize(), workload.delays(), new PositionObserver())
+                        .run(traffic::next, plan.firstTick(), plan.lastTick());
+                return null;
+            });
+            NavigableMap<Long, List<Query>> unstarted = plan.byFirstTick();
+            start(unstarted.headMap(plan.firstTick(), true));
+            plan.feeds()
+                    .forEach(feed -> subscriptions.add(
+                            client.subscribeToFeed(feed, plan.firstTick(), plan.lastTick(), this::received)));
+            for (Query query : plan.streamed()) {
+                subscriptions.add(client.subscribeToQuery(
+                        query.id(), ledger.firstTickOf(query), query.untilTick(), this::received));
+            }
+            accompany(load, unstarted, threads);
+            load.get();
+            awaitLastResults(subscriptions);
+            costs.awaitTick(plan.lastTick(), Duration.ofSeconds(3));
+            long[] due = ledger.close();
+            for (int i = 0; i < due.length; i++) {
+                tallies.get(i).due = due[i];
+            }
+        } catch (ExecutionException e) {
+            throw new CompletionException(e.getCause());
+        } finally {
+            subscriptions.forEach(Subscription::close);
+            threads.shutdownNow();
+        }
+    }
+
+    /** Once a tick while the load runs: starts the queries that are due, gathers costs and shows progress. */
+    private void accompany(Future<?> load, NavigableMap<Long, List<Query>> unstarted, Executor threads)
+            throws InterruptedException {
+        try (Progress progress = new Progress("Tick", workload.allTicks())) {
+            for (long tick = plan.firstTick() - QUERY_LEAD_TICKS; tick <= plan.lastTick() && !load.isDone(); tick++) {
+                Thread.sleep(Math.max(0, tick * schedule.tickMillis() - System.currentTimeMillis()));
+                start(unstarted.headMap(tick + QUERY_LEAD_TICKS, true));
+                if (tick % COST_POLL_TICKS == 0) {
+                    threads.execute(costs::poll);
+                } else if (tick % COST_POLL_TICKS == COST_POLL_TICKS / 2) {
+                    threads.execute(clock::compare);
+                }
+                long newest = tick - QUERY_LEAD_TICKS;
+                if (newest >= plan.firstTick()) {
+                    progress.at(newest - plan.firstTick() + 1, () -> glimpse(tally(newest)));
+                }
+            }
+        }
+    }
+
+    private static String glimpse(Tally tick) {
+        Tally copy = Tally.sum(List.of(tick));
+        return String.format(
+                Locale.ROOT,
+                "%,d on time, %,d stale, p99 %.0f ms, ack p99 %.0f ms",
+                copy.onTime(),
+                copy.late + copy.incomplete,
+                Tally.millis(copy.latency, 99),
+                Tally.millis(copy.acknowledgement, 99));
+    }
+
+    private void start(Map<Long, List<Query>> due) throws InterruptedException {
+        client.addQueries(due.values().stream().flatMap(List::stream).toList()).forEach(ledger::acknowledged);
+        due.clear();
+    }
+
+    private void received(FeedEvent event, long receivedMillis) {
+        ledger.received(event);
+        samples.received(event);
+        if (event.tick() >= plan.firstTick() && event.tick() <= plan.lastTick()) {
+            tally(event.tick())
+                    .received(
+                            event.results(),
+                            1000 * (clock.fromLocal(receivedMillis) - schedule.closeMillis(event.tick())));
+        }
+    }
+
+    private void awaitLastResults(List<Subscription> subscriptions) throws InterruptedException {
+        try {
+            CompletableFuture.allOf(
+                            subscriptions.stream().map(Subscription::done).toArray(CompletableFuture<?>[]::new))
+                    .get(LAST_RESULTS_PATIENCE.toMillis() + schedule.closeDelayMillis(), TimeUnit.MILLISECONDS);
+        } catch (ExecutionException e) {
+            faults.add(() -> "a stream failed: " + e.getCause());
+        } catch (TimeoutException _) {
+            faults.add(
+                    () -> "a stream had not reached the last tick after " + LAST_RESULTS_PATIENCE.toSeconds() + " s");
+        }
+    }
+
+    private Tally tally(long tick) {
+        return tallies.get((int) (tick - plan.firstTick()));
+    }
+
+    public BenchReport report() {
+        return new BenchReport(workload, plan.firstTick(), tallies, costs, ledger.mostStaleTicks(), clock);
+    }
+
+    /** Compares the samples with the oracle, which can take minutes, and gives the lines that end the report. */
+    public List<String> check() {
+        int compared = workload.samples() == 0
+                ? 0
+                : samples.run(new Oracle(graph, window), window, workload.newTraffic(graph), sent, faults);
+        return report().verdict(compared, faults);
+    }
+
+    /** Whether no answer was wrong, missing, repeated or out of order. Stale ones are no fault. */
+    public boolean isFaultless() {
+        return faults.count() == 0;
+    }
+
+    private final class PositionObserver implements PositionLoad.Observer {
+        @Override
+        public void generated(PositionBatch tick) {
+            sent.generated(tick);
+        }
+
+        @Override
+        public void sent(PositionBatch batch, long lagMicros, boolean inTime) {
+            tally(batch.tick()).sent(inTime ? batch.size() : 0, inTime ? 0 : batch.size(), lagMicros);
+        }
+
+        @Override
+        public void settled(int from, Receipt receipt, long micros, boolean inTime) {
+            sent.settled(from, receipt);
+            if (inTime) {
+                tally(receipt.tick()).acknowledged(receipt, micros);
+            }
+        }
+    }
+}

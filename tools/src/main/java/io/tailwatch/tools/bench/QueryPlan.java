@@ -1,0 +1,126 @@
+package io.tailwatch.tools.bench;
+
+import io.tailwatch.model.Query;
+import io.tailwatch.simulator.Ride;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Every query of a run, with its feed and its ticks. Each ends by itself, so a run leaves nothing standing. */
+final class QueryPlan {
+
+    private static final int CHURN_LIFE_TICKS = 10;
+
+    /** Ids start at a multiple of the first tick, which keeps them apart from those of earlier runs. */
+    private static final long IDS_PER_TICK = 1L << 24;
+
+    private final List<Query> queries = new ArrayList<>();
+    private final List<Ride> rides = new ArrayList<>();
+    private final int sharedCount;
+    private final Workload workload;
+    private final long firstTick;
+    private final long lastTick;
+
+    QueryPlan(Workload workload, PartTraffic traffic, long firstTick) {
+        this.workload = workload;
+        this.firstTick = firstTick;
+        lastTick = firstTick + workload.allTicks() - 1;
+        traffic.sharedRides(workload.allTicks()).forEach(ride -> add(ride, "shared", true));
+        sharedCount = queries.size();
+        List<Ride> own = traffic.ownRides(workload.allTicks());
+        for (Ride ride : own) {
+            add(ride, queries.size() < workload.streams() ? "streams" : feedOf(ride), false);
+        }
+        int churnFeeds = Math.ceilDiv(workload.churn() * CHURN_LIFE_TICKS, workload.feedSize());
+        for (int tick = 0; tick < workload.allTicks(); tick++) {
+            for (int i = 0; i < workload.churn(); i++) {
+                Ride on = own.get(queries.size() % Math.min(own.size(), workload.queries()));
+                int until = Math.min(workload.allTicks(), tick + CHURN_LIFE_TICKS) - 1;
+                add(
+                        new Ride(on.seat(), on.rider(), workload.k(), tick, until, on.costlyFrom(), on.costlyUntil()),
+                        "churn-" + i % churnFeeds,
+                        false);
+            }
+        }
+    }
+
+    private String feedOf(Ride ride) {
+        return "feed-" + workload.part().index() + "-"
+                + Math.max(0, ride.seat() - workload.streams()) / workload.feedSize();
+    }
+
+    private long idOf(long index, boolean shared) {
+        Part part = workload.part();
+        return firstTick * IDS_PER_TICK + index * part.count() + (shared ? 0 : part.index());
+    }
+
+    private void add(Ride ride, String feed, boolean shared) {
+        // A stream can be opened only for a query that exists.
+        long from = queries.size() < workload.streams() ? firstTick : firstTick + ride.from();
+        int k = ride.isBrief() ? ride.k() : workload.k();
+        queries.add(new Query(
+                idOf(queries.size(), shared),
+                ride.rider(),
+                k,
+                "bench-" + firstTick + "-" + feed,
+                List.of(),
+                from,
+                firstTick + ride.until()));
+        rides.add(ride);
+    }
+
+    /** Whether the query's rider then has a split window, or is far from all others. */
+    boolean isCostly(Query query, long tick) {
+        return rides.get(indexOf(query.id())).isCostlyAt(tick - firstTick);
+    }
+
+    long firstTick() {
+        return firstTick;
+    }
+
+    long firstMeasuredTick() {
+        return firstTick + workload.warmup();
+    }
+
+    long lastTick() {
+        return lastTick;
+    }
+
+    List<Query> queries() {
+        return queries;
+    }
+
+    /** The query's place in {@link #queries}, or -1. */
+    int indexOf(long id) {
+        long index =
+                Math.floorDiv(id - firstTick * IDS_PER_TICK, workload.part().count());
+        return index >= 0 && index < queries.size() && idOf(index, index < sharedCount) == id ? (int) index : -1;
+    }
+
+    /** The queries whose results every part of the run can check. */
+    List<Query> checkable() {
+        return workload.part().isWhole() ? queries : queries.subList(0, sharedCount);
+    }
+
+    Part part() {
+        return workload.part();
+    }
+
+    List<Query> streamed() {
+        return queries.subList(0, workload.streams());
+    }
+
+    List<String> feeds() {
+        return queries.stream()
+                .skip(workload.streams())
+                .map(Query::feed)
+                .distinct()
+                .toList();
+    }
+
+    NavigableMap<Long, List<Query>> byFirstTick() {
+        return queries.stream().collect(Collectors.groupingBy(Query::fromTick, TreeMap::new, Collectors.toList()));
+    }
+}

@@ -1,0 +1,103 @@
+package io.tailwatch.tools.bench;
+
+import io.tailwatch.model.FeedEvent;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.Result;
+import io.tailwatch.model.StandingQuery;
+import io.tailwatch.tools.Faults;
+import java.util.Arrays;
+
+/** Checks that each query gets one result for each of its ticks, in order, and that each is ranked as it must be. */
+final class ResultLedger {
+    private static final long NONE = -1;
+
+    private final QueryPlan plan;
+    private final Faults faults;
+    private final long[] promisedFirst;
+    private final long[] firstSeen;
+    private final long[] lastSeen;
+    private final int[] staleTicks;
+
+    ResultLedger(QueryPlan plan, Faults faults) {
+        this.plan = plan;
+        this.faults = faults;
+        promisedFirst = plan.queries().stream().mapToLong(Query::fromTick).toArray();
+        firstSeen = new long[promisedFirst.length];
+        Arrays.fill(firstSeen, NONE);
+        lastSeen = firstSeen.clone();
+        staleTicks = new int[promisedFirst.length];
+    }
+
+    synchronized void acknowledged(StandingQuery standing) {
+        promisedFirst[plan.indexOf(standing.query().id())] = standing.firstTick();
+    }
+
+    synchronized long firstTickOf(Query query) {
+        return promisedFirst[plan.indexOf(query.id())];
+    }
+
+    synchronized void received(FeedEvent event) {
+        for (Result result : event.results()) {
+            int index = plan.indexOf(result.query());
+            if (index < 0 || result.tick() != event.tick()) {
+                faults.add(() -> "the event of tick " + event.tick() + " should not hold " + result);
+                continue;
+            }
+            long before = lastSeen[index];
+            if (before == NONE) {
+                firstSeen[index] = result.tick();
+            } else if (result.tick() != before + 1) {
+                faults.add(() -> "query %d got tick %d after tick %d".formatted(result.query(), result.tick(), before));
+            }
+            lastSeen[index] = result.tick();
+            if (result.status().isStale() && result.tick() >= plan.firstMeasuredTick()) {
+                staleTicks[index]++;
+            }
+            if (!isWellRanked(result, plan.queries().get(index))) {
+                faults.add(() -> "out of order, too long or holding its own rider: " + result);
+            }
+        }
+    }
+
+    private static boolean isWellRanked(Result result, Query query) {
+        long[] vehicles = result.vehicles();
+        long[] scores = result.scoresDm();
+        for (int i = 0; i < vehicles.length; i++) {
+            boolean follows = i == 0
+                    || scores[i - 1] < scores[i]
+                    || (scores[i - 1] == scores[i] && vehicles[i - 1] < vehicles[i]);
+            if (!follows || vehicles[i] == query.rider()) {
+                return false;
+            }
+        }
+        return vehicles.length <= query.k();
+    }
+
+    /** Ends the run: checks both ends of each query's results, and returns how many were due in each tick. */
+    synchronized long[] close() {
+        long[] due = new long[(int) (plan.lastTick() - plan.firstTick() + 2)];
+        for (int i = 0; i < promisedFirst.length; i++) {
+            Query query = plan.queries().get(i);
+            // A query that started later than asked still counts from the tick asked for.
+            due[(int) (query.fromTick() - plan.firstTick())]++;
+            due[(int) (query.untilTick() + 1 - plan.firstTick())]--;
+            long first = promisedFirst[i];
+            long seenFrom = firstSeen[i];
+            long seenTo = lastSeen[i];
+            if (first > query.untilTick() ? seenFrom != NONE : seenFrom != first || seenTo != query.untilTick()) {
+                faults.add(() -> "query %d was due ticks %d to %d, but got %s"
+                        .formatted(
+                                query.id(),
+                                first,
+                                query.untilTick(),
+                                seenFrom == NONE ? "none" : seenFrom + " to " + seenTo));
+            }
+        }
+        Arrays.parallelPrefix(due, Long::sum);
+        return Arrays.copyOf(due, due.length - 1);
+    }
+
+    synchronized int mostStaleTicks() {
+        return Arrays.stream(staleTicks).max().orElse(0);
+    }
+}

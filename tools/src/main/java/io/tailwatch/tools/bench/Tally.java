@@ -1,0 +1,86 @@
+package io.tailwatch.tools.bench;
+
+import io.tailwatch.client.Receipt;
+import io.tailwatch.model.Result;
+import io.tailwatch.tools.Outcomes;
+import java.util.List;
+import org.HdrHistogram.Histogram;
+
+/** The counts and times of one tick, or of several added up. Times are in microseconds. */
+final class Tally {
+    private static final int SIGNIFICANT_DIGITS = 2;
+
+    final Outcomes positions = new Outcomes();
+
+    /** From when a batch was due to be sent, so that a sender's own delay is not hidden. */
+    final Histogram acknowledgement = new Histogram(SIGNIFICANT_DIGITS);
+
+    /** From the scheduled close to receipt, once for each result. */
+    final Histogram latency = new Histogram(SIGNIFICANT_DIGITS);
+
+    long offered;
+    /** Sent too late for their tick, and in no other figure. */
+    long delayed;
+
+    long worstSendLag;
+    long due;
+    long exact;
+    long noPath;
+    long late;
+    long incomplete;
+
+    synchronized void sent(long inTime, long tooLate, long lag) {
+        offered += inTime;
+        delayed += tooLate;
+        worstSendLag = Math.max(worstSendLag, lag);
+    }
+
+    synchronized void acknowledged(Receipt receipt, long micros) {
+        positions.add(receipt);
+        acknowledgement.recordValue(Math.max(0, micros));
+    }
+
+    synchronized void received(List<Result> results, long micros) {
+        if (!results.isEmpty()) {
+            latency.recordValueWithCount(Math.max(0, micros), results.size());
+        }
+        for (Result result : results) {
+            switch (result.status()) {
+                case EXACT -> exact++;
+                case NO_PATH -> noPath++;
+                case LATE -> late++;
+                case INCOMPLETE -> incomplete++;
+            }
+        }
+    }
+
+    synchronized long onTime() {
+        return exact + noPath;
+    }
+
+    synchronized long results() {
+        return onTime() + late + incomplete;
+    }
+
+    static Tally sum(List<Tally> tallies) {
+        Tally sum = new Tally();
+        for (Tally tally : tallies) {
+            synchronized (tally) {
+                sum.positions.add(tally.positions);
+                sum.acknowledgement.add(tally.acknowledgement);
+                sum.latency.add(tally.latency);
+                sum.sent(tally.offered, tally.delayed, tally.worstSendLag);
+                sum.due += tally.due;
+                sum.exact += tally.exact;
+                sum.noPath += tally.noPath;
+                sum.late += tally.late;
+                sum.incomplete += tally.incomplete;
+            }
+        }
+        return sum;
+    }
+
+    static double millis(Histogram histogram, double percentile) {
+        return histogram.getValueAtPercentile(percentile) / 1000.0;
+    }
+}

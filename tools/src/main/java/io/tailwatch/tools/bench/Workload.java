@@ -1,0 +1,57 @@
+package io.tailwatch.tools.bench;
+
+import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.Query;
+import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.simulator.Scenario;
+import io.tailwatch.tools.ClusterSettings;
+
+/**
+ * What a run sends and checks.
+ *
+ * @param ticks the measured ticks, which follow the warm-up
+ * @param streams how many of the queries are followed on a stream of their own instead of in a feed
+ * @param churn further queries started each tick, each standing for ten
+ * @param samples results to compare with the oracle
+ * @param part the share of the vehicles and queries that this machine sends
+ */
+public record Workload(
+        Scenario scenario,
+        long seed,
+        int vehicles,
+        int queries,
+        int k,
+        int warmup,
+        int ticks,
+        int batchSize,
+        int feedSize,
+        int streams,
+        int churn,
+        Delays delays,
+        int samples,
+        Part part) {
+    public Workload {
+        ClusterSettings.requireRange("--warmup", warmup, 0, 100_000);
+        ClusterSettings.requireRange("--ticks", ticks, 1, 100_000);
+        ClusterSettings.requireRange("--batch", batchSize, 1, PositionBatch.MAX_SIZE);
+        ClusterSettings.requireRange("--feed-size", feedSize, 1, Integer.MAX_VALUE);
+        ClusterSettings.requireRange("--streams", streams, 0, queries);
+
+        ClusterSettings.requireRange("--churn", churn, 0, Query.MAX_PER_REQUEST);
+        ClusterSettings.requireRange("--samples", samples, 0, 1_000_000);
+        if (part.count() > Math.min(vehicles, queries) || (!part.isWhole() && streams + churn > 0)) {
+            throw new BadInputException(
+                    "with --part, each part needs a vehicle and a query, and there is no --streams or --churn");
+        }
+    }
+
+    int allTicks() {
+        return warmup + ticks;
+    }
+
+    /** The same traffic each time it is called. */
+    public PartTraffic newTraffic(RoadGraph graph) {
+        return new PartTraffic(graph, this);
+    }
+}

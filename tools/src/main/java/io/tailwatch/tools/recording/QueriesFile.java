@@ -1,0 +1,57 @@
+package io.tailwatch.tools.recording;
+
+import io.tailwatch.model.Query;
+import io.tailwatch.model.csv.CsvTable;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** {@code queries.csv}: {@code query,rider,k,from_tick,until_tick}. */
+public final class QueriesFile {
+    private QueriesFile() {}
+
+    /** The queries, all in the default feed, in order of first tick and then of id. */
+    public static List<Query> read(Path file) {
+        Map<Long, Query> byId = new HashMap<>();
+        try (CsvTable table = CsvTable.open(file)) {
+            int id = table.column("query");
+            int rider = table.column("rider");
+            int k = table.column("k");
+            int from = table.column("from_tick");
+            int until = table.column("until_tick");
+            while (table.next()) {
+                long fromTick = table.tick(from, 0, Positions.MAX_TICK);
+                Query query = new Query(
+                        table.integer(id, 0, Long.MAX_VALUE),
+                        table.integer(rider, 0, Long.MAX_VALUE),
+                        (int) table.integer(k, 1, Query.MAX_K),
+                        Query.DEFAULT_FEED,
+                        List.of(),
+                        fromTick,
+                        table.tick(until, fromTick, Positions.MAX_TICK));
+                Query earlier = byId.putIfAbsent(query.id(), query);
+                if (earlier != null && !earlier.equals(query)) {
+                    throw table.error("query " + query.id() + " is on an earlier line too, with other values");
+                }
+            }
+        }
+        return byId.values().stream()
+                .sorted(Comparator.comparingLong(Query::fromTick).thenComparingLong(Query::id))
+                .toList();
+    }
+
+    public static void write(List<Query> queries, Path file) throws IOException {
+        try (Writer out = Files.newBufferedWriter(file)) {
+            out.write("query,rider,k,from_tick,until_tick\n");
+            for (Query query : queries) {
+                out.write(query.id() + "," + query.rider() + "," + query.k() + "," + query.fromTick() + ","
+                        + query.untilTick() + "\n");
+            }
+        }
+    }
+}

@@ -1,0 +1,119 @@
+package io.tailwatch.tools.recording;
+
+import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.Result;
+import io.tailwatch.model.wire.ResultJson;
+import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.simulator.oracle.Oracle;
+import io.tailwatch.tools.Faults;
+import io.tailwatch.tools.Progress;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.TreeMap;
+
+/** Compares every line of a {@code results.jsonl} with the oracle's answer over the same recording. */
+public final class ResultsCheck {
+    private final TreeMap<Long, Map<Long, Result>> byTick = new TreeMap<>();
+    private final Faults faults;
+    private long compared;
+
+    private ResultsCheck(Faults faults) {
+        this.faults = faults;
+    }
+
+    /** Notes each wrong, missing, surplus or misplaced line, and returns how many results were due. */
+    public static long run(
+            RoadGraph graph, int window, Positions positions, List<Query> queries, Path results, Faults faults)
+            throws IOException {
+        ResultsCheck check = new ResultsCheck(faults);
+        check.load(results);
+        check.compare(new Oracle(graph, window), window, positions, queries);
+        check.byTick
+                .values()
+                .forEach(left -> left.values().forEach(result -> check.fault("no query asked for " + result)));
+        return check.compared;
+    }
+
+    private void load(Path file) throws IOException {
+        Map<Long, Long> lastTicks = new HashMap<>();
+        try (BufferedReader lines = Files.newBufferedReader(file)) {
+            long number = 1;
+            for (String line = lines.readLine(); line != null; line = lines.readLine(), number++) {
+                Result result = parse(line, file, number);
+                Long before = lastTicks.put(result.query(), result.tick());
+                if (before != null && result.tick() <= before) {
+                    fault("line %d: query %d has tick %d after tick %d"
+                            .formatted(number, result.query(), result.tick(), before));
+                }
+                byTick.computeIfAbsent(result.tick(), _ -> new HashMap<>()).put(result.query(), result);
+            }
+        }
+    }
+
+    private static Result parse(String line, Path file, long number) {
+        try {
+            return ResultJson.readResult(line.getBytes(StandardCharsets.UTF_8));
+        } catch (UncheckedIOException | ArithmeticException | NoSuchElementException e) {
+            throw new BadInputException(file + ", line " + number + ": not a result", e);
+        }
+    }
+
+    private void compare(Oracle oracle, int window, Positions positions, List<Query> queries) throws IOException {
+        Timeline timeline = new Timeline(positions.ticks(), queries);
+        try (Progress progress = new Progress("Checking", timeline.size())) {
+            long done = 0;
+            for (long tick = timeline.first(); tick != Timeline.END; tick = timeline.after(tick)) {
+                oracle.add(positions.read(tick));
+                oracle.forgetBefore(tick - 2L * window);
+                compareTick(oracle, tick, queries);
+                progress.at(++done);
+            }
+        }
+    }
+
+    private void compareTick(Oracle oracle, long tick, List<Query> queries) {
+        List<Result> answers = queries.parallelStream()
+                .filter(query -> query.fromTick() <= tick && tick <= query.untilTick())
+                .map(query -> oracle.answer(query, tick))
+                .toList();
+        Map<Long, Result> lines = byTick.computeIfAbsent(tick, _ -> new HashMap<>());
+        for (Result expected : answers) {
+            Result actual = lines.remove(expected.query());
+            compared++;
+            if (actual == null) {
+                fault("missing: " + expected);
+            } else if (actual.status() != expected.status()
+                    || !withSilences(actual, expected).sameAnswer(expected)) {
+                fault("got " + actual + ", but the oracle has " + expected);
+            }
+        }
+    }
+
+    private void fault(String description) {
+        faults.add(() -> description);
+    }
+
+    /** Files written before matches had silent ticks are checked in all else. */
+    private static Result withSilences(Result actual, Result expected) {
+        return Arrays.stream(actual.silentTicks()).allMatch(ticks -> ticks == Result.NOT_LIVE)
+                ? new Result(
+                        actual.query(),
+                        actual.tick(),
+                        actual.status(),
+                        actual.riderSilentTicks(),
+                        actual.vehicles(),
+                        actual.scoresDm(),
+                        expected.silentTicks())
+                : actual;
+    }
+}

@@ -1,0 +1,121 @@
+package io.tailwatch.tools.stress;
+
+import io.tailwatch.client.ClientOptions;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import org.HdrHistogram.ConcurrentHistogram;
+import org.HdrHistogram.Histogram;
+
+/** Makes single attempts at the servers in turn, and tallies the answers. Thread-safe. */
+public final class Caller implements AutoCloseable {
+    private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+    private final ClientOptions options;
+    private final HttpClient http;
+
+    /** The JDK's are slow, and a server ends one that takes ten seconds. */
+    private final Semaphore handshakes = new Semaphore(256);
+
+    private final AtomicInteger turn = new AtomicInteger();
+    private final Map<String, Histogram> microsByAnswer = new ConcurrentSkipListMap<>();
+    private final Map<String, LongAdder> counts = new ConcurrentSkipListMap<>();
+
+    public Caller(ClientOptions options) {
+        this.options = options;
+        http = options.newHttpClient();
+    }
+
+    /** The reply's body if its status is 200. */
+    Optional<String> call(String method, String path, String type, byte[] body) throws InterruptedException {
+        HttpRequest request = request(path)
+                .header("Content-Type", type)
+                .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
+                .build();
+        long startNanos = System.nanoTime();
+        try {
+            HttpResponse<String> reply = http.send(request, HttpResponse.BodyHandlers.ofString());
+            boolean success = reply.statusCode() == 200;
+            time(method + " " + reply.statusCode() + (success ? "" : " " + reply.body()), startNanos);
+            return success ? Optional.of(reply.body()) : Optional.empty();
+        } catch (IOException e) {
+            time(method + " failed: " + e.getClass().getSimpleName(), startNanos);
+            return Optional.empty();
+        }
+    }
+
+    /** Sends a GET on a connection of its own. In HTTP/1.0, so that the body comes as it is and ends with the socket. */
+    Socket connect(String path) throws IOException {
+        handshakes.acquireUninterruptibly();
+        try {
+            return get(path);
+        } finally {
+            handshakes.release();
+        }
+    }
+
+    private Socket get(String path) throws IOException {
+        URI server = nextServer();
+        Socket socket = server.getScheme().equals("https")
+                ? http.sslContext().getSocketFactory().createSocket(server.getHost(), server.getPort())
+                : new Socket(server.getHost(), server.getPort());
+        String token = options.token() == null ? "" : "Authorization: Bearer " + options.token() + "\r\n";
+        socket.getOutputStream()
+                .write(("GET " + path + " HTTP/1.0\r\n" + token + "\r\n").getBytes(StandardCharsets.UTF_8));
+        return socket;
+    }
+
+    void count(String what, long more) {
+        counts.computeIfAbsent(what, _ -> new LongAdder()).add(more);
+    }
+
+    public List<String> report() {
+        List<String> lines = new ArrayList<>();
+        microsByAnswer.forEach((answer, micros) -> lines.add(String.format(
+                Locale.ROOT,
+                "%,12d  %s  (p50 %.0f ms, p99 %.0f ms)",
+                micros.getTotalCount(),
+                answer,
+                micros.getValueAtPercentile(50) / 1000.0,
+                micros.getValueAtPercentile(99) / 1000.0)));
+        counts.forEach((what, count) -> lines.add(String.format(Locale.ROOT, "%,12d  %s", count.sum(), what)));
+        return lines;
+    }
+
+    void time(String answer, long startNanos) {
+        microsByAnswer
+                .computeIfAbsent(answer.replaceAll("[0-9]{5,}", "N"), _ -> new ConcurrentHistogram(2))
+                .recordValue(TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos));
+    }
+
+    private URI nextServer() {
+        return options.servers()
+                .get(Math.floorMod(turn.getAndIncrement(), options.servers().size()));
+    }
+
+    private HttpRequest.Builder request(String path) {
+        HttpRequest.Builder request =
+                HttpRequest.newBuilder(nextServer().resolve(path)).timeout(TIMEOUT);
+        return options.token() == null ? request : request.header("Authorization", "Bearer " + options.token());
+    }
+
+    @Override
+    public void close() {
+        http.shutdownNow();
+    }
+}

@@ -1,0 +1,92 @@
+package io.tailwatch.tools.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.FeedEvent;
+import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.Query;
+import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.simulator.Scenario;
+import io.tailwatch.simulator.oracle.Oracle;
+import io.tailwatch.testkit.OddGraphs;
+import io.tailwatch.tools.Faults;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** No part sees all vehicles, yet together they must catch whatever one oracle would. */
+class SplitRunTest {
+    private static final int PARTS = 3;
+    private static final int WINDOW = 3;
+    private static final long FIRST = 100;
+    private static final RoadGraph GRAPH = OddGraphs.random(1, 40);
+
+    private static Workload workload(int index) {
+        return new Workload(
+                Scenario.STEADY, 1, 400, 10, 10, 0, 4, 100, 10, 0, 0, Delays.NONE, 64, new Part(index, PARTS, 1));
+    }
+
+    /** The faults that one part finds in a cluster which does this to the last part's positions. */
+    private static long faults(int index, UnaryOperator<PositionBatch> damage) {
+        List<PartTraffic> parts = IntStream.range(0, PARTS)
+                .mapToObj(i -> workload(i).newTraffic(GRAPH))
+                .toList();
+        QueryPlan plan = new QueryPlan(workload(index), parts.get(index), FIRST);
+        Oracle cluster = new Oracle(GRAPH, WINDOW);
+        SentPositions sent = new SentPositions();
+        SampleCheck samples = new SampleCheck(plan, FIRST, 64, 1);
+        for (long tick = FIRST; tick <= plan.lastTick(); tick++) {
+            for (int i = 0; i < PARTS; i++) {
+                PositionBatch batch = parts.get(i).next(tick);
+                if (i == index) {
+                    sent.generated(batch);
+                }
+                cluster.add(i == PARTS - 1 ? damage.apply(batch) : batch);
+            }
+            for (Query query : plan.queries()) {
+                samples.received(new FeedEvent(tick, 0, List.of(cluster.answer(query, tick))));
+            }
+        }
+        Faults faults = new Faults();
+        assertThat(samples.run(
+                        new Oracle(GRAPH, WINDOW), WINDOW, workload(index).newTraffic(GRAPH), sent, faults))
+                .isEqualTo(64);
+        return faults.count();
+    }
+
+    @Test
+    void rightAnswersPassInEveryPart() {
+        IntStream.range(0, PARTS)
+                .forEach(index -> assertThat(faults(index, batch -> batch)).isZero());
+    }
+
+    @Test
+    void aPartFindsItsOwnVehiclesMissingOrMisplaced() {
+        assertThat(faults(PARTS - 1, batch -> batch.slice(0, 0))).isPositive();
+        assertThat(faults(
+                        PARTS - 1,
+                        batch -> new PositionBatch(
+                                batch.tick(), batch.vehicles(), batch.edgeIds(), new int[batch.size()])))
+                .isPositive();
+    }
+
+    @Test
+    void partsShareOnlyTheSharedQueries() {
+        assertThat(IntStream.range(0, PARTS)
+                        .mapToObj(i -> new QueryPlan(workload(i), workload(i).newTraffic(GRAPH), FIRST))
+                        .flatMap(plan -> plan.queries().stream())
+                        .distinct()
+                        .map(Query::id))
+                .hasSize(10 + workload(0).part().sharedRiders())
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aPartOutOfRangeOrWithoutAStartIsRefused() {
+        assertThatThrownBy(() -> Part.parse("4/3", 1L)).isInstanceOf(BadInputException.class);
+        assertThatThrownBy(() -> Part.parse("1/3", null)).isInstanceOf(BadInputException.class);
+    }
+}

@@ -1,0 +1,135 @@
+package io.tailwatch.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.vertx.core.internal.net.NetSocketInternal;
+import io.vertx.core.net.NetSocket;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Frames over one socket, each copied once between the socket's buffers and its array. Network thread only. */
+final class Connection {
+    static final int MAX_BODY_BYTES = 1 << 30;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+    private static final int MAX_HELLO_BYTES = 4096;
+    private static final int MAX_UNSENT_BYTES = 64 << 20;
+    private static final Frame.Kind[] KINDS = Frame.Kind.values();
+    private static final Topic[] TOPICS = Topic.values();
+
+    private final NetSocketInternal socket;
+    private final ByteBuf header =
+            Unpooled.wrappedBuffer(new byte[Frame.HEADER_BYTES]).clear();
+    private Consumer<Frame> onFrame = _ -> {};
+    private Runnable onClose = () -> {};
+    private @Nullable Frame partial;
+    private int filled;
+    private boolean trusted;
+    private boolean closed;
+
+    Connection(NetSocket netSocket) {
+        socket = (NetSocketInternal) netSocket;
+        socket.setWriteQueueMaxSize(MAX_UNSENT_BYTES);
+        socket.messageHandler(message -> read((ByteBuf) message));
+        socket.exceptionHandler(_ -> close());
+        socket.closeHandler(_ -> close());
+    }
+
+    void onFrame(Consumer<Frame> handler) {
+        onFrame = handler;
+    }
+
+    void onClose(Runnable handler) {
+        onClose = handler;
+    }
+
+    /** The handshake has passed, so the other side may send large frames. */
+    void trust() {
+        trusted = true;
+    }
+
+    boolean trusted() {
+        return trusted;
+    }
+
+    boolean congested() {
+        return socket.writeQueueFull();
+    }
+
+    /** Reads nothing more until what was written has drained. */
+    void pauseUntilDrained() {
+        socket.pause();
+        socket.drainHandler(_ -> socket.resume());
+    }
+
+    String remoteAddress() {
+        return String.valueOf(socket.remoteAddress());
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    void send(Frame frame) {
+        if (!closed) {
+            socket.writeMessage(socket.channelHandlerContext()
+                    .alloc()
+                    .directBuffer(Frame.HEADER_BYTES + frame.body().length)
+                    .writeInt(frame.body().length)
+                    .writeByte(frame.kind().ordinal())
+                    .writeByte(frame.topic().ordinal())
+                    .writeInt(frame.call())
+                    .writeBytes(frame.body()));
+        }
+    }
+
+    /** Drops what is unsent: a polite close would wait for a peer that may never read again. */
+    void close() {
+        if (!closed) {
+            closed = true;
+            var _ = socket.channelHandlerContext().close();
+            onClose.run();
+        }
+    }
+
+    private void read(ByteBuf in) {
+        try {
+            while (in.isReadable() && !closed) {
+                if (partial == null) {
+                    readHeader(in);
+                }
+                if (partial != null) {
+                    readBody(in, partial);
+                }
+            }
+        } catch (RuntimeException e) {
+            LOG.warn("Closing the connection with {}: {}", remoteAddress(), e.toString());
+            close();
+        } finally {
+            in.release();
+        }
+    }
+
+    private void readHeader(ByteBuf in) {
+        header.writeBytes(in, Math.min(header.writableBytes(), in.readableBytes()));
+        if (header.isWritable()) {
+            return;
+        }
+        int length = header.readInt();
+        if (length < 0 || length > (trusted ? MAX_BODY_BYTES : MAX_HELLO_BYTES)) {
+            throw new IllegalArgumentException("it does not speak Tailwatch's protocol, or only one side uses TLS");
+        }
+        partial = new Frame(KINDS[header.readByte()], TOPICS[header.readByte()], header.readInt(), new byte[length]);
+        filled = 0;
+        header.clear();
+    }
+
+    private void readBody(ByteBuf in, Frame frame) {
+        int length = Math.min(frame.body().length - filled, in.readableBytes());
+        in.readBytes(frame.body(), filled, length);
+        filled += length;
+        if (filled == frame.body().length) {
+            partial = null;
+            onFrame.accept(frame);
+        }
+    }
+}

@@ -1,0 +1,24 @@
+package io.tailwatch.transport;
+
+/** The failure detector's durations, in nanoseconds. */
+final class DetectorTimes {
+    static final long MILLI = 1_000_000;
+    static final long STEP = 25 * MILLI;
+
+    /** A peer that is silent for this long is suspected. It leaves time to move its region within the tick. */
+    static final long SILENCE = 350 * MILLI;
+
+    /** The part of that silence which is kept for the other servers to ask for themselves. */
+    static final long ASKING = 150 * MILLI;
+
+    /** The most silence that strain can excuse, and the wait for a loss that looks like overload. */
+    static final long PATIENCE = 1_500 * MILLI;
+
+    /** For how long a stall, or a loss, is taken as a sign of overload. */
+    static final long MEMORY = 10_000 * MILLI;
+
+    /** A round trip counts towards a majority for this long from its start, so no pause can stretch it. */
+    static final long LEASE = 1_000 * MILLI;
+
+    private DetectorTimes() {}
+}

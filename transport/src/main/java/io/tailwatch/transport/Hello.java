@@ -1,0 +1,43 @@
+package io.tailwatch.transport;
+
+import io.tailwatch.model.wire.Json;
+import java.util.Optional;
+
+/**
+ * The first message each way on a connection. Both sides compare it with their own.
+ *
+ * @param settings the parts of the configuration that would give different answers if they differed
+ */
+record Hello(int protocol, String clusterId, String graph, String settings, int server, boolean bulk) {
+    static final int PROTOCOL = 3;
+    /** Short, because a network that heals while a greeting is lost is found only by the next attempt. */
+    static final long TIMEOUT_MILLIS = 1000;
+
+    static Hello of(ClusterConfig config, String graph, int server) {
+        String settings = config.shards() + " shards, window " + config.window() + ", " + config.schedule();
+        return new Hello(PROTOCOL, config.clusterId(), graph, settings, server, false);
+    }
+
+    static Hello read(Frame frame) {
+        return Json.read(frame.body(), Hello.class);
+    }
+
+    Frame frame(boolean bulkConnection) {
+        return Frame.note(
+                Frame.Kind.HELLO, Json.write(new Hello(protocol, clusterId, graph, settings, server, bulkConnection)));
+    }
+
+    /** Why this server must not work with the other. */
+    Optional<String> objectionTo(Hello other) {
+        return difference("protocol version", protocol, other.protocol)
+                .or(() -> difference("cluster id", clusterId, other.clusterId))
+                .or(() -> difference("road graph's fingerprint", graph, other.graph))
+                .or(() -> difference("configuration", settings, other.settings));
+    }
+
+    private static Optional<String> difference(String what, Object ours, Object theirs) {
+        return ours.equals(theirs)
+                ? Optional.empty()
+                : Optional.of("its " + what + " is " + theirs + " and this server's is " + ours);
+    }
+}

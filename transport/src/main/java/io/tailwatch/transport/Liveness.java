@@ -1,0 +1,57 @@
+package io.tailwatch.transport;
+
+import java.util.List;
+import java.util.Optional;
+
+/** What heartbeats tell this server. Thread-safe and cheap to ask. */
+public interface Liveness {
+    enum Verdict {
+        /** It answers, and has a majority itself. */
+        UP,
+        /** It has just stopped doing so. Work goes round it, but stays its own. */
+        SUSPECTED,
+        /** Its work should go to the others. */
+        LOST
+    }
+
+    /** All the cluster's servers, up or not, in order of id. */
+    List<Member> members();
+
+    /** Adopts a newer list of members, and keeps it across restarts. */
+    void setMembers(long version, List<Member> members);
+
+    /** Whether this server has lately had round trips with a majority of all members, and knows their time. */
+    boolean hasMajority();
+
+    /** Whether that server has lately answered, and said that it has a majority itself. Also works for this one. */
+    boolean isUp(int server);
+
+    default Verdict verdict(int server) {
+        return isUp(server) ? Verdict.UP : Verdict.LOST;
+    }
+
+    /** The listener is run after any verdict has changed, this server's too. It must only hand work to a loop. */
+    default void onVerdict(Runnable listener) {}
+
+    /** Whether that server's machine turns connections away, as it does once the process has ended. */
+    default boolean hasEnded(int server) {
+        return false;
+    }
+
+    /** The majority's Unix time. To be trusted only while {@link #hasMajority()}. */
+    long nowMillis();
+
+    /** Tells every server a few bytes at once, which costs a message to each. */
+    void announce(String subject, byte[] value);
+
+    /** The same for a value that changes often. It is passed from neighbour to neighbour, in up to half a second. */
+    default void mention(String subject, byte[] value) {
+        announce(subject, value);
+    }
+
+    /** The listener is run when a value on the subject has changed. It must only hand work to a loop. */
+    default void onAnnouncement(String subject, Runnable listener) {}
+
+    /** The latest that a server, or this one, announced on the subject. */
+    Optional<byte[]> announced(int server, String subject);
+}

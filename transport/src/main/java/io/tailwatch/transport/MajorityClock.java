@@ -1,0 +1,94 @@
+package io.tailwatch.transport;
+
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The majority's time, kept as an offset from this server's monotonic clock, so that a step of its own wall clock
+ * counts as one vote and no more. One thread updates it and any may read it.
+ */
+final class MajorityClock {
+    private static final Logger LOG = LoggerFactory.getLogger(MajorityClock.class);
+    private static final long TOLERANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long READING_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+    private static final int READING_ATTEMPTS = 5;
+
+    private final LongSupplier nanos;
+    private final InstantSource wall;
+    private volatile long offset;
+    private volatile boolean known;
+    private boolean warned;
+
+    MajorityClock(LongSupplier nanos, InstantSource wall) {
+        this.nanos = nanos;
+        this.wall = wall;
+        offset = ownOffset();
+    }
+
+    long nowMillis() {
+        return Math.floorDiv(nanos.getAsLong() + offset, 1_000_000);
+    }
+
+    OptionalLong agreedOffset() {
+        return known ? OptionalLong.of(offset) : OptionalLong.empty();
+    }
+
+    /** This server's wall clock minus its monotonic clock. A reading split by a pause is taken again. */
+    long ownOffset() {
+        for (int attempt = 1; ; attempt++) {
+            long before = nanos.getAsLong();
+            Instant now = wall.instant();
+            if (nanos.getAsLong() - before < READING_NANOS || attempt == READING_ATTEMPTS) {
+                return Instant.EPOCH.until(now).toNanos() - before;
+            }
+        }
+    }
+
+    /**
+     * Moves the time as little as possible to lie within the bounds on the median.
+     *
+     * <p>Among three or more clocks, one wrong one cannot put the median outside the range of the right ones. Among
+     * two, the bounds span both, so a time that was right stays where it is.
+     *
+     * @param clocks a majority's wall clocks, this server's among them
+     * @param learned the majority's time according to a peer, for when the clocks alone cannot tell
+     */
+    void update(long own, List<Span> clocks, Optional<Span> learned) {
+        long[] lows = clocks.stream().mapToLong(Span::low).sorted().toArray();
+        long[] highs = clocks.stream().mapToLong(Span::high).sorted().toArray();
+        var median = new Span(lows[(lows.length - 1) / 2], highs[highs.length / 2]);
+        if (known) {
+            offset = median.nearestTo(offset);
+        } else if (median.high() - median.low() <= TOLERANCE_NANOS) {
+            offset = median.nearestTo(own);
+            known = true;
+        } else if (learned.isPresent()) {
+            offset = median.nearestTo(learned.get().nearestTo(own));
+            known = true;
+        }
+        warnOfDisagreement(own, lows[lows.length - 1] - highs[0]);
+    }
+
+    private void warnOfDisagreement(long own, long provenSpread) {
+        boolean wrong = (known ? Math.abs(own - offset) : provenSpread) > TOLERANCE_NANOS;
+        if (wrong && !warned) {
+            if (known) {
+                LOG.warn(
+                        "This server's clock is {} ms from the majority's; following theirs",
+                        (own - offset) / 1_000_000);
+            } else {
+                LOG.warn(
+                        "Clocks differ by {} ms and too few servers are up to tell which is right",
+                        provenSpread / 1_000_000);
+            }
+        }
+        warned = wrong;
+    }
+}

@@ -1,0 +1,18 @@
+package io.tailwatch.transport;
+
+/** What a {@link FailureDetector} needs of the network. Called on its loop. */
+public interface NoteLinks {
+    /** The note is for that server's {@link FailureDetector#receive}. It may be lost, delayed or overtaken. */
+    void send(int server, byte[] note);
+
+    /** Whether that server's machine turns connections away, as it does once the process has ended. */
+    boolean refuses(int server);
+
+    /** The server is slow to answer. True if it has just answered by way of another. */
+    default boolean tryDetour(int server) {
+        return false;
+    }
+
+    /** The server has not heard this one for so long that a new connection may heal sooner than the old. */
+    default void redial(int server) {}
+}

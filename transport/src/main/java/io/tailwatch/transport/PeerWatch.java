@@ -1,0 +1,175 @@
+package io.tailwatch.transport;
+
+import static io.tailwatch.transport.DetectorTimes.ASKING;
+import static io.tailwatch.transport.DetectorTimes.LEASE;
+import static io.tailwatch.transport.DetectorTimes.SILENCE;
+
+import io.tailwatch.transport.Liveness.Verdict;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is known of one peer. Times are this server's monotonic nanoseconds; "awake" times leave out its own pauses. A
+ * peer's silence counts against it only while it is being asked.
+ */
+final class PeerWatch {
+    final int id;
+    volatile Verdict verdict = Verdict.SUSPECTED;
+    volatile boolean ended;
+    SelfReport report = SelfReport.NONE;
+    boolean neighbour;
+
+    /** The awake time at which it was last up, if it ever was. */
+    long upAwake;
+
+    boolean wasUp;
+
+    private byte[] reportBytes = {};
+    private @Nullable Beat latest;
+    private PeerClock clock = new PeerClock(0);
+    private long received;
+    private long newsCount;
+    private boolean echoed;
+    private long roundTripStart;
+    private long relayedAt;
+    private boolean asking;
+    private boolean doubted;
+    private long accusedAwake = Long.MAX_VALUE;
+    private long askedAwake;
+    private long heardAwake;
+    private long echoedAwake;
+
+    PeerWatch(int id, long now) {
+        this.id = id;
+        relayedAt = now - LEASE;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    void takeReport(byte[] announced) {
+        if (announced != reportBytes) {
+            reportBytes = announced;
+            report = announced.length == 0 ? SelfReport.NONE : SelfReport.read(announced);
+        }
+    }
+
+    boolean isOfRun(long run) {
+        return latest != null && latest.run() == run;
+    }
+
+    /** Ignores a beat that a newer one has overtaken. Says whether the beat must be answered out of turn. */
+    boolean hear(Beat beat, long ownRun, long now, long awake) {
+        Beat before = isOfRun(beat.run()) ? latest : null;
+        if (before == null) {
+            clock = new PeerClock(now);
+            echoed = false;
+            newsCount = 0;
+        } else if (beat.sent() - before.sent() < 0) {
+            return false;
+        }
+        latest = beat;
+        received = now;
+        heardAwake = awake;
+        // A restart at either end can leave a gap, which the sender fills if it is not confirmed.
+        newsCount = beat.newsAfter() <= newsCount ? Math.max(newsCount, beat.newsCount()) : newsCount;
+        if (beat.echo().run() == ownRun && (!echoed || beat.echo().sent() - roundTripStart > 0)) {
+            echoed = true;
+            roundTripStart = beat.echo().sent();
+            answered(awake);
+            clock.roundTrip(beat.sent(), beat.echo(), now);
+        }
+        return beat.asks() && (!asking || before == null || !before.asks());
+    }
+
+    /** Any reply shows that both directions work, however long the beats are queued. */
+    void answered(long awake) {
+        heardAwake = awake;
+        echoedAwake = awake;
+        doubted = false;
+    }
+
+    /** Has it asked until it answers. */
+    void doubt() {
+        doubted = true;
+    }
+
+    /** Decides whether it is asked at every turn, and says whether that has just begun. */
+    boolean review(boolean accused, long now, long awake) {
+        boolean before = asking;
+        boolean overdue = now - inTouchAt(now) > LEASE - 2 * ASKING;
+        asking = neighbour || accused || doubted || overdue || verdict != Verdict.UP;
+        accusedAwake = accused ? Math.min(accusedAwake, awake) : Long.MAX_VALUE;
+        if (asking && !before) {
+            askedAwake = awake;
+        }
+        return asking && !before;
+    }
+
+    boolean isAsked() {
+        return asking;
+    }
+
+    /** Early enough that the others have asked too by the time that it is silent. */
+    boolean isFading(long awake) {
+        return silence(awake) > report.allowedSilence() - ASKING;
+    }
+
+    /** An echo waits for a beat in each direction, so one that is heard but does not hear gets longer. */
+    boolean isSilent(long awake) {
+        long allowed = report.allowedSilence();
+        return !echoed || silence(awake) >= allowed || deafness(awake) >= allowed + SILENCE;
+    }
+
+    /** Longer than a lost packet stalls a connection for. */
+    boolean isCutOff(long awake) {
+        return deafness(awake) > LEASE + report.allowedSilence() - SILENCE;
+    }
+
+    /** An accuser has already waited for all but the last of the allowed silence. */
+    private long silence(long awake) {
+        long since = Math.min(askedAwake, accusedAwake - (report.allowedSilence() - ASKING));
+        return asking ? awake - Math.max(heardAwake, since) : 0;
+    }
+
+    private long deafness(long awake) {
+        return asking ? awake - Math.max(echoedAwake, askedAwake) : 0;
+    }
+
+    /** When it was last known to be in touch with this server: directly or, while it is up, by way of others. */
+    long inTouchAt(long now) {
+        long direct = echoed ? roundTripStart : now - LEASE;
+        return verdict == Verdict.UP && relayedAt - direct > 0 ? relayedAt : direct;
+    }
+
+    /** That peer's word that this one was in touch at a time on its clock. Old beats read after a pause give old times. */
+    void relayed(PeerWatch by, long itsTime) {
+        if (by.echoed) {
+            long at =
+                    by.roundTripStart + Math.min(0, itsTime - by.clock.bounds().high() - by.roundTripStart);
+            relayedAt = at - relayedAt > 0 ? at : relayedAt;
+        }
+    }
+
+    Beat.Echo echo() {
+        return latest == null ? Beat.Echo.NONE : new Beat.Echo(latest.run(), latest.sent(), received, newsCount);
+    }
+
+    long confirmedNews(long ownRun) {
+        return latest != null && latest.echo().run() == ownRun ? latest.echo().newsCount() : 0;
+    }
+
+    boolean hasMembers(long version) {
+        return version == 0 || (latest != null && latest.membersVersion() >= version);
+    }
+
+    /** The peer's wall clock minus our monotonic clock. */
+    Optional<Span> wallOffset() {
+        return latest != null && echoed ? Optional.of(clock.bounds().plus(latest.wallOffset())) : Optional.empty();
+    }
+
+    /** The same for the majority's time, as the peer knows it. */
+    Optional<Span> agreedOffset() {
+        return latest != null && echoed && latest.agreedOffset().isPresent()
+                ? Optional.of(clock.bounds().plus(latest.agreedOffset().getAsLong()))
+                : Optional.empty();
+    }
+}

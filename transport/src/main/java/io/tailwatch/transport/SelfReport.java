@@ -1,0 +1,29 @@
+package io.tailwatch.transport;
+
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
+import java.util.BitSet;
+
+/**
+ * What a failure detector announces of itself.
+ *
+ * @param allowedSilence nanoseconds; more than usual while its own steps come late
+ * @param missed the peers that it suspects, or is about to
+ */
+record SelfReport(boolean hasMajority, long allowedSilence, BitSet missed) {
+    static final String SUBJECT = "health";
+    static final SelfReport NONE = new SelfReport(false, DetectorTimes.SILENCE, new BitSet());
+
+    static SelfReport read(byte[] bytes) {
+        var in = new ByteReader(bytes);
+        return new SelfReport(in.unsigned() == 1, in.unsigned(), BitSet.valueOf(in.block()));
+    }
+
+    byte[] write() {
+        return new ByteWriter(32)
+                .unsigned(hasMajority ? 1 : 0)
+                .unsigned(allowedSilence)
+                .block(missed.toByteArray())
+                .toArray();
+    }
+}

@@ -1,0 +1,18 @@
+package io.tailwatch.transport;
+
+/** Bounds on a difference between clocks, in nanoseconds. Drift can leave {@code low} a little above {@code high}. */
+record Span(long low, long high) {
+    static final Span ANY = new Span(Long.MIN_VALUE, Long.MAX_VALUE);
+
+    Span intersect(Span other) {
+        return new Span(Math.max(low, other.low), Math.min(high, other.high));
+    }
+
+    Span plus(long nanos) {
+        return new Span(low + nanos, high + nanos);
+    }
+
+    long nearestTo(long value) {
+        return Math.min(Math.max(value, low), high);
+    }
+}

@@ -1,0 +1,35 @@
+package io.tailwatch.transport;
+
+/** The kinds of request between servers. Bulk topics have their own connection, so they never delay the others. */
+public enum Topic {
+    HEARTBEAT(false),
+    REPLICAS(false),
+    CONTROL_PROPOSE(false),
+    CONTROL_FOLLOW(false),
+    CONTROL_SEEN(false),
+    REGION_REPORT(false),
+    REGION_DONE(false),
+    BACKFILL(false),
+    SERVER_STATUS(false),
+    SAVE_POSITIONS(false),
+    READ_VEHICLE(false),
+    REPLICA_SEEDS(true),
+    READ_PATHS(true),
+    PROBE(true),
+    RESULTS(true),
+    RELAY_POSITIONS(false),
+    ECHO(false),
+    DETOUR(false),
+    BULK_DETOUR(true),
+    CONTROL_SNAPSHOT(true);
+
+    private final boolean bulk;
+
+    Topic(boolean bulk) {
+        this.bulk = bulk;
+    }
+
+    public boolean bulk() {
+        return bulk;
+    }
+}

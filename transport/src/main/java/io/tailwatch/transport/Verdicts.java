@@ -1,0 +1,103 @@
+package io.tailwatch.transport;
+
+import static io.tailwatch.transport.DetectorTimes.LEASE;
+import static io.tailwatch.transport.DetectorTimes.MEMORY;
+import static io.tailwatch.transport.DetectorTimes.PATIENCE;
+import static io.tailwatch.transport.DetectorTimes.SILENCE;
+
+import io.tailwatch.transport.Liveness.Verdict;
+import java.util.List;
+
+/** Every transition between {@link Verdict}s, and the one that a server passes on itself. Times are awake times. */
+final class Verdicts {
+    private final int self;
+    private final NoteLinks links;
+    private long troubleAwake = -MEMORY;
+    private long wholeAwake;
+
+    Verdicts(int self, NoteLinks links) {
+        this.self = self;
+        this.links = links;
+    }
+
+    /** This server has stalled, which is a sign of overload too. */
+    void stalled(long awake) {
+        troubleAwake = awake;
+    }
+
+    Verdict next(PeerWatch peer, List<PeerWatch> peers, boolean hasMajority, long awake) {
+        peer.ended = links.refuses(peer.id);
+        boolean detoured = peer.verdict == Verdict.UP && peer.isFading(awake) && links.tryDetour(peer.id);
+        if (peer.isCutOff(awake)) {
+            links.redial(peer.id);
+            detoured = false;
+        }
+        if (peer.ended) {
+            // Overload never closes a port.
+            return Verdict.LOST;
+        }
+        if (peer.report.hasMajority() && (detoured || !peer.isSilent(awake))) {
+            peer.upAwake = awake;
+            peer.wasUp = true;
+            return Verdict.UP;
+        }
+        if (peer.verdict == Verdict.LOST) {
+            return Verdict.LOST;
+        }
+        if (!hasMajority) {
+            peer.upAwake = awake;
+            peer.wasUp = false;
+            return Verdict.SUSPECTED;
+        }
+        if (peer.wasUp
+                && peers.stream()
+                        .anyMatch(other -> other.id != peer.id && other.wasUp && other.verdict == Verdict.SUSPECTED)) {
+            troubleAwake = awake;
+        }
+        if (awake - peer.upAwake > PATIENCE || failedAlone(peer, peers, awake)) {
+            troubleAwake = peer.wasUp ? awake : troubleAwake;
+            return Verdict.LOST;
+        }
+        return Verdict.SUSPECTED;
+    }
+
+    /**
+     * A strained server, several silent ones, or one soon after another, are more likely overloaded than dead, and heaping their work on
+     * the rest would silence those too. One that nobody else misses is more likely behind a stalled link.
+     */
+    private boolean failedAlone(PeerWatch peer, List<PeerWatch> peers, long awake) {
+        return peer.wasUp
+                && peer.report.allowedSilence() < 2 * SILENCE
+                && awake - troubleAwake >= MEMORY
+                && peers.stream()
+                        .noneMatch(
+                                other -> other.id != peer.id && other.verdict != Verdict.LOST && other.isFading(awake))
+                && missers(peer, peers) > 0;
+    }
+
+    /**
+     * Every server needs every other for each tick. So of two that cannot reach each other while the majority reaches
+     * both, one gives way: the one with more broken links, or else the higher id. The others then miss it too, and the
+     * one that stays has nothing to give way to. It waits far longer than it takes everyone to notice a crash.
+     */
+    boolean mustStandAside(List<PeerWatch> peers, int majority, long awake) {
+        long up = peers.stream().filter(peer -> peer.verdict == Verdict.UP).count();
+        List<PeerWatch> unreached = peers.stream()
+                .filter(peer -> peer.verdict != Verdict.UP && up - missers(peer, peers) + 1 >= majority)
+                .toList();
+        if (unreached.stream().noneMatch(other -> {
+            long more = unreached.size() - (1 + missers(other, peers));
+            return more > 0 || (more == 0 && self > other.id);
+        })) {
+            wholeAwake = awake;
+        }
+        return awake - wholeAwake > 2 * LEASE;
+    }
+
+    private static long missers(PeerWatch peer, List<PeerWatch> peers) {
+        return peers.stream()
+                .filter(other ->
+                        other.verdict == Verdict.UP && other.report.missed().get(peer.id))
+                .count();
+    }
+}

@@ -1,0 +1,218 @@
+package io.tailwatch.transport;
+
+import static io.tailwatch.transport.LocalNetworks.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.model.Schedule;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LivenessTest {
+    private final ClusterConfig config = LocalNetworks.config(3, 1, 6, Schedule.WALL);
+    private final LocalNetworks networks;
+    private final Relays relays = new Relays();
+
+    LivenessTest(@TempDir Path folder) {
+        networks = new LocalNetworks(folder);
+    }
+
+    @AfterEach
+    void stop() {
+        networks.close();
+        relays.close();
+    }
+
+    @Test
+    void followsServersAsTheyStopAndReturn() {
+        start(0);
+        assertThat(liveness(0).hasMajority()).isFalse();
+        start(1);
+        start(2);
+        networks.awaitAllUp();
+        liveness(2).announce("mood", new byte[] {7});
+        await("the announcement", () -> liveness(0).announced(2, "mood").isPresent());
+        assertThat(liveness(0).announced(2, "mood").orElseThrow()).containsExactly(7);
+
+        networks.stop(2);
+        await("2 down", () -> !liveness(0).isUp(2));
+        await("2 ended", () -> liveness(0).hasEnded(2));
+        assertThat(liveness(0).hasEnded(1)).isFalse();
+        assertThat(liveness(0).hasMajority()).isTrue();
+        networks.stop(1);
+        await("no majority", () -> !liveness(0).hasMajority());
+        start(2);
+        networks.awaitAllUp();
+        assertThat(liveness(0).announced(2, "mood")).isEmpty();
+    }
+
+    @Test
+    void oneWayLossCostsTheMajorityAndHeals() {
+        config.members().forEach(member -> networks.start(relays.seenBy(member.id(), config), member));
+        for (boolean deaf : new boolean[] {true, false}) {
+            networks.awaitAllUp();
+            for (int other = 1; other < 3; other++) {
+                relays.cut(deaf ? other : 0, deaf ? 0 : other);
+            }
+            await(
+                    "0 cut off",
+                    () -> !liveness(0).hasMajority()
+                            && !liveness(0).isUp(1)
+                            && !liveness(1).isUp(0));
+            assertThat(liveness(1).isUp(2)).isTrue();
+            relays.heal();
+        }
+        networks.awaitAllUp();
+    }
+
+    @Test
+    void oneEndOfABrokenLinkStandsAsideUntilItHeals() {
+        config.members().forEach(member -> networks.start(relays.seenBy(member.id(), config), member));
+        networks.awaitAllUp();
+        relays.cut(0, 2);
+        await("2 aside", () -> !liveness(2).hasMajority() && !liveness(1).isUp(2));
+        assertThat(liveness(0).hasMajority()).isTrue();
+        assertThat(liveness(1).isUp(0)).isTrue();
+        relays.heal();
+        networks.awaitAllUp();
+    }
+
+    @Test
+    void aLargeClusterNoticesFaultsBetweenServersThatAreNoNeighbours() {
+        ClusterConfig large = LocalNetworks.config(10, 1, 6, Schedule.WALL);
+        large.members().forEach(member -> networks.start(relays.seenBy(member.id(), large), member));
+        networks.awaitAllUp();
+        relays.cut(0, 5);
+        await("5 aside", () -> !liveness(5).hasMajority() && !liveness(1).isUp(5));
+        relays.heal();
+        for (boolean deaf : new boolean[] {true, false}) {
+            networks.awaitAllUp();
+            IntStream.range(1, 10).forEach(other -> relays.cut(deaf ? other : 0, deaf ? 0 : other));
+            await(
+                    "0 cut off",
+                    () -> IntStream.range(0, 10).noneMatch(id -> liveness(id).isUp(0)));
+            await("a witness", () -> liveness(5).verdict(0) == Liveness.Verdict.LOST);
+            relays.heal();
+        }
+        networks.awaitAllUp();
+        liveness(0).mention("mood", new byte[] {7});
+        await("the mention", () -> liveness(5).announced(0, "mood").isPresent());
+    }
+
+    @Test
+    void aServerThatWakesHasNoMajorityAndBlamesNobody() {
+        config.members().forEach(member -> start(member.id()));
+        networks.awaitAllUp();
+        var paused = new AtomicBoolean(true);
+        var afterWaking = new CompletableFuture<List<Boolean>>();
+        Liveness sleeper = liveness(0);
+        networks.vertx(0).runOnContext(_ -> {
+            while (paused.get()) {
+                LockSupport.parkNanos(1_000_000);
+            }
+            boolean majority = sleeper.hasMajority();
+            // Runs after the step that is overdue.
+            networks.vertx(0)
+                    .setTimer(1, _ -> afterWaking.complete(List.of(majority, sleeper.isUp(1), sleeper.isUp(2))));
+        });
+        try {
+            await("the pause noticed", () -> !liveness(1).isUp(0) && !sleeper.hasMajority());
+        } finally {
+            paused.set(false);
+        }
+        assertThat(afterWaking.join()).containsExactly(false, true, true);
+        networks.awaitAllUp();
+    }
+
+    @Test
+    void oneWrongOrSteppingClockMovesNobodysTime() {
+        var errorMillis = new AtomicLong(5000);
+        start(1);
+        start(2);
+        networks.start(
+                config,
+                config.members().get(0),
+                "graph",
+                null,
+                () -> Instant.now().plusMillis(errorMillis.get()));
+        networks.awaitAllUp();
+        for (int round = 0; round < 3; round++) {
+            errorMillis.set(-errorMillis.get());
+            if (round == 2) {
+                networks.stop(2);
+                await("2 down", () -> !liveness(0).isUp(2));
+            }
+            // Once this has arrived, so has the stepped clock.
+            byte[] mark = {(byte) round};
+            liveness(0).announce("round", mark);
+            await(
+                    "a beat",
+                    () -> liveness(1)
+                            .announced(0, "round")
+                            .filter(heard -> Arrays.equals(heard, mark))
+                            .isPresent());
+            for (int id = 0; id < 2; id++) {
+                long before = System.currentTimeMillis();
+                long time = liveness(id).nowMillis();
+                assertThat(time).isBetween(before - 100, System.currentTimeMillis() + 100);
+            }
+        }
+    }
+
+    @Test
+    void anOutdatedListGivesNoMajorityAndIsReplaced() {
+        var grown = new ArrayList<>(config.members());
+        IntStream.range(3, 7).forEach(id -> grown.add(LocalNetworks.member(id)));
+        start(0);
+        liveness(0).setMembers(4, grown);
+        // Two of the three founders are up, but only two of seven members.
+        start(1);
+        await("the newer list", () -> {
+            assertThat(liveness(1).hasMajority()).isFalse();
+            return liveness(1).members().equals(grown)
+                    && Files.exists(networks.dataDir(1).resolve("members.json"));
+        });
+
+        networks.start(config, grown.get(5));
+        networks.start(config, grown.get(6));
+        networks.awaitAllUp();
+        networks.stop(0);
+        networks.stop(5);
+        networks.stop(6);
+        networks.stop(1);
+        start(1);
+        assertThat(liveness(1).members()).isEqualTo(grown);
+    }
+
+    @Test
+    void aDamagedListCountsAsNone() throws IOException {
+        start(0);
+        liveness(0).setMembers(4, config.members().subList(0, 1));
+        await("a majority of one", () -> liveness(0).hasMajority());
+        networks.stop(0);
+        Path file = networks.dataDir(0).resolve("members.json");
+        Files.writeString(file, Files.readString(file).replace("\"version\":4", "\"version\":5"));
+        start(0);
+        assertThat(liveness(0).members()).isEqualTo(config.members());
+    }
+
+    private void start(int id) {
+        networks.start(config, config.members().get(id));
+    }
+
+    private Liveness liveness(int id) {
+        return networks.get(id).liveness();
+    }
+}
