@@ -2,6 +2,7 @@ package io.tailwatch.simulator;
 
 import io.tailwatch.roads.RoadGraph;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 
@@ -42,6 +43,13 @@ final class Geography {
     /** The node that has this share of all nodes nearer to downtown than itself. */
     int nodeAt(double share) {
         return downtownFirst[Math.min(downtownFirst.length - 1, (int) (share * downtownFirst.length))];
+    }
+
+    IntPredicate downtown() {
+        BitSet nodes = new BitSet();
+        Arrays.stream(downtownFirst, 0, (int) (DOWNTOWN_SHARE * downtownFirst.length))
+                .forEach(nodes::set);
+        return nodes::get;
     }
 
     /** The shortest ways to {@link #nodeAt} this share. */

@@ -5,10 +5,21 @@ package io.tailwatch.simulator;
  *
  * @param seat the rider's index among {@link Traffic#riders()}
  * @param k its own k if it is one of the brief queries that come and go, or else {@link #USUAL_K}
- * @param costlyFrom with {@code costlyUntil}, the ticks in which its window is split or its neighbours are far away
+ * @param costlyFrom with {@code costlyUntil}, the ticks in which it has its hardship
  */
-public record Ride(int seat, long rider, int k, int from, int until, int costlyFrom, int costlyUntil) {
+public record Ride(
+        int seat, long rider, int k, int from, int until, Hardship hardship, int costlyFrom, int costlyUntil) {
     public static final int USUAL_K = 0;
+
+    /** What makes a rider costly to match. */
+    public enum Hardship {
+        NONE,
+        SPLIT_WINDOW,
+        LONELY,
+        WILD_POINTS,
+        FLICKER,
+        SHARED_ID
+    }
 
     public boolean isBrief() {
         return k != USUAL_K;
@@ -18,7 +29,16 @@ public record Ride(int seat, long rider, int k, int from, int until, int costlyF
         return costlyFrom <= tick && tick <= costlyUntil;
     }
 
+    public Hardship hardshipAt(long tick) {
+        return isCostlyAt(tick) ? hardship : Hardship.NONE;
+    }
+
+    /** Another query for the same rider. */
+    public Ride brief(int briefK, int briefFrom, int briefUntil) {
+        return new Ride(seat, rider, briefK, briefFrom, briefUntil, hardship, costlyFrom, costlyUntil);
+    }
+
     public Ride withRider(long vehicle) {
-        return new Ride(seat, vehicle, k, from, until, costlyFrom, costlyUntil);
+        return new Ride(seat, vehicle, k, from, until, hardship, costlyFrom, costlyUntil);
     }
 }

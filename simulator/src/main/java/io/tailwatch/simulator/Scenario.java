@@ -32,14 +32,16 @@ public enum Scenario {
     MASS_JUMP,
     /** Rides last two minutes, and 40% start in one district, which changes in tick 90 and every 150 after. */
     MOVING_HOT_SPOT,
-    /** Stale fixes, wild points, lonely riders and both kinds of churn, all the time. */
-    EVERYDAY;
+    /** Stale fixes, wild points, lonely riders, both kinds of churn and flicker, all the time. */
+    EVERYDAY,
+    /** 3% of riders and 1% of others report other places for some or all ticks, and downtown's fixes are 20 to 80 m off. */
+    FLICKER;
 
     boolean has(Scenario feature) {
         return this == feature
                 || (this == EVERYDAY
                         && switch (feature) {
-                            case STALE_FIXES, WILD_POINTS, LONELY, QUERY_CHURN, FLEET_CHURN -> true;
+                            case STALE_FIXES, WILD_POINTS, LONELY, QUERY_CHURN, FLEET_CHURN, FLICKER -> true;
                             default -> false;
                         });
     }

@@ -51,10 +51,18 @@ final class Telemetry {
         return (long) edgeId << 32 | offsetDm;
     }
 
+    static int edgeId(long position) {
+        return (int) (position >>> 32);
+    }
+
     /** The device in this place gives a point beside that node for its next reports. */
     void startFromCache(int place, int node, int reports) {
         staleReports[place] = (byte) reports;
         cachedPlace[place] = pointOn(graph.arcEdge(graph.firstArc(node)));
+    }
+
+    boolean sendsWildPoints(int place) {
+        return scenario.has(Scenario.WILD_POINTS) && place % DEVICES_PER_FAULT == WILD;
     }
 
     void silence(int place, int ticks) {
@@ -84,7 +92,7 @@ final class Telemetry {
         }
         for (int i = 0; i < count; i++) {
             long position = reported[reporting[i]];
-            batch.edgeIds()[i] = (int) (position >>> 32);
+            batch.edgeIds()[i] = edgeId(position);
             batch.offsetsDm()[i] = (int) position;
         }
         return batch;
@@ -123,9 +131,7 @@ final class Telemetry {
             return position;
         }
         return pointOn(
-                draw < wildPerMille
-                        ? random.nextInt(graph.edgeCount())
-                        : edgeNear(graph.edgeIndex((int) (position >>> 32))));
+                draw < wildPerMille ? random.nextInt(graph.edgeCount()) : edgeNear(graph.edgeIndex(edgeId(position))));
     }
 
     private long pointOn(int edge) {

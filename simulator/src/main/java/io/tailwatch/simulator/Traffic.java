@@ -4,6 +4,7 @@ import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.simulator.Ride.Hardship;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -44,6 +45,8 @@ public final class Traffic {
     private final SplittableRandom random;
     private final Geography places;
     private final @Nullable Countryside countryside;
+    private final @Nullable Flicker flicker;
+    private final @Nullable Canyons canyons;
     private final Fleet fleet;
     private final Telemetry telemetry;
     private final RoadGraph graph;
@@ -120,6 +123,12 @@ public final class Traffic {
         fleet.spreadOverCity(firstOrdinary);
         settleRiders();
         addFeature();
+        boolean flickers = scenario.has(Scenario.FLICKER);
+        int[] homes = IntStream.range(0, vehicles)
+                .map(place -> fleet.nodeAhead(leaderOf(place)))
+                .toArray();
+        flicker = flickers ? new Flicker(graph, homes, riderCount, places.nodeAt(0), inhabited, random.split()) : null;
+        canyons = flickers ? new Canyons(graph, places.downtown(), random.split()) : null;
         // Followers need a trail to be on at the first tick.
         for (step = -followers.maxLagTicks(); step < 0; step++) {
             for (int rider = 0; rider < riderCount; rider++) {
@@ -209,8 +218,24 @@ public final class Traffic {
             int number = (twin - firstOrdinary) / DEVICES_PER_TWIN;
             positions[twin] = positions[number % 8 == 0 && number < riderCount ? number : Math.max(0, twin - 1)];
         }
+        blur();
         step++;
         return telemetry.report(tick, ids, positions);
+    }
+
+    private void blur() {
+        for (int place = 0; canyons != null && place < ids.length; place++) {
+            positions[place] = canyons.distort(positions[place], fleet.nodeAhead(leaderOf(place)));
+        }
+        if (flicker != null) {
+            flicker.distort(positions);
+        }
+    }
+
+    /** The rider that the vehicle in this place follows, or else itself. */
+    private int leaderOf(int place) {
+        int follower = place - riderCount;
+        return follower >= 0 && follower < followerCount ? follower * followers.oneRiderIn() : place;
     }
 
     private long position(int place) {
@@ -361,7 +386,7 @@ public final class Traffic {
                 Ride on = current[draws.nextInt(queries)];
                 int k = (int) StrictMath.pow(Query.MAX_K + 1, draws.nextDouble());
                 int until = Math.min(ticks - 1, draws.nextInt(4) == 0 ? tick : tick + draws.nextInt(1, 20));
-                later.add(new Ride(on.seat(), on.rider(), k, tick, until, on.costlyFrom(), on.costlyUntil()));
+                later.add(on.brief(k, tick, until));
             }
         }
         first.addAll(later);
@@ -372,7 +397,8 @@ public final class Traffic {
         int place = placeOf(seat);
         int until = Math.min(ticks, start + timetable.ticks(place, number)) - 1;
         int stale = timetable.staleReports(place, number);
-        boolean lonely = hasLonelyRiders() && isFeatured(place);
+        Hardship lasting = lastingHardship(place);
+        boolean lasts = lasting != Hardship.NONE;
         int jump = stale > 0 ? start + stale : hasJumps() && isFeatured(place) ? FEATURE_TICK : Timetable.NEVER;
         return new Ride(
                 seat,
@@ -380,8 +406,19 @@ public final class Traffic {
                 Ride.USUAL_K,
                 start + queryStart(seat),
                 until,
-                lonely ? 0 : jump,
-                lonely ? Timetable.NEVER : jump + SPLIT_TICKS - 1);
+                lasts ? lasting : Hardship.SPLIT_WINDOW,
+                lasts ? 0 : jump,
+                lasts ? Timetable.NEVER : jump + SPLIT_TICKS - 1);
+    }
+
+    private Hardship lastingHardship(int place) {
+        if (flicker != null && flicker.affects(place)) {
+            return flicker.sharesId(place) ? Hardship.SHARED_ID : Hardship.FLICKER;
+        }
+        if (hasLonelyRiders() && isFeatured(place)) {
+            return Hardship.LONELY;
+        }
+        return telemetry.sendsWildPoints(place) ? Hardship.WILD_POINTS : Hardship.NONE;
     }
 
     /** The rider in each seat, as of the last tick generated. */

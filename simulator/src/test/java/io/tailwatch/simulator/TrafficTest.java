@@ -213,6 +213,33 @@ class TrafficTest {
     }
 
     @Test
+    void flickeringRidersLeapAtEveryRateAndOverEveryDistance() {
+        Traffic traffic = new Traffic(TOWN, Scenario.FLICKER, VEHICLES, 4000, 1);
+        List<Ride> flickering =
+                traffic.rides(60).stream().filter(ride -> ride.isCostlyAt(0)).toList();
+        assertThat(flickering.stream().map(Ride::hardship))
+                .containsOnly(Ride.Hardship.FLICKER, Ride.Hardship.SHARED_ID);
+        assertThat(flickering.size()).isBetween(100, 160);
+        List<Map<Long, Long>> ticks = record(traffic, 60);
+        List<double[]> leaps = flickering.stream()
+                .map(ride -> IntStream.range(1, 60)
+                        .mapToDouble(t ->
+                                metres(pointOf(ticks.get(t - 1), ride.rider()), pointOf(ticks.get(t), ride.rider())))
+                        .filter(metres -> metres > 300)
+                        .toArray())
+                .filter(all -> all.length > 0)
+                .toList();
+        assertThat(leaps).anyMatch(all -> all.length <= 3).anyMatch(all -> all.length >= 50);
+        assertThat(leaps).anyMatch(all -> mean(all) < 600).anyMatch(all -> mean(all) > 8000);
+    }
+
+    @Test
+    void downtownFixesAreTensOfMetresOff() {
+        double[] steps = steps(record(traffic(Scenario.FLICKER), 2), 1);
+        assertThat(share(steps, metres -> metres > 21 && metres < 250)).isBetween(0.01, 0.04);
+    }
+
+    @Test
     void briefQueriesHaveEveryKAndSomeLastOneTick() {
         List<Ride> brief = traffic(Scenario.QUERY_CHURN).rides(300).stream()
                 .filter(Ride::isBrief)

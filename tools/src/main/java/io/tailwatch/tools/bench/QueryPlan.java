@@ -38,10 +38,7 @@ final class QueryPlan {
             for (int i = 0; i < workload.churn(); i++) {
                 Ride on = own.get(queries.size() % Math.min(own.size(), workload.queries()));
                 int until = Math.min(workload.allTicks(), tick + CHURN_LIFE_TICKS) - 1;
-                add(
-                        new Ride(on.seat(), on.rider(), workload.k(), tick, until, on.costlyFrom(), on.costlyUntil()),
-                        "churn-" + i % churnFeeds,
-                        false);
+                add(on.brief(workload.k(), tick, until), "churn-" + i % churnFeeds, false);
             }
         }
     }
@@ -71,9 +68,8 @@ final class QueryPlan {
         rides.add(ride);
     }
 
-    /** Whether the query's rider then has a split window, or is far from all others. */
-    boolean isCostly(Query query, long tick) {
-        return rides.get(indexOf(query.id())).isCostlyAt(tick - firstTick);
+    Ride.Hardship hardshipAt(Query query, long tick) {
+        return rides.get(indexOf(query.id())).hardshipAt(tick - firstTick);
     }
 
     long firstTick() {

@@ -5,6 +5,7 @@ import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Status;
+import io.tailwatch.simulator.Ride.Hardship;
 import io.tailwatch.simulator.oracle.Oracle;
 import io.tailwatch.tools.Faults;
 import io.tailwatch.tools.Progress;
@@ -18,13 +19,15 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Keeps a seeded sample of a run's results, up to half of it costly riders', and afterwards compares them with the oracle. */
+/** Keeps a seeded sample of a run's results, about half of it from every kind of costly rider, and afterwards compares them with the oracle. */
 final class SampleCheck {
     private record Match(long scoreDm, long vehicle, int silentTicks) {}
 
@@ -48,12 +51,18 @@ final class SampleCheck {
                     .toList();
             int size = Math.min(standing.size(), Math.ceilDiv(samples, groups));
             Set<Long> ids = new HashSet<>();
-            List<Query> costly = standing.stream()
-                    .filter(query -> plan.isCostly(query, tick))
-                    .toList();
+            Map<Hardship, List<Query>> costly = standing.stream()
+                    .collect(Collectors.groupingBy(
+                            query -> plan.hardshipAt(query, tick), TreeMap::new, Collectors.toList()));
+            costly.remove(Hardship.NONE);
+            List<List<Query>> kinds = List.copyOf(costly.values());
+            // Each kind has its turn, in every tick if that leaves room for an ordinary rider.
+            for (int i = Math.min(size - 1, Math.max(kinds.size(), size / 2)); i > 0 && !kinds.isEmpty(); i--) {
+                List<Query> kind = kinds.get((group + i) % kinds.size());
+                ids.add(kind.get(random.nextInt(kind.size())).id());
+            }
             while (ids.size() < size) {
-                List<Query> among = ids.size() < Math.min(costly.size(), size / 2) ? costly : standing;
-                ids.add(among.get(random.nextInt(among.size())).id());
+                ids.add(standing.get(random.nextInt(standing.size())).id());
             }
             wanted.put(tick, ids);
         }
