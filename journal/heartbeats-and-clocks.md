@@ -107,6 +107,10 @@ servers have one down and one wrong, as two clocks have no middle. Their bounds 
 A server that starts into that situation takes the time from the peer that already knows it. If neither does, both refuse
 work and log why until a third clock is heard.
 
+At first it took that time once, however loose the bounds. Its own wrong clock pulled the time to their edge, and nothing pulled it back: with a peer that stalled for 0.7 s,
+4 of 48 such starts closed every tick 0.7 s early. Now it waits for bounds within 250 ms, and goes on narrowing them until the clocks themselves agree. Having both
+servers follow each other's time was rejected, because the one that is right would move towards the one that is not.
+
 ## Member lists
 
 Each beat carries the version of its sender's list, and the list itself if the receiver may lack it. A beat from a peer

@@ -24,6 +24,7 @@ final class MajorityClock {
     private final InstantSource wall;
     private volatile long offset;
     private volatile boolean known;
+    private boolean shownByClocks;
     private boolean warned;
 
     MajorityClock(LongSupplier nanos, InstantSource wall) {
@@ -55,7 +56,8 @@ final class MajorityClock {
      * Moves the time as little as possible to lie within the bounds on the median.
      *
      * <p>Among three or more clocks, one wrong one cannot put the median outside the range of the right ones. Among
-     * two, the bounds span both, so a time that was right stays where it is.
+     * two, the bounds span both, so a time that was right stays where it is. A wrong clock pulls a learned time to the
+     * edge of its bounds, so only narrow ones count, and every later round trip corrects it.
      *
      * @param clocks a majority's wall clocks, this server's among them
      * @param learned the majority's time according to a peer, for when the clocks alone cannot tell
@@ -64,13 +66,13 @@ final class MajorityClock {
         long[] lows = clocks.stream().mapToLong(Span::low).sorted().toArray();
         long[] highs = clocks.stream().mapToLong(Span::high).sorted().toArray();
         var median = new Span(lows[(lows.length - 1) / 2], highs[highs.length / 2]);
-        if (known) {
-            offset = median.nearestTo(offset);
-        } else if (median.high() - median.low() <= TOLERANCE_NANOS) {
-            offset = median.nearestTo(own);
+        long before = known ? offset : own;
+        shownByClocks |= median.isWithin(TOLERANCE_NANOS);
+        if (shownByClocks) {
+            offset = median.nearestTo(before);
             known = true;
-        } else if (learned.isPresent()) {
-            offset = median.nearestTo(learned.get().nearestTo(own));
+        } else if (learned.isPresent() && learned.get().isWithin(TOLERANCE_NANOS)) {
+            offset = median.nearestTo(learned.get().nearestTo(before));
             known = true;
         }
         warnOfDisagreement(own, lows[lows.length - 1] - highs[0]);

@@ -12,6 +12,10 @@ record Span(long low, long high) {
         return new Span(low + nanos, high + nanos);
     }
 
+    boolean isWithin(long width) {
+        return high - low <= width;
+    }
+
     long nearestTo(long value) {
         return Math.min(Math.max(value, low), high);
     }

@@ -39,6 +39,34 @@ class MajorityClockTest {
     }
 
     @Test
+    void aPeerThatStallsIsNotBelievedUntilARoundTripIsQuick() {
+        for (long wrong : new long[] {WRONG, -WRONG}) {
+            var started = new MajorityClock(System::nanoTime, InstantSource.system());
+            hear(started, wrong, 700 * MILLI);
+            assertThat(started.agreedOffset()).isEmpty();
+            hear(started, wrong, 100 * MILLI);
+            assertThat(started.agreedOffset().orElseThrow()).isBetween(-100 * MILLI, 100 * MILLI);
+            hear(started, wrong, MILLI);
+            hear(started, wrong, 700 * MILLI);
+            assertThat(started.agreedOffset().orElseThrow()).isBetween(-MILLI, MILLI);
+        }
+    }
+
+    @Test
+    void aTimeThatTheClocksShowedDoesNotYieldToOneThatAPeerOnlyLearned() {
+        var right = new Span(0, 0);
+        clock.update(0, List.of(right, right), Optional.empty());
+        clock.update(0, List.of(right, new Span(WRONG, WRONG)), Optional.of(new Span(99 * MILLI, 101 * MILLI)));
+        assertThat(clock.agreedOffset()).hasValue(0);
+    }
+
+    /** The only other server that is up has the true time, and a beat takes so long each way. */
+    private static void hear(MajorityClock clock, long own, long delay) {
+        var peer = new Span(-delay, delay);
+        clock.update(own, List.of(new Span(own, own), peer), Optional.of(peer));
+    }
+
+    @Test
     void followsAMajorityThatSteps() {
         var right = new Span(0, 0);
         var stepped = new Span(WRONG, WRONG);
