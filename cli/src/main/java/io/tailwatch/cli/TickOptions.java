@@ -5,7 +5,7 @@ import picocli.CommandLine.Option;
 
 /** The wall clock of a new cluster. */
 final class TickOptions {
-    @Option(names = "--tick-ms", paramLabel = "MS", description = "A tick's length (default: 1000).")
+    @Option(names = "--tick-ms", paramLabel = "MS", description = "A tick's length, at least 100 (default: 1000).")
     @Nullable
     Long tickMillis;
 

@@ -56,6 +56,7 @@ class BadInputTest {
             cluster --graph @/g --data @/made | made by init
             cluster --graph @/g | --data
             record --graph @/g --out @/r --scenario picnic | rush-hour
+            init --hosts a --out @/i --tick-ms 60 | --tick-ms is 60, but must be from 100
             init --hosts a,a --out @/i | share a port
             init --hosts a,http://b --out @/i | not a host
             init --hosts a --out @/made | already holds

@@ -24,12 +24,18 @@ public sealed interface Command {
     /** Changes nothing; its place in the log tells a server when it has seen all earlier entries. */
     Command NOTHING = new Fix(-1);
 
-    /** The queries are in {@link QueryCodec} form. The wall clock's tick, or -1, is fixed first. */
+    /**
+     * The queries are in {@link QueryCodec} form. The wall clock's tick, or -1, is fixed first.
+     *
+     * @param freesRunOut false only in earlier releases' entries, which must be refused on replay if they were before
+     */
     record AddQueries(
             long nowTick,
             byte[] queries,
             @Nullable Long unchangedSince,
-            @Nullable QueryLimit limit) implements Command {}
+            @Nullable QueryLimit limit,
+            boolean freesRunOut)
+            implements Command {}
 
     record EndQuery(long nowTick, long id, @Nullable Long unchangedSince) implements Command {}
 

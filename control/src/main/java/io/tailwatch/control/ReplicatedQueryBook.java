@@ -4,17 +4,22 @@ import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.runtime.Platform;
+import io.tailwatch.runtime.Priority;
 import io.tailwatch.transport.Liveness;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** The queries, changed through the control group and read from this server's view. */
 public final class ReplicatedQueryBook implements QueryBook {
     private static final int ENDED_AT_ONCE = 2000;
+
+    /** So few queries cost the log less than the entry that it takes to check them first. */
+    private static final int FEW = 32;
 
     private final Schedule schedule;
     private final Liveness liveness;
@@ -23,6 +28,7 @@ public final class ReplicatedQueryBook implements QueryBook {
     private final Supplier<QueryLimit> limit;
     private final Batcher<Command, Command> syncs;
     private final Pauses pauses;
+    private final Executor checker;
 
     public ReplicatedQueryBook(
             Platform platform, Schedule schedule, Liveness liveness, Control control, Supplier<QueryLimit> limit) {
@@ -31,6 +37,7 @@ public final class ReplicatedQueryBook implements QueryBook {
         this.control = control;
         this.limit = limit;
         view = control.view();
+        checker = platform.workers(Priority.CATCHING_UP);
         syncs = new Batcher<>(
                 control.loop(), _ -> 0, all -> control.submit(Command.NOTHING).thenApply(_ -> all));
         pauses = new Pauses(
@@ -56,12 +63,25 @@ public final class ReplicatedQueryBook implements QueryBook {
 
     @Override
     public CompletableFuture<List<StandingQuery>> add(List<Query> queries, long unchangedSince) {
-        return control.commit(
-                        new Command.AddQueries(nowTick(), QueryCodec.encode(queries), unchangedSince, limit.get()))
+        CompletableFuture<Command> command = queries.size() <= FEW
+                ? CompletableFuture.completedFuture(adding(queries, unchangedSince))
+                : version().thenApplyAsync(_ -> checked(queries, unchangedSince), checker);
+        return command.thenCompose(control::commit)
                 .thenApply(reply -> IntStream.range(0, queries.size())
                         .mapToObj(
                                 i -> new StandingQuery(queries.get(i), reply.ticks()[2 * i], reply.ticks()[2 * i + 1]))
                         .toList());
+    }
+
+    private Command.AddQueries adding(List<Query> queries, long unchangedSince) {
+        return new Command.AddQueries(nowTick(), QueryCodec.encode(queries), unchangedSince, limit.get(), true);
+    }
+
+    /** A refusal changes nothing, so a view that has every acknowledged change may give it in the log's place. */
+    private Command checked(List<Query> queries, long unchangedSince) {
+        Command.AddQueries command = adding(queries, unchangedSince);
+        Transition.check(view.state(), command, queries);
+        return command;
     }
 
     @Override

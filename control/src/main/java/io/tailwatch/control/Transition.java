@@ -3,7 +3,6 @@ package io.tailwatch.control;
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.control.QueryBook.ChangeException.Kind;
 import io.tailwatch.model.Query;
-import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.transport.Member;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -21,8 +20,11 @@ import org.jspecify.annotations.Nullable;
 final class Transition {
     record Outcome(ControlState state, CommandReply reply) {}
 
-    /** Ended queries are kept while a resumed stream or a recomputed tick may need them. */
-    private static final int ENDED_KEPT_TICKS = Schedule.KEPT_TICKS + 15;
+    /** Ended queries are kept while a resumed stream may need them. Part of the log's format. */
+    private static final int ENDED_KEPT_TICKS = 120;
+
+    /** In earlier releases' entries, a query that has run out holds its id for this long. */
+    private static final int FORMERLY_HELD_TICKS = 105;
 
     /** On the wall clock, none is kept this much longer, however few there are: each names a rider. */
     private static final int SPARE_KEPT_TICKS = 3600 - ENDED_KEPT_TICKS;
@@ -59,6 +61,11 @@ final class Transition {
                 reply);
     }
 
+    /** Throws the {@link ChangeException} that the command would be refused with in this state. */
+    static void check(ControlState state, Command.AddQueries command, List<Query> wanted) {
+        new Transition(state).admit(command, wanted);
+    }
+
     private CommandReply execute(Command command) {
         switch (command) {
             case Command.AddQueries add -> {
@@ -90,13 +97,11 @@ final class Transition {
         queries = queries.fixing(tick);
     }
 
-    /** Adds all or none. */
-    private CommandReply add(Command.AddQueries command) {
-        List<Query> wanted = QueryCodec.decode(command.queries());
+    /** The queries that the command would start. Changes nothing. */
+    private Collection<Query> admit(Command.AddQueries command, List<Query> wanted) {
         Long since = command.unchangedSince();
         requireReached(since);
-        long earliestTick = Math.max(layout.fixedThrough(), command.nowTick()) + 1;
-        Collection<Query> fresh = notStanding(wanted, earliestTick);
+        Collection<Query> fresh = notStanding(command, wanted);
         for (Query query : fresh) {
             if (changedSince(query.id(), since) || changedSince(RecentChanges.keyOf(query.feed()), since)) {
                 throw overtaken("query " + query.id(), since);
@@ -105,6 +110,14 @@ final class Transition {
         if (!fresh.isEmpty()) {
             requireRoom(fresh, queries.fixing(command.nowTick()), command.limit());
         }
+        return fresh;
+    }
+
+    /** Adds all or none. */
+    private CommandReply add(Command.AddQueries command) {
+        List<Query> wanted = QueryCodec.decode(command.queries());
+        Collection<Query> fresh = admit(command, wanted);
+        long earliestTick = earliestTick(command);
         fix(command.nowTick());
         wanted.stream()
                 .filter(query -> query.fromTick() != Query.AT_ONCE)
@@ -121,16 +134,25 @@ final class Transition {
                     Objects.requireNonNull(queries.newest(wanted.get(i).id()));
             ticks[2 * i] = stored.firstTick();
             ticks[2 * i + 1] = stored.lastTick();
-            noteChange(stored.id(), since);
+            noteChange(stored.id(), command.unchangedSince());
         }
         return CommandReply.added(version, ticks);
     }
 
-    private Collection<Query> notStanding(List<Query> wanted, long earliestTick) {
+    private long earliestTick(Command.AddQueries command) {
+        return Math.max(layout.fixedThrough(), command.nowTick()) + 1;
+    }
+
+    private Collection<Query> notStanding(Command.AddQueries command, List<Query> wanted) {
+        long heldFrom = earliestTick(command) - (command.freesRunOut() ? 0 : FORMERLY_HELD_TICKS);
         Long2ObjectMap<Query> fresh = new Long2ObjectLinkedOpenHashMap<>();
+        Long2ObjectMap<Query> asked = new Long2ObjectLinkedOpenHashMap<>();
         for (Query query : wanted) {
+            if (command.freesRunOut() && !query.equals(asked.computeIfAbsent(query.id(), _ -> query))) {
+                throw new ChangeException(Kind.CONFLICT, "query " + query.id() + " is given twice, and differs");
+            }
             StoredQuery known = queries.newest(query.id());
-            Query rival = known != null && holdsItsId(known, query, earliestTick)
+            Query rival = known != null && holdsItsId(known, query, heldFrom)
                     ? known.query()
                     : fresh.putIfAbsent(query.id(), query);
             if (rival != null && !rival.equals(query)) {
@@ -141,11 +163,10 @@ final class Transition {
         return fresh.values();
     }
 
-    /** A query that ran out long ago gives way to another body, whether or not it is still kept. */
-    private static boolean holdsItsId(StoredQuery known, Query against, long earliestTick) {
+    /** A query that has run out gives way to another body. Its own body is a repeat, and starts nothing. */
+    private static boolean holdsItsId(StoredQuery known, Query against, long heldFrom) {
         return !known.deleted()
-                && (known.lastTick() >= earliestTick - Schedule.KEPT_TICKS
-                        || known.query().equals(against));
+                && (known.lastTick() >= heldFrom || known.query().equals(against));
     }
 
     private static void requireRoom(Collection<Query> fresh, QueryTable table, @Nullable QueryLimit limit) {

@@ -37,7 +37,7 @@ final class AppliedLog {
 
     /** A change that is made now, and may be applied later. */
     Command adding(long nowTick, Query... queries) {
-        return new Command.AddQueries(nowTick, QueryCodec.encode(List.of(queries)), state.version(), limit);
+        return new Command.AddQueries(nowTick, QueryCodec.encode(List.of(queries)), state.version(), limit, true);
     }
 
     Command ending(long nowTick, long id) {

@@ -1,5 +1,6 @@
 package io.tailwatch.control;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.consensus.Groups;
@@ -9,6 +10,7 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.paths.RegionMap;
+import java.util.Base64;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -74,7 +76,7 @@ class ControlStateTest {
                         new Query(huge - i, huge, Query.MAX_K, "f".repeat(Query.MAX_FEED_BYTES), exclude, huge, huge))
                 .toList();
         assertThat(Json.write(new Command.AddQueries(
-                                huge, QueryCodec.encode(queries), huge, new QueryLimit(huge, huge, huge)))
+                                huge, QueryCodec.encode(queries), huge, new QueryLimit(huge, huge, huge), true))
                         .length)
                 .isLessThan(Groups.MAX_ENTRY_BYTES - 1024);
     }
@@ -142,5 +144,37 @@ class ControlStateTest {
         assertThat(log.state.layout().membership().members()).isEqualTo(AppliedLog.MEMBERS.subList(0, 3));
         assertThat(log.apply(new Command.AddMember(AppliedLog.MEMBERS.get(3))).refusal())
                 .isEqualTo(Kind.CONFLICT);
+    }
+
+    @Test
+    void anIdThatRanOutIsFreeAtOnceWhileItsOldTicksStay() {
+        AppliedLog log = new AppliedLog(Schedule.WALL);
+        Query ranOut = from(1, 101, 105);
+        Query next = Query.of(1, 6, 10);
+        log.add(100, ranOut);
+        assertThat(log.add(104, next).refusal()).as("with a tick to go").isEqualTo(Kind.CONFLICT);
+        assertThat(log.add(106, ranOut).ticks()).as("a repeat").containsExactly(101, 105);
+        assertThat(log.add(106, ranOut, next).refusal()).as("both at once").isEqualTo(Kind.CONFLICT);
+        Command delayedRepeat = log.adding(106, ranOut);
+
+        assertThat(log.add(106, next).ticks()).containsExactly(107, Query.FOREVER);
+        assertThat(log.apply(delayedRepeat).refusal()).isEqualTo(Kind.CONFLICT);
+        assertThat(log.restored().state.queries().lives(1))
+                .containsExactly(new StandingQuery(ranOut, 101, 105), new StandingQuery(next, 107, Query.FOREVER));
+    }
+
+    @Test
+    void anEarlierReleasesEntryIsStillRefusedAnIdThatRanOut() {
+        AppliedLog log = new AppliedLog(Schedule.WALL);
+        log.add(100, from(1, 101, 105));
+        String entry = """
+                {"v1":"AddQueries","now_tick":%d,"queries":"%s","unchanged_since":%d,
+                "limit":{"max_bytes":1000000,"bytes_per_query":0,"bytes_per_k":0}}""";
+        String next = Base64.getEncoder().encodeToString(QueryCodec.encode(List.of(Query.of(1, 6, 10))));
+
+        assertThat(log.apply(entry.formatted(209, next, 1).getBytes(UTF_8)).refusal())
+                .isEqualTo(Kind.CONFLICT);
+        assertThat(log.apply(entry.formatted(210, next, 2).getBytes(UTF_8)).refusal())
+                .isNull();
     }
 }

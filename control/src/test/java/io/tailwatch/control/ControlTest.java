@@ -174,4 +174,31 @@ class ControlTest {
         crowd.forEach(cluster::await);
         assertThat(follower.control.view().state().version()).isEqualTo(3);
     }
+
+    @Test
+    void aLargeBatchThatWouldBeRefusedNeverReachesTheLog() {
+        cluster.await(add(voter, Query.of(5999, 5, 10)));
+        long before = cluster.bytesLogged;
+        assertFails(add(follower, feed("app", 0, 6000)), Kind.CONFLICT);
+        follower.limit = new QueryLimit(1000 * QueryLimit.TABLE_BYTES, 0, 0);
+        assertFails(add(follower, feed("app", 6000, 6000)), Kind.TOO_MANY);
+
+        assertThat(cluster.bytesLogged - before).isLessThan(500);
+    }
+
+    @Test
+    void aLargeBatchIsNotRefusedByAViewThatIsBehind() {
+        cluster.await(add(voter, Query.of(5999, 5, 10)));
+        cluster.advanceMillis(100);
+        follower.up = false;
+        cluster.await(end(voter, 5999));
+        long since = cluster.await(voter.book.version());
+        cluster.advanceMillis(100);
+        follower.up = true;
+        assertThat(follower.book.load().standing()).isOne();
+
+        CompletableFuture<?> batch = follower.book.add(List.of(feed("app", 0, 6000)), since);
+        cluster.await(batch);
+        assertThat(follower.book.load().standing()).isEqualTo(6000);
+    }
 }

@@ -36,6 +36,8 @@ final class SimulatedControl {
     /** Whether the leader has lost its voters, and does not know it yet. */
     boolean deposed;
 
+    long bytesLogged;
+
     private long index;
 
     SimulatedControl() {
@@ -65,6 +67,7 @@ final class SimulatedControl {
         final QueryBook book;
         final Map<Topic, Handler> handlers = new EnumMap<>(Topic.class);
         boolean up = true;
+        QueryLimit limit = QueryLimit.NONE;
 
         /** While this is set, its proposals wait here. */
         List<Runnable> heldProposals;
@@ -74,7 +77,7 @@ final class SimulatedControl {
         Server(int id) {
             this.id = id;
             control = new Control(time, AppliedLog.config(Schedule.WALL), this, this, this);
-            book = new ReplicatedQueryBook(time, Schedule.WALL, this, control, () -> QueryLimit.NONE);
+            book = new ReplicatedQueryBook(time, Schedule.WALL, this, control, () -> limit);
         }
 
         @Override
@@ -119,6 +122,7 @@ final class SimulatedControl {
                 return new CompletableFuture<>();
             }
             index++;
+            bytesLogged += entry.length;
             List<byte[]> replies = voters.stream()
                     .map(voter -> voter.apply(index, ByteBuffer.wrap(entry)))
                     .toList();

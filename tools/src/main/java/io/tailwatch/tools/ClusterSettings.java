@@ -33,12 +33,15 @@ public record ClusterSettings(
     private static final int MIN_DEFAULT_SHARDS = 12;
     private static final int MAX_SERVERS = 1000;
 
+    /** Servers look at the clock and at each other every 20 to 50 ms, so a shorter tick is over before its work begins. */
+    private static final int MIN_TICK_MILLIS = 100;
+
     public ClusterSettings {
         requireRange("--servers", servers, 1, MAX_SERVERS);
         requireRange("--port", port, 1, 65_536 - Objects.requireNonNullElse(servers, DEFAULT_SERVERS));
         requireRange("--shards", shards, 1, 4096);
         requireRange("--window", window, 1, MAX_WINDOW);
-        requireRange("--tick-ms", tickMillis, 50, 3_600_000);
+        requireRange("--tick-ms", tickMillis, MIN_TICK_MILLIS, 3_600_000);
         requireRange("--close-delay-ms", closeDelayMillis, 0, 3_600_000);
         requireOneOf("--clock", clock, "wall", "manual");
         requireOneOf("--partition", partition, "cost", "count");
