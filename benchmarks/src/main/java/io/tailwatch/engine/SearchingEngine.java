@@ -95,11 +95,6 @@ public final class SearchingEngine implements Engine {
     }
 
     @Override
-    public void amend(int[] slots, long[] points, int count) {
-        paths.amend(slots, points, count);
-    }
-
-    @Override
     public void endLoad(Workers workers) {
         index.update(workers);
         forest.follow(workers);

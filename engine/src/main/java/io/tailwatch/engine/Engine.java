@@ -14,7 +14,7 @@ public interface Engine extends PathSink {
     int ABSENT = -1;
 
     /**
-     * Starts a load of the same tick again (paths come, go and are amended) or of the next; any tick if it has no paths.
+     * Starts a load of the same tick again (paths come and go) or of the next; any tick if it has no paths.
      */
     void beginLoad(long tick);
 
@@ -22,7 +22,7 @@ public interface Engine extends PathSink {
 
     /**
      * Prepares for the next tick, off the critical path, after any paths have changed owner for it. Answers are exact
-     * without it, so it gives up early when told to hurry. The loaded tick cannot be amended afterwards.
+     * without it, so it gives up early when told to hurry.
      */
     void plan(Workers workers, BooleanSupplier hurry);
 

@@ -95,7 +95,7 @@ final class Forest {
             trees.clear();
             plant(first, index.grids().getFirst().slots(), workers);
             fitEnds(first, workers, Pass::stretchEnds);
-        } else if (!paths.reloaded() || !paths.amended().isEmpty()) {
+        } else if (!paths.reloaded()) {
             fitEnds(trees.getFirst(), workers, Pass::stretchHeads);
             trees.subList(1, trees.size()).forEach(tree -> drawEnds(tree, workers));
         }
@@ -234,19 +234,19 @@ final class Forest {
         }
 
         void stretchEnds() {
-            choose(false);
+            choose();
             stretch(TAIL, 0, index.tail());
-            choose(false);
+            choose();
             stretch(HEAD, horizon.window() - index.head(), index.head());
         }
 
         void stretchHeads() {
-            choose(paths.reloaded());
+            choose();
             stretch(HEAD, horizon.window() - 1, 1);
         }
 
         void drawEnds() {
-            choose(false);
+            choose();
             drawEnd(TAIL, 0, index.tail());
             drawEnd(HEAD, horizon.window() - index.head(), index.head());
             for (int leaf = 0; leaf < leafCount; leaf++) {
@@ -260,12 +260,12 @@ final class Forest {
             return tree.leaves.getInt(firstLeaf + leaf);
         }
 
-        private void choose(boolean onlyAmended) {
+        private void choose() {
             size = 0;
             for (int leaf = 0; leaf < leafCount; leaf++) {
                 for (int place = tree.first(node(leaf)), end = tree.end(node(leaf)); place < end; place++) {
                     int slot = tree.members[place];
-                    if (slot != Tree.GONE && (!onlyAmended || paths.revised(slot)) && paths.holds(slot)) {
+                    if (slot != Tree.GONE && paths.holds(slot)) {
                         slots[size] = slot;
                         places[size++] = place;
                     }
@@ -275,7 +275,7 @@ final class Forest {
         }
 
         void fitKeys() {
-            choose(false);
+            choose();
             prefetch.keep(sketches.touch(slots, size));
             for (int leaf = 0; leaf < leafCount; leaf++) {
                 for (int i = starts[leaf]; i < starts[leaf + 1]; i++) {

@@ -105,11 +105,6 @@ final class Pairs {
         table.add(KEY_AND_HEAD, pair, sum);
     }
 
-    /** For a head term that was read from a point which has since been amended. */
-    void correctHead(int pair, long change) {
-        table.add(KEY_AND_HEAD, pair, change);
-    }
-
     /** Takes the {@code count} terms of the tail, oldest first, as it is when the head holds this many ticks. */
     void setTail(int pair, int head, long[] terms, int at, int count) {
         long sum = 0;
@@ -187,10 +182,6 @@ final class Pairs {
 
     long bytes() {
         return (long) rows * table.columns() * Integer.BYTES;
-    }
-
-    long touchSlots() {
-        return table.touch(STATE, size);
     }
 
     /** Starts loading the rows that {@link #nextEpoch} will use. */

@@ -46,10 +46,8 @@ final class PathIndex {
                 newcomers.size(),
                 workers,
                 (from, to) -> draw(i -> newcomers.getInt(from + i), to - from, horizon.blocks()));
-        // In a window of one tick the key is the loaded tick itself.
-        boolean newKey = expired || (head() == 0 && !paths.amended().isEmpty());
-        if (newKey || grids.size() == MAX_GRIDS || newcomers.size() > paths.pathCount() / 2) {
-            rebuild(newKey && newcomers.size() < paths.pathCount(), workers);
+        if (expired || grids.size() == MAX_GRIDS || newcomers.size() > paths.pathCount() / 2) {
+            rebuild(expired && newcomers.size() < paths.pathCount(), workers);
             return;
         }
         crowds.reveal(newcomers);

@@ -35,12 +35,8 @@ final class PathStore implements PathSink {
     private final IntArrayList removedLately = new IntArrayList();
     private final IntArrayList removedEarlier = new IntArrayList();
     private IntArrayList added = new IntArrayList();
-    private final IntArrayList amended = new IntArrayList();
 
-    /** The slots that this load removed, or amended to another point, if it is a later load of its tick. */
-    private final BitSet revised = new BitSet();
-
-    private long firstLoadOfTick;
+    private boolean reloaded;
     private int slotCount;
     private long loads;
     private long tick;
@@ -63,11 +59,7 @@ final class PathStore implements PathSink {
         if (pathCount() > 0 && next != tick && next != tick + 1) {
             throw new IllegalArgumentException("Tick " + next + " cannot follow tick " + tick);
         }
-        if (loads == 0 || next != tick) {
-            firstLoadOfTick = loads + 1;
-        }
-        amended.clear();
-        revised.clear();
+        reloaded = loads > 0 && next == tick;
         loads++;
         tick = next;
         newest = Math.floorMod(next, window);
@@ -79,9 +71,6 @@ final class PathStore implements PathSink {
         latest[slot] = Point.NONE;
         held.clear(slot);
         removedLately.add(slot);
-        if (reloaded()) {
-            revised.set(slot);
-        }
     }
 
     @Override
@@ -123,25 +112,6 @@ final class PathStore implements PathSink {
         }
     }
 
-    @Override
-    public void amend(int[] slots, long[] newPoints, int count) {
-        IntArrayList moved = new IntArrayList(count);
-        for (int i = 0; i < count; i++) {
-            int slot = slots[i];
-            if (silentTicks(slot) == 0) {
-                throw new IllegalArgumentException("Vehicle " + vehicle(slot) + " already has a point in tick " + tick);
-            }
-            silences[chunk(slot)][within(slot)] = 0;
-            if (point(slot, window - 1) != newPoints[i]) {
-                points[chunk(slot)][within(slot) * window + newest] = newPoints[i];
-                moved.add(slot);
-            }
-        }
-        synchronized (amended) {
-            amended.addAll(moved);
-        }
-    }
-
     /** Ends a load, and returns the slots that it added. */
     IntArrayList endLoad() {
         if (slotCount > latest.length) {
@@ -150,10 +120,6 @@ final class PathStore implements PathSink {
         for (int i = 0; i < added.size(); i++) {
             latest[added.getInt(i)] = point(added.getInt(i), window - 1);
             held.set(added.getInt(i));
-        }
-        for (int i = 0; i < amended.size(); i++) {
-            latest[amended.getInt(i)] = point(amended.getInt(i), window - 1);
-            revised.set(amended.getInt(i));
         }
         IntArrayList taken = added;
         added = new IntArrayList();
@@ -245,26 +211,7 @@ final class PathStore implements PathSink {
 
     /** Whether the last load was a later one of its tick. */
     boolean reloaded() {
-        return loads > firstLoadOfTick;
-    }
-
-    long firstLoadOfTick() {
-        return firstLoadOfTick;
-    }
-
-    /** The slots that the last load amended to another point. */
-    IntArrayList amended() {
-        return amended;
-    }
-
-    /** Whether the last load, a later one of its tick, removed this path or amended it to another point. */
-    boolean revised(int slot) {
-        return revised.get(slot);
-    }
-
-    /** The newest point of a held path as it was before the last load. An amended one was a repeat. */
-    long latestBeforeLoad(int slot) {
-        return revised(slot) ? point(slot, window - 2) : latest[slot];
+        return reloaded;
     }
 
     int pathCount() {

@@ -82,18 +82,9 @@ public final class PredictingEngine implements Engine {
     }
 
     @Override
-    public void amend(int[] slots, long[] points, int count) {
-        paths.amend(slots, points, count);
-    }
-
-    @Override
     public void endLoad(Workers workers) {
         index.update(workers);
         forest.follow(workers);
-        if (paths.reloaded()) {
-            Tracker[] all = trackers.all();
-            inRuns(all.length, workers, (convoy, from, to) -> convoy.followLoad(all, from, to));
-        }
     }
 
     @Override
@@ -200,10 +191,6 @@ public final class PredictingEngine implements Engine {
         private final Tracker tracker;
         private boolean closed;
 
-        // The last completed search.
-        private long answeredLoad = Forecast.UNKNOWN;
-        private long bar;
-
         SharedWatch(Tracker tracker) {
             this.tracker = tracker;
         }
@@ -227,8 +214,6 @@ public final class PredictingEngine implements Engine {
             } else {
                 matches = matches.within(limitDm);
             }
-            answeredLoad = paths.loads();
-            bar = matches.bar(tracker.k(), Math.min(limitDm, Forecast.HIGHEST));
             return matches;
         }
 
@@ -236,12 +221,6 @@ public final class PredictingEngine implements Engine {
         public int extraNanos() {
             ForestCursor trail = tracker.forecast().trail;
             return trail == null ? 0 : trail.nanos;
-        }
-
-        @Override
-        public boolean stands() {
-            return answeredLoad >= paths.firstLoadOfTick()
-                    && (answeredLoad == paths.loads() || bar < tracker.standsBelow());
         }
 
         @Override

@@ -41,7 +41,6 @@ final class Search {
     private final ForestSearch forestSearch;
     private final TermReader reader;
     private final Forecaster forecaster;
-    private final Reviser reviser;
     private final Ranking ranking;
     private final LongArrayList unread = new LongArrayList();
     private final Listing due = new Listing();
@@ -61,7 +60,6 @@ final class Search {
         Distances distances = roads.newDistances();
         reader = new TermReader(paths, index, horizon, distances);
         forecaster = new Forecaster(roads, paths, index, horizon, reader, guardMargin);
-        reviser = new Reviser(paths, index, reader, forecaster);
         outline = new RiderBounds(roads.landmarks(), index, horizon);
         forestSearch = new ForestSearch(roads, paths, index, forest, distances, outline);
     }
@@ -114,20 +112,6 @@ final class Search {
                     unanswered[open++] = i;
                 }
             }
-        }
-    }
-
-    /** See {@link Reviser#followLoad}. */
-    long followLoad(Forecast forecast) {
-        return reviser.followLoad(forecast);
-    }
-
-    /** For a remote rider whose newest point has changed since it was searched for in this tick. */
-    void followRider(Forecast forecast, long before) {
-        if (forecast.generation == index.generation() && index.head() > 0) {
-            reviser.followRider(forecast, before, false);
-        } else {
-            forecast.forget();
         }
     }
 

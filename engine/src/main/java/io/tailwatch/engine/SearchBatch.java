@@ -90,7 +90,6 @@ final class SearchBatch {
             for (; next < to && size < forecasts.length; next++) {
                 Tracker tracker = trackers[next];
                 Forecast forecast = tracker.forecast();
-                tracker.leaveEpoch();
                 if (!forecast.rider.gone() && forecast.ordinary()) {
                     forecasts[size++] = forecast;
                 } else if (!forecast.rider.gone() && forecast.expected != Forecast.UNKNOWN && !hurry.getAsBoolean()) {
@@ -98,19 +97,6 @@ final class SearchBatch {
                 }
             }
             search.planTogether(forecasts, size);
-        }
-    }
-
-    /** For a tick that has just been loaded again. */
-    void followLoad(Tracker[] trackers, int from, int to) {
-        long words = 0;
-        for (int i = from; i < to; i++) {
-            words += trackers[i].forecast().pairs.touchSlots()
-                    + trackers[i].forecast().rider.slot();
-        }
-        prefetch.keep(words);
-        for (int i = from; i < to; i++) {
-            trackers[i].followLoad(search);
         }
     }
 

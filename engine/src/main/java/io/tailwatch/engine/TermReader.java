@@ -123,24 +123,6 @@ final class TermReader {
         }
     }
 
-    /** Corrects the listed pairs' newest terms, which were read before the last load, from this point of the rider. */
-    void correctNewest(Forecast forecast, int[] listed, int count, long riderBefore, boolean pathsToo) {
-        Pairs pairs = forecast.pairs;
-        reserve(2 * count);
-        for (int i = 0; i < count; i++) {
-            int slot = pairs.slot(listed[i]);
-            riderPoints[i] = riderBefore;
-            pathPoints[i] = pathsToo ? paths.latestBeforeLoad(slot) : paths.latest(slot);
-            riderPoints[count + i] = forecast.rider.latest();
-            pathPoints[count + i] = paths.latest(slot);
-        }
-        queued = 2 * count;
-        read();
-        for (int i = 0; i < count; i++) {
-            pairs.correctHead(listed[i], terms[count + i] - terms[i]);
-        }
-    }
-
     /** Notes each listed pair's slot and owner, and what it lacks of a head this long and, if wanted, of its tail. */
     private void survey(Listing listing, int head, int tailWanted) {
         int room = listing.size + listing.ownerCount() + 1;

@@ -20,12 +20,6 @@ final class Tracker {
     private long answerLoad = Forecast.UNKNOWN;
     private long answerLimit;
 
-    /** The searched tick's answers whose k-th score is under this have outlived the loads made since the first. */
-    private long standsBelow;
-
-    /** Whether one of them rests on something that a later load could change unseen. */
-    private boolean fragile;
-
     /** How many open watches share it. */
     int watches;
 
@@ -44,7 +38,7 @@ final class Tracker {
         lock.lock();
         try {
             if (slot == Engine.ABSENT) {
-                followRemote(search, riderPoints);
+                followRemote(riderPoints);
             } else if (slot != rider.slot()) {
                 startOver(slot, 0);
             }
@@ -54,23 +48,14 @@ final class Tracker {
         }
     }
 
-    private void followRemote(Search search, long[] points) {
+    private void followRemote(long[] points) {
         if (!continues(points)) {
             startOver(Engine.ABSENT, window);
-            System.arraycopy(points, 0, rider.remotePoints(), 0, window);
-            return;
         }
-        long before = rider.latest();
         System.arraycopy(points, 0, rider.remotePoints(), 0, window);
-        if (searchedTick == paths.tick() && rider.latest() != before) {
-            search.followRider(forecast, before);
-            answerLoad = Forecast.UNKNOWN;
-            fragile = true;
-        }
     }
 
     private void startOver(int slot, int remotePoints) {
-        fragile = true;
         forecast.forget();
         answerLoad = Forecast.UNKNOWN;
         rider.become(slot, new long[remotePoints]);
@@ -82,9 +67,7 @@ final class Tracker {
             return false;
         }
         int passed = (int) (paths.tick() - searchedTick);
-        // Within a tick the newest point may be amended.
-        int end = passed == 0 ? window - 1 : window;
-        return Arrays.equals(remoteRider, passed, end, points, 0, end - passed);
+        return Arrays.equals(remoteRider, passed, window, points, 0, window - passed);
     }
 
     /** Only shared answers are kept: keeping all for a tick would have the garbage collector copy them. */
@@ -98,18 +81,8 @@ final class Tracker {
     }
 
     private Matches answer(Search search, long limitDm) {
-        enterTick();
-        Matches matches = search.run(forecast, limitDm);
-        fragile |= forecast.trail != null;
-        return matches;
-    }
-
-    private void enterTick() {
-        if (searchedTick != paths.tick()) {
-            searchedTick = paths.tick();
-            standsBelow = Pairs.NEVER;
-            fragile = false;
-        }
+        searchedTick = paths.tick();
+        return search.run(forecast, limitDm);
     }
 
     /**
@@ -122,7 +95,7 @@ final class Tracker {
         }
         boolean local = rider.slot() != Engine.ABSENT && !rider.gone();
         if (awaitsSearch() && local && forecast.ordinary()) {
-            enterTick();
+            searchedTick = paths.tick();
             return true;
         }
         lock.unlock();
@@ -148,25 +121,8 @@ final class Tracker {
                 + rider.slot();
     }
 
-    /** For a tick that has just been loaded again. */
-    void followLoad(Search search) {
-        if (searchedTick == paths.tick()) {
-            long lowest = search.followLoad(forecast);
-            standsBelow = fragile ? Reviser.EVERYTHING : Math.min(standsBelow, lowest);
-        }
-    }
-
     int k() {
         return forecast.k;
-    }
-
-    long standsBelow() {
-        return standsBelow;
-    }
-
-    /** Its forecast is about to move on to the next epoch. */
-    void leaveEpoch() {
-        fragile = true;
     }
 
     long searchedTick() {

@@ -21,14 +21,6 @@ public interface Watch {
         return 0;
     }
 
-    /**
-     * True only if repeating this watch's last completed search of the loaded tick, with the same rider slot or points
-     * and the same limit, is certain to give the same vehicles and scores after the loads made since. Far cheaper than a search.
-     */
-    default boolean stands() {
-        return false;
-    }
-
     /** Forgets the query. */
     void close();
 }

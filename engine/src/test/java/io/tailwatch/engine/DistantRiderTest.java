@@ -39,7 +39,7 @@ class DistantRiderTest {
         Traffic traffic = traffic(8000, seed);
         long[] riders = riders(traffic);
         Trial trial = new Trial(ROADS, new int[] {60, 30, 17}[seed / 3 % 3], riders, seed, seed % 3 == 2);
-        (seed % 3 == 0 ? trial : trial.drafting()).run(70, tick -> {
+        trial.run(70, tick -> {
             PositionBatch batch = traffic.next(tick);
             // Each visit lasts three ticks, which brings a path from deep in the town into the result.
             SplittableRandom visit = new SplittableRandom(seed * 1000L + tick / 3);

@@ -36,7 +36,7 @@ class ForestTest {
         int[] awayEdges = new int[5000];
         int[] awayUntil = new int[5000];
         Trial trial = new Trial(ROADS, window, traffic.riders(), seed, forestOnly);
-        (seed % 3 == 0 ? trial : trial.drafting()).run(window + 35, tick -> {
+        trial.run(window + 35, tick -> {
             PositionBatch batch = traffic.next(tick);
             for (int i = 0; i < batch.size(); i++) {
                 int seat = seats.of(batch, i);

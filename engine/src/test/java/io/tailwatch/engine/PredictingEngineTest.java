@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,29 +41,22 @@ class PredictingEngineTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void equalsTheOracleOnOddGraphs(int seed) {
-        onOddGraphs(seed, false, trial -> trial);
-    }
-
-    @ParameterizedTest
-    @MethodSource("seeds")
-    void equalsTheOracleOnOddGraphsAfterDrafts(int seed) {
-        onOddGraphs(seed, false, Trial::drafting);
+        onOddGraphs(seed, false);
     }
 
     @ParameterizedTest
     @MethodSource("seeds")
     void theForestAloneEqualsTheOracleOnOddGraphs(int seed) {
-        onOddGraphs(seed, true, trial -> seed % 3 == 0 ? trial : trial.drafting());
+        onOddGraphs(seed, true);
     }
 
-    private static void onOddGraphs(int seed, boolean forestOnly, UnaryOperator<Trial> variant) {
+    private static void onOddGraphs(int seed, boolean forestOnly) {
         int[] windows = {1, 2, 3, 5, 11, 12, 17, 29};
         RoadIndex roads = RoadIndexes.build(OddGraphs.random(seed, 2 + seed * 37 % 150));
         // Seven scenarios and eight windows, so that 56 seeds give every pairing. Teleports come too late for these.
         Scenario scenario = List.of(Scenario.values()).get(seed % 7);
         Traffic traffic = new Traffic(roads.graph(), scenario, 3 + seed * 53 % 300, 6, seed);
-        variant.apply(new Trial(roads, windows[seed % windows.length], traffic.riders(), seed, forestOnly))
-                .run(70, traffic::next);
+        new Trial(roads, windows[seed % windows.length], traffic.riders(), seed, forestOnly).run(70, traffic::next);
     }
 
     @ParameterizedTest
@@ -77,46 +69,20 @@ class PredictingEngineTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void equalsTheOracleWhenVehiclesJumpAndFallSilent(int seed) {
-        jumpAndFallSilent(seed, false, trial -> trial);
+        jumpAndFallSilent(seed, false);
     }
 
     @ParameterizedTest
     @MethodSource("seeds")
     void theForestAloneEqualsTheOracleWhenVehiclesJump(int seed) {
-        jumpAndFallSilent(seed, true, trial -> seed % 3 == 0 ? trial : trial.drafting());
-    }
-
-    @ParameterizedTest
-    @MethodSource("seeds")
-    void equalsTheOracleAfterDrafts(int seed) {
-        jumpAndFallSilent(seed, false, Trial::drafting);
+        jumpAndFallSilent(seed, true);
     }
 
     @ParameterizedTest
     @EnumSource(names = {"STEADY", "COUNTRYSIDE", "TELEPORTS"})
-    void equalsTheOracleInATownAfterDrafts(Scenario scenario) {
+    void equalsTheOracleInATownWithAShortWindow(Scenario scenario) {
         Traffic traffic = new Traffic(TOWN.graph(), scenario, 1500, 5, 12);
-        new Trial(TOWN, 30, traffic.riders(), 2).drafting().run(125, traffic::next);
-    }
-
-    @Test
-    void mostAnswersStandWhenFewPositionsStraggle() {
-        Traffic traffic = new Traffic(TOWN.graph(), Scenario.STEADY, 6000, 100, 5);
-        TwoRegions regions = new TwoRegions(TOWN, 60);
-        Engine engine = regions.engine(0);
-        Map<Long, Watch> watches = new HashMap<>();
-        Arrays.stream(traffic.riders()).forEach(rider -> watches.put(rider, engine.watch(10, new long[] {rider})));
-        SplittableRandom random = new SplittableRandom(5);
-        long stood = 0;
-        for (int tick = 0; tick < 50; tick++) {
-            boolean started = tick > 0;
-            regions.advance(traffic.next(tick), _ -> false, _ -> started && random.nextInt(1000) == 0);
-            watches.forEach((rider, watch) -> watch.search(engine.slotOf(rider), Watch.NO_LIMIT));
-            regions.amend(_ -> true, _ -> false, _ -> false);
-            stood += watches.values().stream().filter(Watch::stands).count();
-            engine.plan(Workers.INLINE, () -> false);
-        }
-        assertThat(stood).isBetween(50L * 97, 50L * 100 - 1);
+        new Trial(TOWN, 30, traffic.riders(), 2).run(125, traffic::next);
     }
 
     @Test
@@ -125,34 +91,33 @@ class PredictingEngineTest {
         new Trial(TOWN, 30, traffic.riders(), 1).run(130, traffic::next);
     }
 
-    private static void jumpAndFallSilent(int seed, boolean forestOnly, UnaryOperator<Trial> variant) {
+    private static void jumpAndFallSilent(int seed, boolean forestOnly) {
         RoadGraph graph = TOWN.graph();
         Traffic traffic = new Traffic(graph, Scenario.STEADY, 250, 4, seed);
         SplittableRandom random = new SplittableRandom(seed);
         int window = 2 + seed * 7 % 30;
         Seats seats = new Seats(traffic.riders());
         int oneIn = 8 << seed % 4;
-        variant.apply(new Trial(TOWN, window, traffic.riders(), seed, forestOnly))
-                .run(60, tick -> {
-                    PositionBatch batch = traffic.next(tick);
-                    for (int i = 0; i < batch.size(); i++) {
-                        if (random.nextInt(oneIn) == 0) {
-                            batch.edgeIds()[i] = graph.edgeId(random.nextInt(graph.edgeCount()));
-                            batch.offsetsDm()[i] = 0;
-                        }
-                    }
-                    return keep(batch, i -> (tick + 7L * seats.of(batch, i)) % 50 >= seats.of(batch, i) % 5 * 6L);
-                });
+        new Trial(TOWN, window, traffic.riders(), seed, forestOnly).run(60, tick -> {
+            PositionBatch batch = traffic.next(tick);
+            for (int i = 0; i < batch.size(); i++) {
+                if (random.nextInt(oneIn) == 0) {
+                    batch.edgeIds()[i] = graph.edgeId(random.nextInt(graph.edgeCount()));
+                    batch.offsetsDm()[i] = 0;
+                }
+            }
+            return keep(batch, i -> (tick + 7L * seats.of(batch, i)) % 50 >= seats.of(batch, i) % 5 * 6L);
+        });
     }
 
     @ParameterizedTest
-    @CsvSource({"12, false, false", "24, true, false", "12, true, true"})
-    void equalsTheOracleWhileAParkedCrowdDrivesOff(int window, boolean inWaves, boolean drafts) {
+    @CsvSource({"12, false", "24, true", "12, true"})
+    void equalsTheOracleWhileAParkedCrowdDrivesOff(int window, boolean inWaves) {
         Traffic traffic = new Traffic(TOWN.graph(), Scenario.STEADY, 900, 10, 3);
         Seats seats = new Seats(traffic.riders());
         int lot = TOWN.graph().edgeId(40);
         Trial trial = new Trial(TOWN, window, traffic.riders(), 3);
-        (drafts ? trial.drafting() : trial).run(120, tick -> {
+        trial.run(120, tick -> {
             PositionBatch batch = traffic.next(tick);
             for (int i = 0; i < batch.size(); i++) {
                 int seat = seats.of(batch, i);
@@ -170,8 +135,8 @@ class PredictingEngineTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, 3", "true, 3", "false, 9", "true, 9", "true, 10"})
-    void aDistantRiderSeesAFarPathJumpToIt(boolean straggles, int jumpTick) {
+    @CsvSource({"3", "9", "10"})
+    void aDistantRiderSeesAFarPathJumpToIt(int jumpTick) {
         GraphBuilder road = new GraphBuilder();
         road.addEdge(0, road.addNode(0, 0, 0), road.addNode(1, 0, 0.9), 1_000_000);
         TwoRegions regions = new TwoRegions(RoadIndexes.build(road.build()), 60);
@@ -187,13 +152,8 @@ class PredictingEngineTest {
                 int offsetDm = (vehicle <= 1000 ? 500_000 : 504_000) + vehicle % 1000 / 20;
                 batch.add(vehicle, 0, jumps && vehicle == jumper ? 0 : offsetDm);
             }
-            regions.advance(batch.build(), _ -> false, vehicle -> straggles && jumps && vehicle == jumper);
+            regions.advance(batch.build(), _ -> false);
             Matches matches = watch.search(engine.slotOf(0), Watch.NO_LIMIT);
-            if (straggles && jumps) {
-                regions.amend(_ -> true, _ -> false, _ -> false);
-                assertThat(watch.stands()).isFalse();
-                matches = watch.search(engine.slotOf(0), Watch.NO_LIMIT);
-            }
             assertThat(matches.vehicles()[0]).isEqualTo(jumps ? jumper : 1);
             engine.plan(Workers.INLINE, () -> false);
         }

@@ -13,13 +13,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -31,28 +29,19 @@ final class Trial {
 
     private record Watched(Query query, Watch[] watches) {}
 
-    private record Answer(Matches matches, Supplier<Matches> repeat) {}
-
     private static final int[] KS = {10, 1, 3, 100, 10, 30};
 
     private final TwoRegions regions;
     private final Oracle oracle;
     private final SplittableRandom random;
     private final List<Watched> watched = new ArrayList<>();
-    private final boolean forestOnly;
     private int checked;
-    private boolean drafting;
-    private int stood;
-
-    /** Each watch's last completed search in this tick, and the means to repeat it. */
-    private final Map<Watch, Answer> answers = new LinkedHashMap<>();
 
     Trial(RoadIndex roads, int window, long[] riders, long seed) {
         this(roads, window, riders, seed, false);
     }
 
     Trial(RoadIndex roads, int window, long[] riders, long seed, boolean forestOnly) {
-        this.forestOnly = forestOnly;
         regions = new TwoRegions(roads, window, forestOnly ? -1 : Search.FARTHEST_DM);
         oracle = new Oracle(roads.graph(), window);
         random = new SplittableRandom(seed);
@@ -68,22 +57,11 @@ final class Trial {
         }
     }
 
-    /** Also matches most ticks on a draft first, and repeats every search whose answer is said to stand. */
-    Trial drafting() {
-        drafting = true;
-        return this;
-    }
-
     void run(int ticks, LongFunction<PositionBatch> positions) {
         for (long tick = 0; tick < ticks; tick++) {
             PositionBatch batch = positions.apply(tick);
             oracle.add(batch);
-            answers.clear();
-            if (drafting) {
-                draftAndAmend(batch);
-            } else {
-                regions.advance(batch, _ -> random.nextInt(4) == 0);
-            }
+            regions.advance(batch, _ -> random.nextInt(4) == 0);
             Map<Query, Result> truths = new HashMap<>();
             checkAll(tick, truths);
             if (random.nextInt(4) == 0) {
@@ -101,53 +79,6 @@ final class Trial {
             }
         }
         assertThat(checked).isGreaterThan(ticks);
-        assertThat(stood > 0).isEqualTo(drafting && !forestOnly);
-    }
-
-    private void draftAndAmend(PositionBatch batch) {
-        int oneIn = 1 << random.nextInt(9);
-        regions.advance(batch, _ -> random.nextInt(4) == 0, _ -> random.nextInt(oneIn) == 0);
-        for (int loadsLeft = 1 + random.nextInt(5) / 3; loadsLeft > 0; loadsLeft--) {
-            expectSome();
-            watched.stream().filter(_ -> random.nextInt(5) > 0).forEach(this::searchDraft);
-            boolean last = loadsLeft == 1;
-            boolean moving = random.nextInt(4) == 0;
-            regions.amend(
-                    _ -> last || random.nextBoolean(),
-                    _ -> moving && random.nextInt(100) == 0,
-                    _ -> random.nextInt(4) == 0);
-            if (random.nextInt(4) > 0) {
-                answers.forEach(this::checkStanding);
-            }
-        }
-    }
-
-    private void searchDraft(Watched each) {
-        int home = regions.owner(each.query.rider());
-        if (home < 0) {
-            return;
-        }
-        Engine engine = regions.engine(home);
-        int slot = engine.slotOf(each.query.rider());
-        long[] points = engine.path(slot).points();
-        Watch local = each.watches[home];
-        Watch remote = each.watches[1 - home];
-        long limit = limit(local.search(slot, Watch.NO_LIMIT).scoresDm());
-        remember(local, () -> local.search(slot, limit));
-        remember(remote, () -> remote.search(points, limit));
-    }
-
-    private void remember(Watch watch, Supplier<Matches> search) {
-        answers.put(watch, new Answer(search.get(), search));
-    }
-
-    private void checkStanding(Watch watch, Answer answer) {
-        if (watch.stands()) {
-            stood++;
-            Matches again = answer.repeat.get();
-            assertThat(matches(again.vehicles(), again.scoresDm()))
-                    .isEqualTo(matches(answer.matches.vehicles(), answer.matches.scoresDm()));
-        }
     }
 
     private void checkAll(long tick, Map<Query, Result> truths) {

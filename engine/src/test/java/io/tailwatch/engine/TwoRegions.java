@@ -20,10 +20,6 @@ final class TwoRegions {
     private final Engine[] engines;
     private final Map<Long, VehiclePath> live = new LinkedHashMap<>();
     private final Map<Long, Integer> owners = new LinkedHashMap<>();
-    private final Map<Long, Long> stragglers = new LinkedHashMap<>();
-
-    /** The paths that the draft removed. A straggler carries its trip on. */
-    private final Map<Long, VehiclePath> expired = new LinkedHashMap<>();
 
     private long tick;
 
@@ -46,25 +42,16 @@ final class TwoRegions {
 
     /** Loads the next tick. A new trip goes to region 1 if {@code second} says so. */
     void advance(PositionBatch batch, LongPredicate second) {
-        advance(batch, second, _ -> false);
-    }
-
-    /** The same as a draft, which lacks the stragglers' positions until {@link #amend} brings them. */
-    void advance(PositionBatch batch, LongPredicate second, LongPredicate straggles) {
         tick = batch.tick();
         Map<Long, Long> reports = new LinkedHashMap<>();
         for (int i = 0; i < batch.size(); i++) {
-            (straggles.test(batch.vehicles()[i]) ? stragglers : reports)
-                    .put(batch.vehicles()[i], graph.point(batch.edgeIds()[i], batch.offsetsDm()[i]));
+            reports.put(batch.vehicles()[i], graph.point(batch.edgeIds()[i], batch.offsetsDm()[i]));
         }
-        expired.clear();
         Arrays.stream(engines).forEach(engine -> engine.beginLoad(tick));
         for (VehiclePath path : List.copyOf(live.values())) {
-            // With one tick no path is ever silent, so some are kept beyond their time just to be amended.
-            boolean kept = window == 1 && stragglers.containsKey(path.vehicle()) && path.vehicle() % 2 == 0;
-            if (path.silentTicks() == window - 1 && !reports.containsKey(path.vehicle()) && !kept) {
+            if (path.silentTicks() == window - 1 && !reports.containsKey(path.vehicle())) {
                 remove(path.vehicle());
-                expired.put(path.vehicle(), live.remove(path.vehicle()));
+                live.remove(path.vehicle());
             }
         }
         live.replaceAll((vehicle, path) -> append(path, reports.getOrDefault(vehicle, Point.NONE)));
@@ -79,35 +66,15 @@ final class TwoRegions {
     private void start(long vehicle, long point, LongPredicate second) {
         long[] points = new long[window];
         Arrays.fill(points, point);
-        live.put(
-                vehicle,
-                expired.containsKey(vehicle) ? next(expired.get(vehicle), point) : new VehiclePath(vehicle, points, 0));
+        live.put(vehicle, new VehiclePath(vehicle, points, 0));
         add(vehicle, second.test(vehicle) ? 1 : 0);
-    }
-
-    /** Loads the same tick again, with some of the stragglers, after some paths have changed sides. */
-    void amend(LongPredicate arrives, LongPredicate moves, LongPredicate second) {
-        Arrays.stream(engines).forEach(engine -> engine.beginLoad(tick));
-        move(moves);
-        for (long vehicle : stragglers.keySet().stream().filter(arrives::test).toList()) {
-            long point = stragglers.remove(vehicle);
-            VehiclePath path = live.get(vehicle);
-            if (path == null) {
-                start(vehicle, point, second);
-            } else {
-                Engine engine = engines[owners.get(vehicle)];
-                engine.amend(new int[] {engine.slotOf(vehicle)}, new long[] {point}, 1);
-                long[] points = path.points().clone();
-                points[window - 1] = point;
-                live.put(vehicle, new VehiclePath(vehicle, points, 0));
-            }
-        }
-        Arrays.stream(engines).forEach(engine -> engine.endLoad(Workers.INLINE));
     }
 
     /** Loads the same tick again, with these paths changing sides. */
     void migrate(LongPredicate moves) {
-        amend(_ -> false, moves, _ -> false);
+        Arrays.stream(engines).forEach(engine -> engine.beginLoad(tick));
+        move(moves);
+        Arrays.stream(engines).forEach(engine -> engine.endLoad(Workers.INLINE));
     }
 
     private void move(LongPredicate moves) {

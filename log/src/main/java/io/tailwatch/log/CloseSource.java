@@ -6,7 +6,6 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The source of closes, and all that saving knows of the difference between the two clocks. Thread-safe. */
 sealed interface CloseSource {
-    long LEAST_MILLIS_FOR_A_DRAFT = 50;
 
     static CloseSource of(Schedule schedule, Liveness liveness, ManualTicks manual) {
         return schedule.manual() ? new ByClient(schedule, manual, new AtomicLong(-1)) : new ByTime(schedule, liveness);
@@ -34,12 +33,6 @@ sealed interface CloseSource {
     long lastCallMillis(long tick, long millis);
 
     boolean isEarly(long tick);
-
-    /** From halfway through the close delay, when most positions are in, until too little time is left to gain. */
-    default boolean isTimeForDraft(long tick) {
-        long left = millisUntilCloseOf(tick);
-        return left >= LEAST_MILLIS_FOR_A_DRAFT && left <= schedule().closeDelayMillis() / 2;
-    }
 
     /** Only a leader's own time closes a tick, so servers tell each other nothing. */
     record ByTime(Schedule schedule, Liveness liveness) implements CloseSource {

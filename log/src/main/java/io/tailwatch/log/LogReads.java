@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** All reading of the log on one server: what it asks of the shards, and what its replicas answer. */
 final class LogReads {
-    /** How soon a read notices a new leader, an overdue seal or the time for a draft. */
+    /** How soon a read notices a new leader or an overdue seal. */
     private static final Duration TEND = Duration.ofMillis(20);
 
     private final Peers peers;

@@ -15,7 +15,6 @@ record PathQuestion(int shard, long tick, Kind kind, Priority priority, byte[] r
     /** Ordinals are part of the wire format. */
     enum Kind {
         PATHS,
-        PATHS_OR_DRAFT,
         FIRST_NOT_SILENT,
         POSITIONS
     }
@@ -78,7 +77,6 @@ record PathQuestion(int shard, long tick, Kind kind, Priority priority, byte[] r
     private byte[] body(ShardMachine machine) {
         return switch (kind) {
             case PATHS -> machine.paths(priority).answer(request);
-            case PATHS_OR_DRAFT -> machine.paths(priority).answerEarly(request);
             case FIRST_NOT_SILENT ->
                 new ByteWriter(1)
                         .unsigned(1)

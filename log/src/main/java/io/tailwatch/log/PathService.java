@@ -1,6 +1,5 @@
 package io.tailwatch.log;
 
-import io.tailwatch.paths.PositionTable;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.Priority;
@@ -21,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A replica's side of reading paths. A read is <em>held</em> until its tick is sealed or worth a draft, is then
+ * A replica's side of reading paths. A read is <em>held</em> until its tick is sealed, is then
  * <em>ready</em> in the lane of its shard and priority, and is answered by that lane's one worker. A hundred regions'
  * reads therefore cost one wake-up, and no worker ever waits for another.
  */
@@ -31,9 +30,6 @@ final class PathService {
 
     /** Well beyond a healthy commit, since moving costs the next replica all of the tick's shared work. */
     private static final Duration OVERDUE = Duration.ofMillis(150);
-
-    /** With more than one position in this many still to come, most queries would be searched twice. */
-    private static final int MOST_MISSING_ONE_IN = 25;
 
     /** Of each priority, so that reads that yield cannot crowd out live ones. */
     private static final int MAX_READS = 8192;
@@ -138,7 +134,7 @@ final class PathService {
         var filled = new ArrayList<Lane>();
         held.removeIf(read -> {
             read.lastSeenOpenAt = read.question.tick() > closed ? now : read.lastSeenOpenAt;
-            if (read.isSealed() || isWorthADraft(read)) {
+            if (read.isSealed()) {
                 Priority priority = read.question.priority();
                 Lane lane =
                         lanes.computeIfAbsent(new LaneKey(read.question.shard(), priority), _ -> new Lane(priority));
@@ -164,20 +160,6 @@ final class PathService {
     void close() {
         held.addAll(arrived);
         held.forEach(read -> read.refuse(PathAnswer.Kind.ELSEWHERE));
-    }
-
-    private boolean isWorthADraft(Read read) {
-        PositionTable table = read.machine.table();
-        long tick = read.question.tick();
-        return read.question.kind() == PathQuestion.Kind.PATHS_OR_DRAFT
-                && closes.isTimeForDraft(tick)
-                && table.canDraft(tick)
-                && seemsWhole(table.positionCount(tick), table.positionCount(tick - 1));
-    }
-
-    /** Goes by the tick before. While a fleet is arriving, that says nothing of how much is still to come. */
-    private static boolean seemsWhole(int positions, int before) {
-        return positions >= before - before / MOST_MISSING_ONE_IN && positions <= 2L * before;
     }
 
     /** The newest tick goes first, so that a region that is behind never delays those that are not. */

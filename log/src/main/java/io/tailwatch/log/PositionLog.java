@@ -46,11 +46,6 @@ public interface PositionLog {
         return readPaths(shard, tick, request);
     }
 
-    /** The same for a request that takes a draft, which it gets if the tick looks complete well before its close. */
-    default CompletableFuture<byte[]> readPathsEarly(int shard, long tick, byte[] request) {
-        return readPaths(shard, tick, request);
-    }
-
     /**
      * The first tick, from the given one on, for which a shard has or may have a position. Like {@link #readPaths}, it
      * waits for a replica that has sealed the closed tick.

@@ -138,11 +138,6 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<byte[]> readPathsEarly(int shard, long tick, byte[] request) {
-        return reads.ask(new PathQuestion(shard, tick, PathQuestion.Kind.PATHS_OR_DRAFT, Priority.LIVE, request));
-    }
-
-    @Override
     public CompletableFuture<Long> firstNotSilent(int shard, long from, long closed) {
         return reads.ask(PathQuestion.firstNotSilent(shard, from, closed), PathQuestion::tickIn);
     }

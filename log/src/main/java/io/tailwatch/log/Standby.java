@@ -38,7 +38,7 @@ final class Standby {
         }
         practised = tick;
         busy = true;
-        // By then the tick's matching is over, and the next draft is far off.
+        // By then the tick's matching is over, and the next close is far off.
         loop.after(Duration.ofMillis(closes.schedule().tickMillis() / 4), () -> {
             List<ShardMachine> followers = followersAt(tick);
             if (followers.isEmpty()) {

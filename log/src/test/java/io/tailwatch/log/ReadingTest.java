@@ -4,12 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.model.Schedule;
-import io.tailwatch.paths.PathRoster;
-import io.tailwatch.paths.PathSink;
-import io.tailwatch.paths.RegionMap;
-import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.Window;
-import io.tailwatch.paths.Workers;
 import io.tailwatch.runtime.Priority;
 import java.util.HashMap;
 import java.util.Map;
@@ -75,32 +70,6 @@ class ReadingTest {
                 .isEqualTo(other.await(other.log(2).readPaths(0, tick, request)));
     }
 
-    @ParameterizedTest
-    @CsvSource({"95,false", "96,true", "200,true", "201,false"})
-    void aTickThatIsMuchLikeTheOneBeforeIsDraftedAndThenAmended(int early, boolean drafted) {
-        var roster = new PathRoster(window, 1, 0, 1);
-        RegionMap map = RegionMap.even(1, new int[] {0});
-        save(FIRST, 0, FLEET);
-        var held = new RegionView(FIRST, window.epochOf(FIRST + 1), map);
-        roster.apply(held, reply(log.readPaths(0, FIRST, roster.request(0, held))), PathSink.DISCARD, Workers.INLINE);
-        save(FIRST + 1, 0, early);
-
-        var want = new RegionView(FIRST + 1, held.epoch(), map);
-        CompletableFuture<byte[]> read = log.readPathsEarly(0, want.tick(), roster.request(0, want));
-        untilCloseOf(want.tick(), -260);
-        assertThat(read).isNotDone();
-        untilCloseOf(want.tick(), -30);
-        assertThat(read.isDone()).isEqualTo(drafted);
-        save(want.tick(), 500, 3);
-        roster.apply(want, reply(read), PathSink.DISCARD, Workers.INLINE);
-        if (drafted) {
-            assertThat(roster.positions()).isEqualTo(early);
-            roster.amend(
-                    reply(log.readPaths(0, want.tick(), roster.amendmentRequest(0))), PathSink.DISCARD, Workers.INLINE);
-        }
-        assertThat(roster.positions()).isEqualTo(early + 3);
-    }
-
     @Test
     void aFloodOfReadsThatYieldLeavesRoomForLiveOnes() {
         save(FIRST, 0, FLEET);
@@ -148,10 +117,6 @@ class ReadingTest {
         }
         cluster.await(log.save(tick, vehicles, points));
         return sent;
-    }
-
-    private byte[][] reply(CompletableFuture<byte[]> read) {
-        return new byte[][] {cluster.await(read)};
     }
 
     private void untilCloseOf(long tick, long plusMillis) {

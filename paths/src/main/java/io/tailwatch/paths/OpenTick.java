@@ -9,8 +9,7 @@ import java.util.List;
 
 /**
  * A tick that still takes positions, as a list in the order in which they were saved. Vehicles come in random order, so
- * adding to a list spares the cache miss that a column would cost. The order is the log's, so a count names the same
- * draft on every replica, and any of them can say what came after it.
+ * adding to a list spares the cache miss that a column would cost.
  */
 final class OpenTick {
     private static final int CHUNK = 512;
@@ -104,25 +103,9 @@ final class OpenTick {
         return column;
     }
 
-    /** The slots of all but the first {@code count} positions. */
-    int[] slotsAfter(int count) {
-        int[] later = new int[size - count];
-        Arrays.setAll(later, i -> slotAt(count + i));
-        return later;
-    }
-
-    /** Afterwards only the order can be asked for. */
-    void releasePoints() {
-        points.forEach(spares.points::push);
-        points.clear();
-        places = new int[0][];
-        placeChunks = 0;
-    }
-
     void release() {
-        releasePoints();
+        points.forEach(spares.points::push);
         slots.forEach(spares.slots::push);
-        slots.clear();
     }
 
     int size() {

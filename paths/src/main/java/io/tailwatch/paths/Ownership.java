@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Says which of a shard's paths are in a {@link Share}. Work that all readers need is done once. Everything it keeps is
- * a function of sealed ticks or a draft, and is looked up only by a caller that has those ticks open.
+ * a function of sealed ticks, and is looked up only by a caller that has those ticks open.
  */
 final class Ownership {
     private record TickInEpoch(long tick, long epoch) {}
@@ -37,8 +37,8 @@ final class Ownership {
 
     private final PathKeys keys;
     private final Centres centres;
-    private final Memo<Edition, BitSet> live = new Memo<>(RECENT_TICKS);
-    private final Memo<Edition, Turnover> turnovers = new Memo<>(RECENT_TICKS);
+    private final Memo<Long, BitSet> live = new Memo<>(RECENT_TICKS);
+    private final Memo<Long, Turnover> turnovers = new Memo<>(RECENT_TICKS);
     private final Memo<TickInEpoch, KeyIndex> indexes = new Memo<>(RECENT_INDEXES);
     private @Nullable KeyIndex latestIndex;
     private long latestIndexTick;
@@ -49,7 +49,7 @@ final class Ownership {
     }
 
     BitSet live(SealedTicks ticks, long tick) {
-        return live.get(ticks.edition(tick), () -> ticks.live(tick));
+        return live.get(tick, () -> ticks.live(tick));
     }
 
     /** The share's slots, in order of vehicle id. */
@@ -104,7 +104,7 @@ final class Ownership {
     }
 
     private Turnover turnover(SealedTicks ticks, long tick) {
-        return turnovers.get(ticks.edition(tick), () -> {
+        return turnovers.get(tick, () -> {
             BitSet before = live(ticks, tick - 1);
             BitSet now = live(ticks, tick);
             int[] slots = SealedTicks.toArray(SealedTicks.without(now, before));

@@ -8,37 +8,35 @@ import it.unimi.dsi.fastutil.HashCommon;
  * What turns the share a reader holds into the one it wants. Both ends list a share in order of vehicle id, so paths
  * that stay need no name.
  *
- * @param positions how many the shard had for the tick, in all shares
- * @param draft whether the tick was still open, so that more may follow
  * @param count the paths in the wanted share
  * @param digest the sum of {@link #digestOf} over them
  * @param departures indexes into the held list, ascending
  * @param arrivals vehicle ids, ascending
  * @param migrated how many arrivals were live at the held tick
  * @param steps a new point for each path that stays; none if the tick is the same
- * @param amendments what a draft lacked; only in a reply that amends one
  * @param windows each arrival's path, by {@link WindowCodec}
  */
 record PathReply(
         long tick,
         long epoch,
         long mapNumber,
-        int positions,
-        boolean draft,
         int count,
         long digest,
         int[] departures,
         long[] arrivals,
         int migrated,
         Steps steps,
-        Amendments amendments,
         byte[] windows) {
 
     /** The first byte of every reply. It is never 0, which leaves that for a refusal. */
-    private static final int VERSION = 3;
+    private static final int VERSION = 4;
 
     static long digestOf(long vehicle) {
         return HashCommon.murmurHash3(vehicle + 1);
+    }
+
+    boolean isFor(PathRequest asked) {
+        return tick == asked.want().tick() && epoch == asked.want().epoch() && mapNumber == asked.mapNumber();
     }
 
     byte[] encode() {
@@ -47,9 +45,8 @@ record PathReply(
                 .signed(tick)
                 .signed(epoch - tick)
                 .signed(mapNumber)
-                .unsigned(positions)
-                .unsigned(draft ? 1 : 0);
-        amendments.write(out.unsigned(count).unsigned(digest));
+                .unsigned(count)
+                .unsigned(digest);
         out.unsigned(departures.length);
         for (int i = 0; i < departures.length; i++) {
             out.unsigned(departures[i] - (i == 0 ? 0 : departures[i - 1]));
@@ -74,11 +71,8 @@ record PathReply(
         long tick = in.signed();
         long epoch = tick + in.signed();
         long mapNumber = in.signed();
-        int positions = in.unsignedInt();
-        boolean draft = in.unsigned() == 1;
         int count = in.unsignedInt();
         long digest = in.unsigned();
-        Amendments amendments = Amendments.read(in);
         int[] departures = new int[in.unsignedInt()];
         for (int i = 0; i < departures.length; i++) {
             departures[i] = in.unsignedInt() + (i == 0 ? 0 : departures[i - 1]);
@@ -90,19 +84,6 @@ record PathReply(
         int migrated = in.unsignedInt();
         byte[] windows = in.block();
         Steps steps = Steps.read(in);
-        return new PathReply(
-                tick,
-                epoch,
-                mapNumber,
-                positions,
-                draft,
-                count,
-                digest,
-                departures,
-                arrivals,
-                migrated,
-                steps,
-                amendments,
-                windows);
+        return new PathReply(tick, epoch, mapNumber, count, digest, departures, arrivals, migrated, steps, windows);
     }
 }

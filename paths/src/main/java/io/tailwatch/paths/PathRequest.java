@@ -10,21 +10,18 @@ import org.jspecify.annotations.Nullable;
  * "I hold this share of your paths; give me that one."
  *
  * @param held nothing for a reader's first request
- * @param drafted how many positions the reader's draft of the wanted tick had, or {@link #NO_DRAFT}. With a draft, it
- *     repeats the request that gave it that, and is sent only what has changed since.
  */
 record PathRequest(
-        long readerId, int server, long mapNumber, @Nullable Share held, Share want, int drafted) {
-    static final int NO_DRAFT = -1;
+        long readerId, int server, long mapNumber, @Nullable Share held, Share want) {
 
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
     private static final int HOLDS_NOTHING = 0;
     private static final int HOLDS_SAME_RANGES = 1;
     private static final int HOLDS_OTHER_RANGES = 2;
 
     byte[] encode() {
         ByteWriter out = new ByteWriter(64).unsigned(VERSION);
-        out.signed(readerId).signed(server).signed(mapNumber).signed(drafted);
+        out.signed(readerId).signed(server).signed(mapNumber);
         out.signed(want.tick()).signed(want.epoch() - want.tick());
         writeBounds(want.bounds(), out);
         if (held == null) {
@@ -48,7 +45,6 @@ record PathRequest(
         long readerId = in.signed();
         int server = Math.toIntExact(in.signed());
         long mapNumber = in.signed();
-        int drafted = Math.toIntExact(in.signed());
         long tick = in.signed();
         Share want = new Share(tick, tick + in.signed(), readBounds(in));
         int holds = in.unsignedInt();
@@ -58,7 +54,7 @@ record PathRequest(
                         tick + in.signed(),
                         tick + in.signed(),
                         holds == HOLDS_SAME_RANGES ? want.bounds() : readBounds(in));
-        return new PathRequest(readerId, server, mapNumber, held, want, drafted);
+        return new PathRequest(readerId, server, mapNumber, held, want);
     }
 
     /** Throws unless one load can lead from the held share to the wanted one. */
@@ -72,15 +68,6 @@ record PathRequest(
     /** Whether the paths that stay need a new point. */
     boolean advances() {
         return held != null && want.tick() == held.tick() + 1;
-    }
-
-    /** Whether a draft would do. Any other request needs keys, which are worked out from sealed ticks only. */
-    boolean takesDraft() {
-        return drafted == NO_DRAFT && held != null && advances() && want.sameOwnership(held);
-    }
-
-    PathRequest amending(int positions) {
-        return new PathRequest(readerId, server, mapNumber, held, want, positions);
     }
 
     private static void writeBounds(List<Cut> bounds, ByteWriter out) {

@@ -2,7 +2,6 @@ package io.tailwatch.paths;
 
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,11 +35,6 @@ public final class PathRoster {
         return asking(want).encode();
     }
 
-    /** Whether shards may answer the request for this with drafts. */
-    public boolean takesDraft(RegionView want) {
-        return asking(want).takesDraft();
-    }
-
     /**
      * Loads every shard's reply, by shard number, into the sink.
      *
@@ -49,70 +43,26 @@ public final class PathRoster {
      */
     public void apply(RegionView want, byte[][] replies, PathSink sink, Workers workers) {
         PathRequest asked = asking(want);
-        load(IntStream.range(0, shards.length).toArray(), asked, replies, sink, workers);
-        answered = asked;
-    }
-
-    /** The shards that sent drafts. Nothing else can be loaded until those have been amended. */
-    public int[] drafts() {
-        return IntStream.range(0, shards.length)
-                .filter(shard -> shards[shard].isDraft())
-                .toArray();
-    }
-
-    /** The request for what a shard's draft lacks. */
-    public byte[] amendmentRequest(int shard) {
-        return Objects.requireNonNull(answered)
-                .amending(shards[shard].positions())
-                .encode();
-    }
-
-    /** Like {@link #apply}, for the replies to each of the {@link #drafts}, in that order. */
-    public void amend(byte[][] replies, PathSink sink, Workers workers) {
-        load(drafts(), Objects.requireNonNull(answered).amending(0), replies, sink, workers);
-    }
-
-    /** Whether any of the replies for {@link #amend} tells of a position that its draft lacked, in any share. */
-    public boolean hasStragglers(byte[][] replies) {
-        int[] drafts = drafts();
-        return IntStream.range(0, drafts.length)
-                .anyMatch(i -> PathReply.decode(replies[i]).positions() != shards[drafts[i]].positions());
-    }
-
-    /**
-     * How many positions all shards had for the held tick. No shard's count exceeds its sealed one, so a roster with
-     * the same sum as a sealed tick has the same count for every shard, and so holds that tick exactly.
-     */
-    public long positions() {
-        return Arrays.stream(shards).mapToLong(ShardRoster::positions).sum();
-    }
-
-    private void load(int[] from, PathRequest asked, byte[][] replies, PathSink sink, Workers workers) {
-        if (replies.length != from.length) {
-            throw new IllegalArgumentException(replies.length + " replies for " + from.length + " shards");
+        if (replies.length != shards.length) {
+            throw new IllegalArgumentException(replies.length + " replies for " + shards.length + " shards");
         }
-        boolean steps = asked.advances() && asked.drafted() == PathRequest.NO_DRAFT;
-        PathReply[] decoded = new PathReply[from.length];
-        boolean[] fits = new boolean[from.length];
-        workers.run(from.length, i -> {
-            PathReply reply = PathReply.decode(replies[i]);
-            decoded[i] = reply;
-            fits[i] = reply.tick() == asked.want().tick()
-                    && reply.epoch() == asked.want().epoch()
-                    && reply.mapNumber() == asked.mapNumber()
-                    && (asked.takesDraft() || !reply.draft())
-                    && shards[from[i]].fits(reply, steps);
+        PathReply[] decoded = new PathReply[shards.length];
+        boolean[] fits = new boolean[shards.length];
+        workers.run(shards.length, shard -> {
+            decoded[shard] = PathReply.decode(replies[shard]);
+            fits[shard] = decoded[shard].isFor(asked) && shards[shard].fits(decoded[shard], asked.advances());
         });
-        for (int i = 0; i < from.length; i++) {
-            if (!fits[i]) {
-                throw misfit(from[i], decoded[i], asked);
+        for (int shard = 0; shard < shards.length; shard++) {
+            if (!fits[shard]) {
+                throw misfit(shard, decoded[shard], asked);
             }
         }
-        for (int i = 0; i < from.length; i++) {
-            shards[from[i]].removeDepartures(decoded[i], sink);
-            migrated += decoded[i].migrated();
+        for (int shard = 0; shard < shards.length; shard++) {
+            shards[shard].removeDepartures(decoded[shard], sink);
+            migrated += decoded[shard].migrated();
         }
-        workers.run(from.length, i -> shards[from[i]].load(decoded[i], sink));
+        workers.run(shards.length, shard -> shards[shard].load(decoded[shard], sink));
+        answered = asked;
     }
 
     /** The paths so far that came from another region in mid-trip. The first load counts none. */
@@ -125,12 +75,8 @@ public final class PathRoster {
     }
 
     private PathRequest asking(RegionView want) {
-        if (Arrays.stream(shards).anyMatch(ShardRoster::isDraft)) {
-            throw new IllegalStateException("a draft must be amended before " + want + " is loaded");
-        }
         Share held = answered == null ? null : answered.want();
-        PathRequest request = new PathRequest(
-                readerId, server, want.map().number(), held, Share.of(want, server), PathRequest.NO_DRAFT);
+        PathRequest request = new PathRequest(readerId, server, want.map().number(), held, Share.of(want, server));
         request.check(window);
         return request;
     }

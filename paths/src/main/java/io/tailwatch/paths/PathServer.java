@@ -9,20 +9,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers regions' requests for one shard's paths. An answer depends only on the request and the sealed positions, so
- * any replica gives the same bytes, as often as it is asked. Drafts can differ, but any replica can amend any of
- * them. It answers one request at a time, and shares out only the large parts of that.
+ * any replica gives the same bytes, as often as it is asked. It answers one request at a time, and shares out only the large parts of that.
  */
 public final class PathServer {
     private record Reader(long id, int server) {}
 
-    /**
-     * A share's slots in order of vehicle id, which is the order of the reader's roster.
-     *
-     * @param positions the {@link Edition} of the share's tick
-     */
-    private record Members(Share share, int positions, int[] slots, long digest) {
+    /** A share's slots in order of vehicle id, which is the order of the reader's roster. */
+    private record Members(Share share, int[] slots, long digest) {
         static Members none(Share share) {
-            return new Members(share, 0, new int[0], 0);
+            return new Members(share, new int[0], 0);
         }
     }
 
@@ -34,7 +29,6 @@ public final class PathServer {
     }
 
     private static final int MAX_READERS = 4096;
-    private static final int RECENT_TICKS = 4;
 
     /** A reader that has not asked for this long has gone. If it comes back, its share is worked out again. */
     private static final int REMEMBERED_TICKS = 16;
@@ -47,8 +41,7 @@ public final class PathServer {
     private final Workers workers;
     private final Ownership ownership;
     private final Map<Reader, Asked> lastAsked = new HashMap<>();
-    private final Memo<Edition, Stragglers> stragglers = new Memo<>(RECENT_TICKS);
-    private final Memo<Edition, Column> onHeap = new Memo<>(1);
+    private final Memo<Long, Column> onHeap = new Memo<>(1);
     private @Nullable Share standbyShare;
     private long forgotAt = -1;
     private long rememberedPaths;
@@ -76,16 +69,7 @@ public final class PathServer {
      * @throws PositionTable.ExpiredException unless the held and the wanted tick both have their 2W - 1 ticks
      */
     public byte[] answer(byte[] request) {
-        return answer(PathRequest.decode(request), false);
-    }
-
-    /**
-     * The same for a request that {@link PathRoster#takesDraft takes a draft}, and a tick that is sealed or that the
-     * table {@link PositionTable#canDraft can draft}. A draft is of the positions saved so far.
-     */
-    public byte[] answerEarly(byte[] request) {
-        PathRequest asked = PathRequest.decode(request);
-        return answer(asked, asked.takesDraft());
+        return answer(PathRequest.decode(request));
     }
 
     /**
@@ -105,94 +89,61 @@ public final class PathServer {
                     ? new Share(tick, epoch, held.bounds())
                     : ownership.first(ticks, tick, epoch, STANDBY_PATHS);
         }
-        answer(new PathRequest(-1, -1, 0, held, standbyShare, PathRequest.NO_DRAFT).encode());
+        answer(new PathRequest(-1, -1, 0, held, standbyShare));
     }
 
-    private synchronized byte[] answer(PathRequest asked, boolean early) {
+    private synchronized byte[] answer(PathRequest asked) {
         asked.check(window);
         Share heldShare = asked.held();
         Share want = asked.want();
         Reader reader = new Reader(asked.readerId(), asked.server());
         long first = heldShare == null ? want.tick() : heldShare.tick();
-        try (SealedTicks ticks = early ? table.readDraft(first, want.tick()) : table.read(first, want.tick())) {
+        try (SealedTicks ticks = table.read(first, want.tick())) {
             Asked last = lastAsked.get(reader);
             List<Members> known = last == null ? List.of() : last.ends;
             Members held = heldShare == null ? Members.none(want) : members(ticks, heldShare, known);
-            Members now = find(ticks, want, known).orElseGet(() -> {
+            Members now = find(want, known).orElseGet(() -> {
                 int[] slots = heldShare == null ? ownership.slots(ticks, want) : slotsAfter(ticks, held, want);
                 return after(held, ticks, want, slots);
             });
             remember(reader, heldShare == null ? List.of(now) : List.of(held, now));
-            return (asked.drafted() == PathRequest.NO_DRAFT
-                            ? difference(asked, ticks, held, now)
-                            : amendment(asked, ticks, now))
-                    .encode();
+            return difference(asked, ticks, held, now).encode();
         }
     }
 
     private PathReply difference(PathRequest asked, SealedTicks ticks, Members held, Members now) {
         RosterChange change = new RosterChange(ticks, held.slots, now.slots);
+        boolean onlyNewTrips = asked.advances() && now.share.sameOwnership(held.share);
         long tick = now.share.tick();
         return new PathReply(
                 tick,
                 now.share.epoch(),
                 asked.mapNumber(),
-                now.positions,
-                ticks.endsInDraft(),
                 now.slots.length,
                 now.digest,
                 change.departures(),
                 ticks.vehicles(change.arrivals()),
                 asked.held() == null ? 0 : change.arrivalsAmong(ownership.live(ticks, held.share.tick())),
                 asked.advances()
-                        ? Steps.of(change.staying(), onHeap.get(ticks.edition(tick), ticks.column(tick)::onHeap))
+                        ? Steps.of(change.staying(), onHeap.get(tick, ticks.column(tick)::onHeap))
                         : Steps.NONE,
-                Amendments.NONE,
-                asked.takesDraft()
+                onlyNewTrips
                         ? WindowCodec.writeNewTrips(ticks.column(tick), change.arrivals(), window.size())
                         : WindowCodec.writeAll(ticks, change.arrivals(), tick, window.size(), workers));
     }
 
-    private PathReply amendment(PathRequest asked, SealedTicks ticks, Members now) {
-        long tick = now.share.tick();
-        Edition drafted = new Edition(tick, asked.drafted());
-        Stragglers.Change change = drafted.positions() == now.positions
-                ? Stragglers.Change.NONE
-                : stragglers
-                        .get(drafted, () -> new Stragglers(ticks, tick, table.savedAfter(drafted), window))
-                        .within(now.slots, ticks.column(tick));
-        return new PathReply(
-                tick,
-                now.share.epoch(),
-                asked.mapNumber(),
-                now.positions,
-                false,
-                now.slots.length,
-                now.digest,
-                new int[0],
-                ticks.vehicles(change.arrivals()),
-                0,
-                Steps.NONE,
-                change.amendments(),
-                // Not all new trips: one that was silent for W - 1 ticks had left the draft.
-                WindowCodec.writeAll(ticks, change.arrivals(), tick, window.size(), workers));
-    }
-
     private Members members(SealedTicks ticks, Share share, List<Members> known) {
-        return find(ticks, share, known)
+        return find(share, known)
                 .orElseGet(() -> after(Members.none(share), ticks, share, ownership.slots(ticks, share)));
     }
 
-    private static Optional<Members> find(SealedTicks ticks, Share share, List<Members> known) {
-        int positions = ticks.edition(share.tick()).positions();
-        return known.stream()
-                .filter(members -> members.positions == positions && members.share.equals(share))
-                .findFirst();
+    private static Optional<Members> find(Share share, List<Members> known) {
+        return known.stream().filter(members -> members.share.equals(share)).findFirst();
     }
 
     private static Members after(Members before, SealedTicks ticks, Share share, int[] slots) {
         long digest = before.digest + new RosterChange(ticks, before.slots, slots).digestChange();
-        return new Members(share, ticks.edition(share.tick()).positions(), slots, digest);
+        return new Members(share, slots, digest);
     }
 
     private int[] slotsAfter(SealedTicks ticks, Members held, Share want) {

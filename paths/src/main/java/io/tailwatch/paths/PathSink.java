@@ -17,9 +17,6 @@ public interface PathSink {
 
         @Override
         public void append(int[] slots, long[] points, int count) {}
-
-        @Override
-        public void amend(int[] slots, long[] points, int count) {}
     };
 
     void remove(int slot);
@@ -29,10 +26,4 @@ public interface PathSink {
 
     /** Gives each path its point for the tick being loaded; {@code Point.NONE} repeats its previous point. */
     void append(int[] slots, long[] points, int count);
-
-    /**
-     * In a later load of the same tick, gives paths that were silent in it their real points. Each one's newest point,
-     * until now a repeat, is replaced, and it is no longer silent.
-     */
-    void amend(int[] slots, long[] points, int count);
 }

@@ -44,20 +44,13 @@ public final class PositionTable {
 
     private static final byte ACCEPTED = Outcome.ACCEPTED.code();
 
-    /** A draft is amended as soon as its tick is sealed. A region that is later than this reads all its paths again. */
-    private static final int AMENDABLE_TICKS = 3;
-
     private final Window window;
     private final Scratch scratch;
     private final VehicleSlots slots = new VehicleSlots();
     private final OpenTick.Spares spares = new OpenTick.Spares();
     private final TreeMap<Long, OpenTick> open = new TreeMap<>();
-    private final TreeMap<Long, OpenTick> amendable = new TreeMap<>();
     private final Columns columns = new Columns();
     private final TreeMap<Long, Numbering> numberings = new TreeMap<>();
-
-    /** The tick after the sealed one as its first reader found it, so that all readers get the same. */
-    private @Nullable Column draft;
 
     /** The first tick of each open {@link SealedTicks}. Columns and slots are not reused under a reader. */
     private final LongArrayList pinned = new LongArrayList();
@@ -159,17 +152,10 @@ public final class PositionTable {
             return;
         }
         Map<Long, OpenTick> closing = open.headMap(throughTick, true);
-        closing.forEach((tick, positions) -> {
-            boolean drafted = draft != null && tick == sealed + 1 && draft.size() == positions.size();
-            columns.add(tick, drafted ? Objects.requireNonNull(draft) : positions.pack(), positions);
-            positions.releasePoints();
-        });
-        amendable.putAll(closing);
-        closing.clear();
-        release(amendable.headMap(throughTick - AMENDABLE_TICKS, true));
+        closing.forEach((tick, positions) -> columns.add(tick, positions.pack(), positions));
+        release(closing);
         spares.trim(slots.size());
         numberings.headMap(TickSpans.startOf(throughTick + 1)).clear();
-        draft = null;
         sealed = throughTick;
         measure();
     }
@@ -308,31 +294,6 @@ public final class PositionTable {
         return new SealedTicks(window, from, run, slots.vehicles(), slots.limit(), () -> unpin(from));
     }
 
-    /** The same, but the last tick may be the one that {@link #canDraft}, and is then a draft. */
-    synchronized SealedTicks readDraft(long first, long last) {
-        if (!canDraft(last)) {
-            return read(first, last);
-        }
-        if (draft == null) {
-            OpenTick positions = open.get(last);
-            draft = positions == null ? Column.EMPTY : positions.pack();
-        }
-        return read(first, last - 1).withDraft(draft);
-    }
-
-    public boolean canDraft(long tick) {
-        return tick - 1 == sealed;
-    }
-
-    /** The slots whose positions came after a draft. The caller must have the sealed tick open. */
-    synchronized int[] savedAfter(Edition drafted) {
-        OpenTick order = amendable.get(drafted.tick());
-        if (order == null || order.size() < drafted.positions()) {
-            throw new ExpiredException("the draft of tick " + drafted.tick() + " can no longer be amended");
-        }
-        return order.slotsAfter(drafted.positions());
-    }
-
     private Numbering numberingOf(long tick) {
         return numberings.computeIfAbsent(TickSpans.startOf(tick), _ -> new Numbering(slots.limit()));
     }
@@ -403,10 +364,8 @@ public final class PositionTable {
 
     private void measure() {
         long bytes = numberings.values().stream().mapToLong(Numbering::bytes).sum() + spares.bytes();
-        for (var ticks : List.of(open, amendable)) {
-            for (OpenTick positions : ticks.values()) {
-                bytes += positions.bytes();
-            }
+        for (OpenTick positions : open.values()) {
+            bytes += positions.bytes();
         }
         otherBytes.set(bytes);
         measureSlots();

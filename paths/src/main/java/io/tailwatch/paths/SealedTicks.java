@@ -1,13 +1,11 @@
 package io.tailwatch.paths;
 
 import io.tailwatch.roads.Point;
-import java.util.Arrays;
 import java.util.BitSet;
 
 /**
  * A run of a table's sealed ticks, kept from being recycled until closed, and the contract's path rule over them. A
  * slot that has a position in one of these ticks stands for the same vehicle in every run that includes that tick.
- * A run may end with a draft: a copy of the next tick, which is still open.
  */
 final class SealedTicks implements AutoCloseable {
     /** Paths are gathered this many at a time: enough to overlap cache misses, few enough to stay in cache. */
@@ -19,7 +17,6 @@ final class SealedTicks implements AutoCloseable {
     private final long[] vehicles;
     private final int slotLimit;
     private final Runnable release;
-    private final boolean endsInDraft;
 
     SealedTicks(Window window, long firstTick, Column[] columns, long[] vehicles, int slotLimit, Runnable release) {
         this.size = window.size();
@@ -28,37 +25,11 @@ final class SealedTicks implements AutoCloseable {
         this.vehicles = vehicles;
         this.slotLimit = slotLimit;
         this.release = release;
-        endsInDraft = false;
-    }
-
-    private SealedTicks(SealedTicks sealed, Column draft) {
-        size = sealed.size;
-        firstTick = sealed.firstTick;
-        columns = Arrays.copyOf(sealed.columns, sealed.columns.length + 1);
-        columns[sealed.columns.length] = draft;
-        vehicles = sealed.vehicles;
-        slotLimit = sealed.slotLimit;
-        release = sealed.release;
-        endsInDraft = true;
-    }
-
-    /** This run and one more tick. Close only that one. */
-    SealedTicks withDraft(Column draft) {
-        return new SealedTicks(this, draft);
     }
 
     /** For {@link Column#points}. Past two cache lines a slot, fetching each one costs less than copying them all. */
     static byte[] bufferFor(int slots) {
         return new byte[128 * slots];
-    }
-
-    boolean endsInDraft() {
-        return endsInDraft;
-    }
-
-    /** What anything that is worked out from this tick must be remembered by. */
-    Edition edition(long tick) {
-        return new Edition(tick, column(tick).size());
     }
 
     boolean reachesBackTo(long tick) {

@@ -14,8 +14,6 @@ final class ShardRoster {
     private int[] sinkSlots = {};
     private int count;
     private long idDigest;
-    private int positions;
-    private boolean draft;
 
     ShardRoster(int windowSize) {
         this.windowSize = windowSize;
@@ -25,22 +23,12 @@ final class ShardRoster {
         return count;
     }
 
-    /** How many positions the shard had for the held tick. */
-    int positions() {
-        return positions;
-    }
-
-    boolean isDraft() {
-        return draft;
-    }
-
     /** Whether the reply leads from this roster to the one that the shard meant. */
     boolean fits(PathReply reply, boolean advances) {
         int[] departures = reply.departures();
         int staying = count - departures.length;
         if (staying + reply.arrivals().length != reply.count()
                 || reply.steps().count() != (advances ? staying : 0)
-                || Arrays.stream(reply.amendments().indexes()).anyMatch(index -> index >= staying)
                 || (departures.length > 0 && departures[departures.length - 1] >= count)) {
             return false;
         }
@@ -69,11 +57,8 @@ final class ShardRoster {
             count -= reply.departures().length;
         }
         append(reply.steps(), sink);
-        amend(reply.amendments(), sink);
         addArrivals(reply, sink);
         idDigest = reply.digest();
-        positions = reply.positions();
-        draft = reply.draft();
     }
 
     private void append(Steps steps, PathSink sink) {
@@ -84,16 +69,6 @@ final class ShardRoster {
             System.arraycopy(sinkSlots, from, slots, 0, length);
             steps.decode(from, length, points);
             sink.append(slots, points, length);
-        }
-    }
-
-    private void amend(Amendments amendments, PathSink sink) {
-        if (amendments.count() > 0) {
-            int[] slots = new int[amendments.count()];
-            for (int i = 0; i < slots.length; i++) {
-                slots[i] = sinkSlots[amendments.indexes()[i]];
-            }
-            sink.amend(slots, amendments.points(), slots.length);
         }
     }
 

@@ -5,14 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.distance.Plane;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -51,44 +48,6 @@ class HandoffTest {
                 }
             }
         }
-    }
-
-    @Test
-    void aDraftFromEitherReplicaIsAmendedByEither() {
-        int[] sizes = {1, 2, 3, 5, 11, 12, 17, 60};
-        for (int seed = 0; seed < 32; seed++) {
-            World world = new World(new Window(sizes[seed % sizes.length]), seed);
-            List<Region> regions = IntStream.of(SERVERS)
-                    .mapToObj(server -> new Region(world, server))
-                    .toList();
-            RegionMap map = RegionMap.even(0, SERVERS);
-            long tick = world.step();
-            for (int step = 0; step < 6 * world.window.size() + 30; step++) {
-                map = world.random.nextInt(5) == 0 ? world.newMap(map, tick) : map;
-                RegionView before = new RegionView(tick, world.window.epochOf(tick + 1), map);
-                regions.forEach(region -> region.loadAndCheck(before));
-                RegionView want = new RegionView(tick + 1, before.epoch(), map);
-                tick = world.stepWithDraft(() -> regions.forEach(region -> region.loadDraft(want)));
-                regions.forEach(region -> region.amendAndCheck(want));
-            }
-        }
-    }
-
-    @Test
-    void aDraftMustBeAmendedSoonAndBeforeAnythingElse() {
-        World world = new World(new Window(12), 2);
-        Region region = new Region(world, 0);
-        RegionMap map = RegionMap.even(0, new int[] {0});
-        long first = world.step();
-        RegionView want = new RegionView(first + 1, world.window.epochOf(first + 1), map);
-        region.loadAndCheck(new RegionView(first, want.epoch(), map));
-        // Nothing of the tick is stored yet, so all its positions are stragglers.
-        region.loadDraft(want);
-        assertThatThrownBy(() -> region.ask(want)).hasMessageContaining("must be amended");
-        IntStream.range(0, World.LAG).forEach(_ -> world.step());
-        assertThatThrownBy(() -> region.amendAndCheck(want))
-                .isInstanceOf(PositionTable.ExpiredException.class)
-                .hasMessageContaining("can no longer be amended");
     }
 
     @Test
@@ -216,23 +175,6 @@ class HandoffTest {
             return seal();
         }
 
-        /** The same in one order, as from a log. Each replica has got to a place of its own when drafts are read. */
-        long stepWithDraft(Runnable readDrafts) {
-            int[] reporting = advance();
-            IntArrays.shuffle(reporting, new Random(random.nextLong()));
-            int[] applied = {random.nextInt(reporting.length + 1), reporting.length};
-            for (int replica = 0; replica < 2; replica++) {
-                for (int n = 0; n < applied[replica]; n++) {
-                    store(reporting[n], replica);
-                }
-            }
-            readDrafts.run();
-            for (int n = applied[0]; n < reporting.length; n++) {
-                store(reporting[n], 0);
-            }
-            return seal();
-        }
-
         private int[] advance() {
             tick++;
             int[] reporting = IntStream.range(0, ids.length)
@@ -321,31 +263,6 @@ class HandoffTest {
 
         int apply(RegionView want, byte[][] replies) {
             return sink.load(() -> roster.apply(want, replies, sink, Workers.INLINE));
-        }
-
-        void loadDraft(RegionView want) {
-            byte[][] replies = new byte[SHARDS][];
-            Arrays.setAll(
-                    replies,
-                    shard -> world.servers[shard][world.random.nextInt(2)].answerEarly(roster.request(shard, want)));
-            apply(want, replies);
-            assertThat(roster.drafts()).hasSize(SHARDS);
-        }
-
-        void amendAndCheck(RegionView want) {
-            byte[][] replies = new byte[SHARDS][];
-            for (int shard = 0; shard < SHARDS; shard++) {
-                replies[shard] = world.servers[shard][0].answer(roster.amendmentRequest(shard));
-                assertThat(world.servers[shard][1].answer(roster.amendmentRequest(shard)))
-                        .isEqualTo(replies[shard]);
-            }
-            long drafted = roster.positions();
-            boolean stragglers = roster.hasStragglers(replies);
-            sink.load(() -> roster.amend(replies, sink, Workers.INLINE));
-            assertThat(roster.drafts()).isEmpty();
-            assertThat(roster.positions() > drafted).isEqualTo(stragglers);
-            check(want);
-            held = want;
         }
 
         void loadAndCheck(RegionView want) {

@@ -61,17 +61,4 @@ final class ListSink implements PathSink {
             bySlot.put(slots[i], new VehiclePath(old.vehicle(), shifted, silent ? old.silentTicks() + 1 : 0));
         }
     }
-
-    @Override
-    public synchronized void amend(int[] slots, long[] points, int count) {
-        for (int i = 0; i < count; i++) {
-            touched.add(slots[i]);
-            VehiclePath old = Objects.requireNonNull(bySlot.get(slots[i]));
-            assertThat(old.silentTicks()).as("only a silent path is amended").isPositive();
-            assertThat(points[i]).isNotEqualTo(Point.NONE);
-            long[] amended = old.points().clone();
-            amended[amended.length - 1] = points[i];
-            bySlot.put(slots[i], new VehiclePath(old.vehicle(), amended, 0));
-        }
-    }
 }

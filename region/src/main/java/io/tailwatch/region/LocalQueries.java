@@ -56,11 +56,6 @@ final class LocalQueries implements PathSink {
         engine.append(slots, points, count);
     }
 
-    @Override
-    public void amend(int[] slots, long[] points, int count) {
-        engine.amend(slots, points, count);
-    }
-
     /** The queries at home now, with their riders' slots and centres. Neighbours are adjacent, to share caches. */
     List<LocalQuery> update(QuerySet wanted, RegionView held, Workers workers) {
         LongSet changed = wanted.ridersChangedSince(queries);

@@ -3,7 +3,6 @@ package io.tailwatch.region;
 import io.tailwatch.engine.Matches;
 import io.tailwatch.engine.Watch;
 import io.tailwatch.model.Query;
-import io.tailwatch.model.Result;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -44,10 +43,6 @@ final class LocalQuery {
     /** What its last search took beyond an ordinary one's, in all regions. */
     long extraNanos;
 
-    /** Only while a search is being revised: the result that the new one may keep. */
-    @Nullable
-    Result onDraft;
-
     private long kthDm = Watch.NO_LIMIT;
     private long kthTick;
     private long riseDm;
@@ -72,11 +67,6 @@ final class LocalQuery {
             }
         }
         return watches;
-    }
-
-    /** Whether its last search here would still find the same. */
-    boolean stands() {
-        return entry != null && entry.watch().stands();
     }
 
     boolean coldAt(long tick) {

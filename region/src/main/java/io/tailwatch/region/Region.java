@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * One server's share of the paths, and the matching on them. Each tick its driver calls {@link #load}, then {@link
  * #search} while {@link #answer} serves other regions, and once all regions have finished, {@link #prepare}, after
  * another load if paths are to change owner. Loading and preparing must overlap nothing else.
- *
- * <p>A load may bring drafts. Results are then only provisional until the drafts have been amended, and if that brought
- * stragglers, until the search has been {@link #revise revised}.
  */
 public final class Region {
     /** A query that the region had no time to search has predicted nothing, but will cost about this much a tick. */
@@ -76,53 +73,13 @@ public final class Region {
         held = want;
     }
 
-    /** Whether shards may answer the requests for this with drafts. */
-    public boolean takesDraft(RegionView want) {
-        return roster.takesDraft(want);
-    }
-
-    /** The shards whose part of the held tick is a draft. */
-    public int[] drafts() {
-        return roster.drafts();
-    }
-
-    public byte[] amendmentRequest(int shard) {
-        return roster.amendmentRequest(shard);
-    }
-
-    /** Given the reply for each of the {@link #drafts}: whether any region's paths may differ from the sealed ones. */
-    public boolean hasStragglers(byte[][] amendments) {
-        return roster.hasStragglers(amendments);
-    }
-
-    /** With stragglers this is a load. Without, it changes no path and may overlap searches. */
-    public void amend(byte[][] amendments, Workers workers) {
-        if (hasStragglers(amendments)) {
-            engine.beginLoad(Objects.requireNonNull(held).tick());
-            roster.amend(amendments, homes, workers);
-            engine.endLoad(workers);
-        } else {
-            roster.amend(amendments, homes, Workers.INLINE);
-        }
-    }
-
-    /** Tells apart the states of the held tick: see {@link PathRoster#positions}. It rises with each straggler. */
-    public long edition() {
-        return roster.positions();
-    }
-
-    /** Takes the place of a search, finished or not, that began before the last amendment. */
-    public TickSearch revise(TickSearch onDraft, QuerySet queries, Workers workers) {
-        return onDraft.revised(homes.update(queries, Objects.requireNonNull(held), workers));
-    }
-
     public TickSearch search(QuerySet queries, Workers workers) {
         RegionView now = Objects.requireNonNull(held);
         List<LocalQuery> atHome = homes.update(queries, now, workers);
         return new TickSearch(engine, watches, Objects.requireNonNull(cover), server, now.tick(), atHome);
     }
 
-    /** Answers a {@link ProbeBatch#request} from a region that holds the same edition of a tick under the same map. */
+    /** Answers a {@link ProbeBatch#request} from a region that holds the same tick under the same map. */
     public byte[] answer(byte[] request, Workers workers) {
         return answer(request, workers, () -> false);
     }

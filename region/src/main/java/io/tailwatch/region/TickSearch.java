@@ -20,7 +20,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The search for one tick's results of the queries at home in a region. Each query searches here first. Its k-th score
@@ -40,9 +39,6 @@ public final class TickSearch {
     private final List<LocalQuery> homes;
     private final AtomicReferenceArray<Result> results;
     private final int[] ranks;
-
-    /** The results that needed no other region, and so depend only on this one's paths. */
-    private final @Nullable Result[] local;
 
     private int searched;
     private int inquiring;
@@ -65,24 +61,6 @@ public final class TickSearch {
             left = costlier;
         }
         results = new AtomicReferenceArray<>(homes.size());
-        local = new Result[homes.size()];
-    }
-
-    /**
-     * A search of the amended tick, which keeps the results that the stragglers cannot have changed. An amendment takes
-     * no rider away and moves no centre, so the queries at home can only have grown and each one's cover is as it was.
-     */
-    TickSearch revised(List<LocalQuery> inCurveOrder) {
-        for (int index = 0; index < homes.size(); index++) {
-            homes.get(index).onDraft = local[index];
-        }
-        TickSearch revised = new TickSearch(engine, watches, cover, server, tick, inCurveOrder);
-        for (int index = 0; index < revised.homes.size(); index++) {
-            LocalQuery home = revised.homes.get(index);
-            revised.local[index] = home.onDraft;
-            home.onDraft = null;
-        }
-        return revised;
     }
 
     public boolean hasUnsearched() {
@@ -116,9 +94,7 @@ public final class TickSearch {
         searched += Chunks.forFirstRuns(workers, until - from, rank, enough, (first, end) -> {
             engine.expect(LocalQuery.watches(homes.subList(from + first, from + end)));
             for (int index = from + first; index < from + end; index++) {
-                if (!keep(index)) {
-                    search(index, homes.get(index).guess(watches, tick), inquiries);
-                }
+                search(index, homes.get(index).guess(watches, tick), inquiries);
             }
         });
         return send(inquiries, rank);
@@ -169,27 +145,6 @@ public final class TickSearch {
                 .toList();
     }
 
-    private boolean keep(int index) {
-        Result onDraft = local[index];
-        LocalQuery home = homes.get(index);
-        if (onDraft != null && home.stands() && silencesStand(onDraft, home)) {
-            results.setRelease(index, onDraft);
-            return true;
-        }
-        local[index] = null;
-        return false;
-    }
-
-    /** A straggler that has not moved changes no score, but ends its vehicle's silence. None starts one. */
-    private boolean silencesStand(Result onDraft, LocalQuery home) {
-        for (int i = 0; i < onDraft.vehicles().length; i++) {
-            if (onDraft.silentTicks()[i] > 0 && engine.silentTicks(engine.slotOf(onDraft.vehicles()[i])) == 0) {
-                return false;
-            }
-        }
-        return onDraft.riderSilentTicks() == engine.silentTicks(home.slot);
-    }
-
     private void search(int index, long guessDm, Queue<PendingMerge> inquiries) {
         LocalQuery home = homes.get(index);
         int k = home.query.k();
@@ -219,7 +174,6 @@ public final class TickSearch {
         int silentTicks = engine.silentTicks(home.slot);
         Result result = new Result(
                 home.query.id(), tick, Status.EXACT, silentTicks, best.vehicles(), best.scoresDm(), best.silentTicks());
-        local[index] = shared ? null : result;
         results.setRelease(index, result);
     }
 

@@ -32,7 +32,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Any number of regions, with drafts, under maps that keep changing and servers that die in mid-handoff, equal the oracle. */
+/** Any number of regions,   under maps that keep changing and servers that die in mid-handoff, equal the oracle. */
 class RegionTest {
     private static final int VEHICLES = 160;
     private static final int RIDERS = 12;
@@ -52,7 +52,6 @@ class RegionTest {
     @MethodSource("cases")
     void equalsTheOracle(int seed, Scenario scenario, int windowSize, int regionCount) {
         SplittableRandom random = new SplittableRandom(seed);
-        SplittableRandom drafting = new SplittableRandom(~seed);
         RoadGraph graph = seed % 3 == 0 ? OddGraphs.random(seed, 80) : CityGenerator.generate(1000, seed);
         RoadIndex roads = RoadIndexes.build(graph);
         Window window = new Window(windowSize);
@@ -67,20 +66,7 @@ class RegionTest {
         for (long tick = start; tick < start + 2L * windowSize + 25; tick++) {
             PositionBatch batch = withSilences(traffic.next(tick), windowSize);
             oracle.add(batch);
-            RegionView next = new RegionView(tick, window.epochOf(tick), map);
-            if (tick > start && drafting.nextInt(4) > 0 && cluster.takesDraft(next)) {
-                // None, a few or most of the positions come after the draft, whose search may be cut short.
-                int lateOneIn = new int[] {Integer.MAX_VALUE, 100, 10, 2}[drafting.nextInt(4)];
-                cluster.store(batch.select(IntStream.range(0, batch.size())
-                        .filter(_ -> drafting.nextInt(lateOneIn) > 0)
-                        .toArray()));
-                cluster.draft(next, set, () -> drafting.nextInt(20) > 0);
-                cluster.storeAndSeal(batch);
-                cluster.amend();
-                assertExact(cluster.search(set), queries, oracle, tick);
-            } else {
-                cluster.storeAndSeal(batch);
-            }
+            cluster.storeAndSeal(batch);
             if (tick % 7 == 3) {
                 // As in a recovery, which goes straight to the next tick's epoch.
                 cluster.load(new RegionView(tick, window.epochOf(tick + 1), map));

@@ -29,7 +29,6 @@ final class SteppedCluster {
     private final List<PositionTable> tables = new ArrayList<>();
     private final List<PathServer> shards = new ArrayList<>();
     private final Map<Integer, Region> regions = new TreeMap<>();
-    private final Map<Integer, TickSearch> drafted = new HashMap<>();
     private long readers;
     private int probes;
 
@@ -47,48 +46,13 @@ final class SteppedCluster {
         tables.forEach(table -> table.seal(batch.tick()));
     }
 
-    void store(PositionBatch batch) {
+    private void store(PositionBatch batch) {
         for (int i = 0; i < batch.size(); i++) {
             long vehicle = batch.vehicles()[i];
             long point = roads.graph().point(batch.edgeIds()[i], batch.offsetsDm()[i]);
             tables.get((int) (vehicle % SHARDS))
                     .store(batch.tick(), new long[] {vehicle}, new long[] {point}, 1, new byte[1]);
         }
-    }
-
-    boolean takesDraft(RegionView want) {
-        return regions.size() == want.map().servers().length
-                && regions.values().stream().allMatch(region -> region.takesDraft(want));
-    }
-
-    /** Loads what is stored so far and searches it, for as long as there is time. */
-    void draft(RegionView want, QuerySet queries, BooleanSupplier timeLeft) {
-        regions.values().forEach(region -> {
-            byte[][] replies = new byte[SHARDS][];
-            Arrays.setAll(replies, shard -> shards.get(shard).answerEarly(region.request(shard, want)));
-            region.load(want, replies, Workers.INLINE);
-            assertThat(region.drafts()).hasSize(SHARDS);
-        });
-        regions.forEach((server, region) -> {
-            TickSearch search = region.search(queries, Workers.INLINE);
-            ArrayDeque<ProbeBatch> pending = new ArrayDeque<>();
-            while (search.hasUnsearched() && timeLeft.getAsBoolean()) {
-                pending.addAll(search.advance(Workers.INLINE));
-            }
-            while (!pending.isEmpty() && timeLeft.getAsBoolean()) {
-                pending.addAll(answer(search, pending.remove()));
-            }
-            drafted.put(server, search);
-        });
-    }
-
-    /** Brings the drafts up to the sealed tick. The next search revises the drafts' searches. */
-    void amend() {
-        regions.values().forEach(region -> {
-            byte[][] replies = new byte[SHARDS][];
-            Arrays.setAll(replies, shard -> shards.get(shard).answer(region.amendmentRequest(shard)));
-            region.amend(replies, Workers.INLINE);
-        });
     }
 
     private List<ProbeBatch> answer(TickSearch search, ProbeBatch batch) {
@@ -119,10 +83,7 @@ final class SteppedCluster {
     Map<Long, Result> search(QuerySet queries, BooleanSupplier timeLeft) {
         Map<Long, Result> results = new HashMap<>();
         for (int server : regions.keySet()) {
-            TickSearch onDraft = drafted.remove(server);
-            TickSearch search = onDraft == null
-                    ? regions.get(server).search(queries, Workers.INLINE)
-                    : regions.get(server).revise(onDraft, queries, Workers.INLINE);
+            TickSearch search = regions.get(server).search(queries, Workers.INLINE);
             boolean unanswered = false;
             ArrayDeque<ProbeBatch> pending = new ArrayDeque<>();
             while (search.hasUnsearched() && (search.nextCost() == 0 || timeLeft.getAsBoolean())) {

@@ -48,11 +48,6 @@ abstract class BaselineEngine implements Engine {
     }
 
     @Override
-    public final void amend(int[] slots, long[] points, int count) {
-        trips.amend(slots, points, count);
-    }
-
-    @Override
     public void endLoad(Workers workers) {}
 
     @Override

@@ -158,12 +158,6 @@ final class Trips implements PathSink {
         }
     }
 
-    /** The baselines are only ever given whole ticks. */
-    @Override
-    public void amend(int[] slots, long[] points, int count) {
-        throw new UnsupportedOperationException("A baseline cannot amend a tick");
-    }
-
     private void shift(int half, long entering, long leaving) {
         sums[half] += Plane.x(entering) - Plane.x(leaving);
         sums[half + 1] += Plane.y(entering) - Plane.y(leaving);

@@ -112,7 +112,7 @@ public final class BaselineBenchmark implements Callable<Integer> {
             }
             // Each goes first in half of the ticks, and in half of those that end an epoch.
             for (Contestant contestant : (tick + tick / WINDOW.period()) % 2 == 0 ? both : both.reversed()) {
-                contestant.step(shards, tick, demand.at(tick), 0);
+                contestant.step(shards, tick, demand.at(tick));
             }
             differences += both.getLast().differences(both.getFirst());
             firstsMissed += both.getLast().firstsMissed(both.getFirst());

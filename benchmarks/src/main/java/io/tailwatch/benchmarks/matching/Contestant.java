@@ -46,11 +46,6 @@ final class Contestant {
     long planNanos;
     long slowestSearchNanos;
 
-    // If positions straggle: the amending load, the searches after it, and the answers that it left standing.
-    long amendNanos;
-    long repeatNanos;
-    long stood;
-
     private final Plane plane;
     private final Window window;
     private final PathRoster roster;
@@ -66,27 +61,13 @@ final class Contestant {
         meter = new Cpu(threads);
     }
 
-    /** A share of the positions misses the tick's draft, and amends it after a first search. */
-    void step(ShardSet shards, long tick, List<Query> queries, double stragglers) {
+    void step(ShardSet shards, long tick, List<Query> queries) {
         RegionView want = new RegionView(tick, window.epochOf(tick), RegionMap.even(1, new int[] {0}));
-        Stragglers late = new Stragglers(stragglers);
-        loadNanos += TimedLoad.run(engine, roster, want, shards, meter, late);
+        loadNanos += TimedLoad.run(engine, roster, want, shards, meter);
         List<Asked> live = enlist(queries, tick);
         long nanos = search(live);
         searchNanos += nanos;
         slowestSearchNanos = Math.max(slowestSearchNanos, nanos);
-        if (stragglers > 0) {
-            amendNanos += meter.total(() -> {
-                engine.beginLoad(tick);
-                late.deliver(engine);
-                engine.endLoad(meter);
-            });
-            List<Asked> fallen =
-                    live.stream().filter(each -> !each.watch.stands()).toList();
-            fallen.forEach(each -> each.kind = Kind.ORDINARY);
-            stood += live.size() - fallen.size();
-            repeatNanos += search(fallen);
-        }
         planNanos += meter.total(() -> engine.plan(meter, () -> false));
     }
 

@@ -72,9 +72,6 @@ public final class MatchingBenchmark implements Callable<Integer> {
     @Option(names = "--threads")
     private int threads = 4;
 
-    @Option(names = "--stragglers", description = "The share of positions that miss a tick's draft and amend it.")
-    private double stragglers;
-
     public static void main(String[] args) {
         System.exit(new CommandLine(new MatchingBenchmark())
                 .setCaseInsensitiveEnumValuesAllowed(true)
@@ -106,7 +103,7 @@ public final class MatchingBenchmark implements Callable<Integer> {
             }
             for (int i = 0; tick >= firstTick && i < runs.size(); i++) {
                 Contestant run = runs.get(i);
-                run.step(shards, tick, demand.at(tick), stragglers);
+                run.step(shards, tick, demand.at(tick));
                 if (run.differences(runs.getFirst()) > 0) {
                     throw new IllegalStateException("The designs disagree at tick " + tick);
                 }
@@ -151,13 +148,7 @@ public final class MatchingBenchmark implements Callable<Integer> {
                 lookups * perTickMs,
                 run.engine.bytes() / 1_000_000,
                 run.engine.pathCount());
-        if (stragglers > 0) {
-            System.out.printf(
-                    "  and the amendment: load %.1f search %.1f; %d answers stood%n",
-                    run.amendNanos * perTickMs, run.repeatNanos * perTickMs, run.stood / count);
-        }
         run.riderCosts.report(count);
         run.loadNanos = run.searchNanos = run.planNanos = run.slowestSearchNanos = 0;
-        run.amendNanos = run.repeatNanos = run.stood = 0;
     }
 }

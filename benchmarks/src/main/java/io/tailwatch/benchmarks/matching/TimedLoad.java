@@ -17,16 +17,16 @@ final class TimedLoad {
     private TimedLoad() {}
 
     /** Returns the CPU nanoseconds spent inside the engine: decoding the replies is not matching. */
-    static long run(Engine engine, PathRoster roster, RegionView want, ShardSet shards, Cpu meter, Stragglers late) {
+    static long run(Engine engine, PathRoster roster, RegionView want, ShardSet shards, Cpu meter) {
         byte[][] replies = shards.replies(roster, want);
-        TimedSink sink = new TimedSink(engine, late, new LongAdder());
+        TimedSink sink = new TimedSink(engine, new LongAdder());
         engine.beginLoad(want.tick());
         roster.apply(want, replies, sink, meter);
         return sink.nanos.sum() + meter.total(() -> engine.endLoad(meter));
     }
 
     /** The short calls are timed by the wall clock, as reading a thread's CPU time costs more than they do. */
-    private record TimedSink(Engine engine, Stragglers late, LongAdder nanos) implements PathSink {
+    private record TimedSink(Engine engine, LongAdder nanos) implements PathSink {
         @Override
         public void remove(int slot) {
             long start = System.nanoTime();
@@ -44,13 +44,7 @@ final class TimedLoad {
 
         @Override
         public void append(int[] slots, long[] points, int count) {
-            long[] onTime = late.holdBack(slots, points, count);
-            nanos.add(Cpu.nanos(() -> engine.append(slots, onTime, count)));
-        }
-
-        @Override
-        public void amend(int[] slots, long[] points, int count) {
-            nanos.add(Cpu.nanos(() -> engine.amend(slots, points, count)));
+            nanos.add(Cpu.nanos(() -> engine.append(slots, points, count)));
         }
     }
 }

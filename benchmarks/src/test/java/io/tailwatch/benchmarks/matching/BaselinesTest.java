@@ -129,7 +129,7 @@ class BaselinesTest {
             PositionBatch batch = positions.apply(tick);
             shards.close(batch);
             oracle.add(batch);
-            contestant.step(shards, tick, queries, 0);
+            contestant.step(shards, tick, queries);
             for (Query query : queries) {
                 Result truth = oracle.answer(query, tick);
                 wrong += contestant.answered(query, truth.vehicles(), truth.scoresDm()) ? 0 : 1;

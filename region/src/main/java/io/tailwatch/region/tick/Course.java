@@ -38,8 +38,8 @@ interface Course {
         return NEVER;
     }
 
-    /** The tick is in the region, and had that many positions in all. */
-    default void loaded(Task task, long positions) {}
+    /** The tick is in the region, which has that many paths. */
+    default void loaded(Task task, int paths) {}
 
     /** The search has ended, either with work of its own left over or not. */
     default void searched(Task task, boolean overloaded) {}

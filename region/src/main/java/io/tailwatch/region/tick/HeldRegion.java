@@ -43,30 +43,13 @@ final class HeldRegion {
         return region;
     }
 
-    /** Asks for what the region lacks of that holding, if anything. With {@code early}, a draft will do. */
-    void read(RegionView want, boolean early) {
+    /** Asks for what the region lacks of that holding, if anything.   */
+    void read(RegionView want) {
         wanted = want;
-        boolean takesDraft = early && readPriority == Priority.LIVE && region.takesDraft(want);
         int shards = holds(want) ? 0 : parts.config().shards();
         await(new ShardReads<>(
                 IntStream.range(0, shards),
-                shard -> takesDraft
-                        ? parts.log().readPathsEarly(shard, want.tick(), region.request(shard, want))
-                        : parts.log().readPaths(shard, want.tick(), region.request(shard, want), readPriority)));
-    }
-
-    /** Asks for what the drafts lack, if the last load brought any. */
-    void readAmendments() {
-        long tick = Objects.requireNonNull(region.held()).tick();
-        if (isDraft()) {
-            await(new ShardReads<>(
-                    IntStream.of(region.drafts()),
-                    shard -> parts.log().readPaths(shard, tick, region.amendmentRequest(shard))));
-        }
-    }
-
-    boolean isDraft() {
-        return region.drafts().length > 0;
+                shard -> parts.log().readPaths(shard, want.tick(), region.request(shard, want), readPriority)));
     }
 
     /** The replies to the last read, once all have come. They are given only once. Throws if the read failed. */

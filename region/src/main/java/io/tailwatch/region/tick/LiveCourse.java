@@ -138,8 +138,8 @@ final class LiveCourse implements Course {
     }
 
     @Override
-    public void loaded(Task task, long positions) {
-        hasPositions = positions > 0;
+    public void loaded(Task task, int paths) {
+        hasPositions = paths > 0;
         if (hasPositions) {
             busy.complete(null);
         }

@@ -6,13 +6,11 @@ import java.util.Set;
 public enum Phase {
     /** Between two ticks, or with nothing to do. */
     IDLE,
-    /** Waits for every shard's part of the tick, which may be a draft. */
+    /** Waits for every shard's part of the tick. */
     READING,
     LOADING,
-    /** Searches for its own queries and answers probes. A draft's results count only once the seal confirms them. */
+    /** Searches for its own queries and answers probes.   */
     SEARCHING,
-    /** Adds the positions that a draft lacked. */
-    AMENDING,
     /** Has stored its results, and answers probes until all regions have. */
     FINISHED,
     /** Searches a region that this server does not have yet, only to be ready for it. */
@@ -27,11 +25,10 @@ public enum Phase {
     /** A new map, a jump ahead or a failure leads back to {@link #IDLE} from anywhere. */
     Phase to(Phase next) {
         Set<Phase> legal = switch (this) {
-            case IDLE -> Set.of(READING, AMENDING);
+            case IDLE -> Set.of(READING);
             case READING -> Set.of(LOADING);
             case LOADING -> Set.of(SEARCHING, REHEARSING);
-            case SEARCHING -> Set.of(AMENDING, FINISHED);
-            case AMENDING -> Set.of(SEARCHING);
+            case SEARCHING -> Set.of(FINISHED);
             case FINISHED, REHEARSING -> Set.of(DELIVERING, PLANNING);
             case DELIVERING -> Set.of(HANDING_OVER);
             case HANDING_OVER -> Set.of(PLANNING);

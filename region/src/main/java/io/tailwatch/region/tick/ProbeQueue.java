@@ -5,10 +5,10 @@ import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.region.ProbeBatch;
 import io.tailwatch.region.Region;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The probes that other regions have sent to a run. Each waits until the region is in its asker's stage, or past it. */
@@ -77,27 +77,34 @@ final class ProbeQueue {
         return waiting.stream().filter(this::isDue).mapToInt(Probes::cost).min().orElse(SlicedSearch.NO_WORK);
     }
 
+    /** Answers all of the cheapest probes in one job. */
     void answerNext() {
-        Probes probes = waiting.stream()
-                .filter(this::isDue)
-                .min(Comparator.comparingInt(Probes::cost))
-                .orElseThrow();
-        waiting.remove(probes);
+        int cost = nextCost();
+        List<Probes> cheapest = waiting.stream()
+                .filter(probes -> isDue(probes) && probes.cost == cost)
+                .toList();
+        waiting.removeAll(cheapest);
         Region holder = Objects.requireNonNull(region);
         jobs.start(
                 stop -> {
-                    try {
-                        byte[] matches = holder.answer(probes.request, jobs.workers(), stop);
-                        return !stop.getAsBoolean()
-                                && probes.reply.complete(new ByteWriter(matches.length + 8)
-                                        .unsigned(ANSWERED)
-                                        .block(matches)
-                                        .toArray());
-                    } finally {
-                        probes.reply.complete(verdict(TOO_LATE));
-                    }
+                    cheapest.forEach(probes -> answer(holder, probes, stop));
+                    return true;
                 },
                 _ -> {});
+    }
+
+    private void answer(Region holder, Probes probes, BooleanSupplier stop) {
+        try {
+            byte[] matches = holder.answer(probes.request, jobs.workers(), stop);
+            if (!stop.getAsBoolean()) {
+                probes.reply.complete(new ByteWriter(matches.length + 8)
+                        .unsigned(ANSWERED)
+                        .block(matches)
+                        .toArray());
+            }
+        } finally {
+            probes.reply.complete(verdict(TOO_LATE));
+        }
     }
 
     private boolean isDue(Probes probes) {

@@ -7,19 +7,19 @@ import java.util.Comparator;
 /**
  * One state of a region's paths. A probe is answered only in the asker's own stage, so no merge can mix two states.
  *
- * @param edition which state of the tick it is, as drafts may differ: see {@code Region.edition}
+ * @param over whether the region has left it
  */
-record RegionVersion(long tick, long map, long edition) implements Comparable<RegionVersion> {
-    static final RegionVersion FIRST = new RegionVersion(Long.MIN_VALUE, 0, 0);
-    static final RegionVersion LAST = new RegionVersion(Long.MAX_VALUE, 0, 0);
+record RegionVersion(long tick, long map, boolean over) implements Comparable<RegionVersion> {
+    static final RegionVersion FIRST = new RegionVersion(Long.MIN_VALUE, 0, false);
+    static final RegionVersion LAST = new RegionVersion(Long.MAX_VALUE, 0, false);
 
     private static final Comparator<RegionVersion> ORDER = Comparator.comparingLong(RegionVersion::tick)
             .thenComparingLong(RegionVersion::map)
-            .thenComparingLong(RegionVersion::edition);
+            .thenComparing(state -> state.over);
 
     /** The earliest that can follow this one. */
     RegionVersion next() {
-        return new RegionVersion(tick, map, edition + 1);
+        return new RegionVersion(tick, map, true);
     }
 
     @Override
@@ -28,10 +28,10 @@ record RegionVersion(long tick, long map, long edition) implements Comparable<Re
     }
 
     ByteWriter write(ByteWriter out) {
-        return out.signed(tick).unsigned(map).unsigned(edition);
+        return out.signed(tick).unsigned(map);
     }
 
     static RegionVersion read(ByteReader in) {
-        return new RegionVersion(in.signed(), in.unsigned(), in.unsigned());
+        return new RegionVersion(in.signed(), in.unsigned(), false);
     }
 }

@@ -102,11 +102,8 @@ final class Run {
             return resting || closed || !jobs.idle() ? Phase.IDLE : begin();
         }
         // A load is never cut short, and what it has brought decides what can follow.
-        if ((phase == Phase.LOADING || phase == Phase.AMENDING) && !jobs.idle()) {
+        if (phase == Phase.LOADING && !jobs.idle()) {
             return phase;
-        }
-        if (phase == Phase.LOADING) {
-            held().readAmendments();
         }
         if (!course.wants(now)) {
             return abandon();
@@ -116,7 +113,6 @@ final class Run {
             case READING -> read(now);
             case LOADING -> now.rehearsal() ? rehearse(now) : beginSearch(now);
             case SEARCHING -> search(now);
-            case AMENDING -> search == null ? Phase.IDLE : beginSearch(now);
             case FINISHED -> released.isDone() || mustLeave(now) ? leaveTick(now) : phase;
             case REHEARSING -> awaitJob(now) ? leaveTick(now) : phase;
             case DELIVERING -> hasCome(handoverMillis) ? handOver(now) : phase;
@@ -145,17 +141,8 @@ final class Run {
         if (held == null) {
             held = new HeldRegion(parts, priority, loop, this::step);
         }
-        if (held.isDraft()) {
-            // Nothing else can be loaded onto a draft.
-            byte[][] amendments = held.takeReplies();
-            if (amendments == null) {
-                return Phase.IDLE;
-            }
-            task = next;
-            return amend(amendments);
-        }
         task = next;
-        held.read(next.holding(), !next.rehearsal());
+        held.read(next.holding());
         return Phase.READING;
     }
 
@@ -166,7 +153,7 @@ final class Run {
         if (replies == null) {
             return phase;
         }
-        answers.closeUntil(new RegionVersion(now.tick(), now.map().number(), 0));
+        answers.closeUntil(new RegionVersion(now.tick(), now.map().number(), false));
         loaded = now;
         jobs.startAlone(_ -> target.load(replies, jobs.workers()));
         return Phase.LOADING;
@@ -175,32 +162,16 @@ final class Run {
     private Phase beginSearch(Task now) {
         HeldRegion holder = held();
         Region region = holder.region();
-        RegionVersion stage = new RegionVersion(now.tick(), now.map().number(), region.edition());
-        TickSearch onDraft = search == null ? null : search.begun();
-        search = new SlicedSearch(
-                means,
-                stage,
-                () -> onDraft == null
-                        ? region.search(holder.queriesAt(now.tick()), jobs.workers())
-                        : region.revise(onDraft, holder.queriesAt(now.tick()), jobs.workers()));
+        RegionVersion stage = new RegionVersion(now.tick(), now.map().number(), false);
+        search = new SlicedSearch(means, stage, () -> region.search(holder.queriesAt(now.tick()), jobs.workers()));
         answers.open(stage, region);
-        course.loaded(now, stage.edition());
+        course.loaded(now, holder.region().pathCount());
         return Phase.SEARCHING;
     }
 
     private Phase search(Task now) {
         SlicedSearch own = Objects.requireNonNull(search);
-        Region region = held().region();
-        byte[][] amendments = held().takeReplies();
-        if (amendments != null && region.hasStragglers(amendments)) {
-            own.close();
-            answers.close();
-            return amend(amendments);
-        }
-        if (amendments != null) {
-            region.amend(amendments, jobs.workers());
-        }
-        boolean certain = !held().isDraft() && isFixed(now);
+        boolean certain = isFixed(now);
         if (certain && sealedMillis == Course.NEVER) {
             sealedMillis = parts.liveness().nowMillis();
             parts.results().inProgress(now.tick(), own::results);
@@ -213,12 +184,6 @@ final class Run {
             return outOfTime ? abandon() : phase;
         }
         return own.ended() || (outOfTime && !own.busy()) ? finish(now, own) : phase;
-    }
-
-    private Phase amend(byte[][] amendments) {
-        Region region = held().region();
-        jobs.startAlone(_ -> region.amend(amendments, jobs.workers()));
-        return Phase.AMENDING;
     }
 
     /**
@@ -253,7 +218,7 @@ final class Run {
 
     private Phase rehearse(Task now) {
         HeldRegion holder = held();
-        course.loaded(now, holder.region().edition());
+        course.loaded(now, holder.region().pathCount());
         jobs.startAlone(hurry -> holder.region().rehearse(holder.queriesAt(now.tick()), jobs.workers(), hurry));
         return Phase.REHEARSING;
     }
@@ -272,7 +237,7 @@ final class Run {
 
     /** Asks for the paths that change owner for the next tick, so that they move before it closes. */
     private Phase handOver(Task now) {
-        held().read(nextHolding(now), false);
+        held().read(nextHolding(now));
         return Phase.HANDING_OVER;
     }
 
@@ -321,7 +286,6 @@ final class Run {
         }
     }
 
-    /** A draft's amendments are still needed afterwards, and no other read is. */
     private Phase abandon() {
         if (phase == Phase.READING || phase == Phase.HANDING_OVER) {
             held().cancelRead();

@@ -145,7 +145,7 @@ class TickDriverTest {
         Live live = new Live(3, 1);
         long delayed = live.tick;
         live.cores.platforms.getFirst().jobTimes.put(Priority.LIVE, Duration.ofMillis(1500));
-        live.at(WALL.closeMillis(delayed) - 100, live.cores.platforms.getFirst().jobTimes::clear);
+        live.at(WALL.closeMillis(delayed) + 100, live.cores.platforms.getFirst().jobTimes::clear);
         assertThat(live.certainBy(850)).isZero();
         assertThat(live.certainBy(850)).isEqualTo(QUERIES);
         assertThat(live.certainNow(delayed)).isEqualTo(QUERIES);
@@ -156,8 +156,8 @@ class TickDriverTest {
         Live live = new Live(3, 1);
         long first = live.tick;
         Map<Priority, Duration> atShards = live.cores.platforms.getFirst().jobTimes;
-        atShards.put(Priority.LIVE, Duration.ofSeconds(15));
-        live.at(WALL.closeMillis(first) - 100, atShards::clear);
+        atShards.put(Priority.LIVE, Duration.ofMillis(14_750));
+        live.at(WALL.closeMillis(first) + 100, atShards::clear);
         // The last ticks are still out of time when the reads come back, and the next has yet to be searched.
         live.cores.advanceTo(WALL.closeMillis(first) + 14_950);
 
