@@ -6,6 +6,7 @@ import io.tailwatch.server.ServerOptions;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,7 +44,7 @@ final class ServerCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws Exception {
-
+        Thread.setDefaultUncaughtExceptionHandler(ServerCommand::stopForBug);
         PrivateFiles.fromNowOn();
         // Netty unpacks its libraries there for a moment. The temporary folder is often mounted noexec.
         System.getProperties().putIfAbsent("io.netty.native.workdir", data.toString());
@@ -51,5 +52,14 @@ final class ServerCommand implements Callable<Integer> {
         Runtime.getRuntime().addShutdownHook(new Thread(server::close));
         Thread.sleep(Long.MAX_VALUE);
         return 0;
+    }
+
+    /** The cluster survives a crash, but not a server whose state is half changed. So no shutdown hook runs either. */
+    private static void stopForBug(Thread thread, Throwable bug) {
+        try {
+            LoggerFactory.getLogger(Server.class).error("Stopping: thread {} met a bug", thread.getName(), bug);
+        } finally {
+            Runtime.getRuntime().halt(Main.FAILED);
+        }
     }
 }

@@ -60,13 +60,11 @@ final class Batcher<T, R> {
             loop.after(gap, clearOnceBack);
         }
         blocked = true;
-        var _ = clear.thenRunAsync(
-                () -> {
-                    stuck.cancel();
-                    blocked = false;
-                    leave();
-                },
-                loop);
+        loop.then(clear, _ -> {
+            stuck.cancel();
+            blocked = false;
+            leave();
+        });
         var _ = back.whenComplete((replies, failure) -> {
             for (int i = 0; i < aboard.size(); i++) {
                 CompletableFuture<R> reply = aboard.get(i).reply();

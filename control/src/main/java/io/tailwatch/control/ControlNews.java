@@ -98,7 +98,7 @@ final class ControlNews {
         if (encoding == null) {
             encoding = CompletableFuture.supplyAsync(
                     latest::snapshot, here.platform().workers(Priority.LIVE));
-            var _ = encoding.whenCompleteAsync((_, _) -> encoding = null, here.loop());
+            here.loop().when(encoding, (_, _) -> encoding = null);
         }
         return encoding;
     }

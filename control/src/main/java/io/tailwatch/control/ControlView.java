@@ -240,12 +240,8 @@ public final class ControlView implements ManualTicks, AutoCloseable {
     private void show() {
         boolean newLayout = !newest.layout().equals(shown.layout()) || shown.version() == 0;
         shown = newest;
-        for (Runnable listener : newLayout ? listeners : List.<Runnable>of()) {
-            try {
-                listener.run();
-            } catch (RuntimeException failure) {
-                LOG.error("A listener of the control state failed", failure);
-            }
+        if (newLayout) {
+            listeners.forEach(Runnable::run);
         }
         fixedTicks.reach(closed());
         versions.reach(shown.version());

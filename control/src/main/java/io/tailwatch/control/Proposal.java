@@ -78,7 +78,7 @@ final class Proposal {
         } else if (leader >= 0 && here.liveness().isUp(leader)) {
             CompletableFuture<byte[]> call = here.peers().call(leader, Topic.CONTROL_PROPOSE, command, Timing.CALL);
             stage = new Sent(leader, call);
-            var _ = call.whenCompleteAsync(this::answered, here.loop());
+            here.loop().when(call, this::answered);
         }
     }
 

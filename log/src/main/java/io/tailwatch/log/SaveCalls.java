@@ -52,13 +52,13 @@ final class SaveCalls {
         }
         Duration overdue = Rounds.OVERDUE.plusMillis(request.sendByMillis() - liveness.nowMillis());
         call.nextCheck = loop.after(overdue, () -> check(call));
-        var _ = CompletableFuture.completedFuture(request.write())
+        CompletableFuture<List<Outcomes>> reply = CompletableFuture.completedFuture(request.write())
                 .thenCompose(bytes ->
                         peers.callRepeatable(server, topic, bytes, Rounds.CALL_TIMEOUT, () -> call.copied = true))
                 .thenApply(call::read)
                 .exceptionally(failure -> call.all(
-                        Failures.cause(failure) instanceof NotSentException ? Outcomes.NOT_PROPOSED : Outcomes.HIDDEN))
-                .thenAcceptAsync(verdicts -> end(call, verdicts), loop);
+                        Failures.cause(failure) instanceof NotSentException ? Outcomes.NOT_PROPOSED : Outcomes.HIDDEN));
+        loop.then(reply, verdicts -> end(call, verdicts));
         return call.verdicts;
     }
 

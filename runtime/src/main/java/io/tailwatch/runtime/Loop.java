@@ -1,10 +1,17 @@
 package io.tailwatch.runtime;
 
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
-/** Runs short tasks one at a time, in order. Any thread may add one; none may wait or compute for long. */
+/**
+ * Runs short tasks one at a time, in order. Any thread may add one; none may wait or compute for long. A task that throws
+ * leaves its state half changed, so it ends the loop as an uncaught failure, which stops a server.
+ */
 public interface Loop extends Executor {
     /** A task that has yet to run. */
     interface Timer {
@@ -13,8 +20,18 @@ public interface Loop extends Executor {
 
     Timer after(Duration delay, Runnable task);
 
-    /** Runs the task after each pause of that length, also if it has thrown. */
+    /** Runs the task after each pause of that length. */
     Timer every(Duration pause, Runnable task);
+
+    /** Runs the task with the future's result or failure. The future's own methods would swallow what the task throws. */
+    default <T> void when(CompletableFuture<T> future, BiConsumer<T, @Nullable Throwable> task) {
+        var _ = future.whenComplete((result, failure) -> execute(() -> task.accept(result, failure)));
+    }
+
+    /** The same, for a future that can fail only through a bug. */
+    default <T> void then(CompletableFuture<T> future, Consumer<T> task) {
+        when(future, (_, _) -> task.accept(future.join()));
+    }
 
     /** For this loop's tasks only. */
     RandomGenerator random();

@@ -7,13 +7,9 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A loop with a thread of its own. */
 final class ThreadLoop implements Loop {
-    private static final Logger LOG = LoggerFactory.getLogger(ThreadLoop.class);
-
     private final ScheduledThreadPoolExecutor thread;
     private final RandomGenerator random = new SplittableRandom();
 
@@ -26,18 +22,18 @@ final class ThreadLoop implements Loop {
 
     @Override
     public void execute(Runnable task) {
-        thread.execute(logged(task));
+        thread.execute(guarded(task));
     }
 
     @Override
     public Timer after(Duration delay, Runnable task) {
-        return timer(thread.schedule(logged(task), delay.toNanos(), TimeUnit.NANOSECONDS));
+        return timer(thread.schedule(guarded(task), delay.toNanos(), TimeUnit.NANOSECONDS));
     }
 
     @Override
     public Timer every(Duration pause, Runnable task) {
         long nanos = pause.toNanos();
-        return timer(thread.scheduleWithFixedDelay(logged(task), nanos, nanos, TimeUnit.NANOSECONDS));
+        return timer(thread.scheduleWithFixedDelay(guarded(task), nanos, nanos, TimeUnit.NANOSECONDS));
     }
 
     @Override
@@ -53,12 +49,15 @@ final class ThreadLoop implements Loop {
         return () -> scheduled.cancel(false);
     }
 
-    private static Runnable logged(Runnable task) {
+    /** The executor would keep a failure in a future that nobody reads. */
+    private Runnable guarded(Runnable task) {
         return () -> {
             try {
                 task.run();
-            } catch (RuntimeException failure) {
-                LOG.error("A task failed", failure);
+            } catch (RuntimeException | Error bug) {
+                close();
+                Thread self = Thread.currentThread();
+                self.getUncaughtExceptionHandler().uncaughtException(self, bug);
             }
         };
     }

@@ -141,7 +141,7 @@ public final class Steering {
         if (!busy.contains(duty)) {
             decide.get().ifPresent(decision -> {
                 busy.add(duty);
-                var _ = decision.whenCompleteAsync((_, failure) -> decided(duty, Optional.ofNullable(failure)), loop);
+                loop.when(decision, (_, failure) -> decided(duty, Optional.ofNullable(failure)));
             });
         }
     }

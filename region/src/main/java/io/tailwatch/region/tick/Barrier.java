@@ -56,17 +56,15 @@ final class Barrier {
 
     private void ask(int host, byte[] request, CompletableFuture<Void> released) {
         if (!released.isDone()) {
-            var _ = peers.call(host, Topic.REGION_DONE, request, Timing.HOLD.multipliedBy(2))
-                    .exceptionally(_ -> ASK_AGAIN)
-                    .thenAcceptAsync(
-                            reply -> {
-                                if (Arrays.equals(reply, GO)) {
-                                    released.complete(null);
-                                } else {
-                                    loop.after(Timing.RECHECK, () -> ask(host, request, released));
-                                }
-                            },
-                            loop);
+            CompletableFuture<byte[]> asked = peers.call(host, Topic.REGION_DONE, request, Timing.HOLD.multipliedBy(2))
+                    .exceptionally(_ -> ASK_AGAIN);
+            loop.then(asked, reply -> {
+                if (Arrays.equals(reply, GO)) {
+                    released.complete(null);
+                } else {
+                    loop.after(Timing.RECHECK, () -> ask(host, request, released));
+                }
+            });
         }
     }
 

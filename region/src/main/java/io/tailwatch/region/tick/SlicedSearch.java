@@ -134,10 +134,10 @@ final class SlicedSearch {
         byte[] request = stage.write(new ByteWriter(probes.length + 40).unsigned(means.run))
                 .block(probes)
                 .toArray();
-        var _ = means.peers
+        var asked = means.peers
                 .callRepeatable(batch.server(), Topic.PROBE, request, Timing.CALL)
-                .exceptionally(_ -> ProbeQueue.verdict(ProbeQueue.ASK_AGAIN))
-                .thenAcceptAsync(reply -> hear(batch, new ByteReader(reply)), means.loop);
+                .exceptionally(_ -> ProbeQueue.verdict(ProbeQueue.ASK_AGAIN));
+        means.loop.then(asked, reply -> hear(batch, new ByteReader(reply)));
     }
 
     private void hear(ProbeBatch batch, ByteReader reply) {
