@@ -104,7 +104,8 @@ final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--connections",
             paramLabel = "N",
-            description = "Send positions without the client library: N requests at a time, one attempt each.")
+            description =
+                    "Send positions without the client library: N requests at a time to ready servers, one attempt each.")
     private @Nullable Integer connections;
 
     @Option(names = "--json", description = "Send positions and receive results as JSON instead of binary.")

@@ -9,6 +9,7 @@ import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.paths.Window;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.simulator.oracle.Oracle;
 import io.tailwatch.tools.Faults;
@@ -189,7 +190,8 @@ public final class Bench {
     }
 
     public BenchReport report() {
-        return new BenchReport(workload, plan.firstTick(), tallies, costs, ledger.mostStaleTicks(), clock);
+        return new BenchReport(
+                workload, new Window(window), plan.firstTick(), tallies, costs, ledger.mostStaleTicks(), clock);
     }
 
     /** Compares the samples with the oracle, which can take minutes, and gives the lines that end the report. */

@@ -1,6 +1,7 @@
 package io.tailwatch.tools.bench;
 
 import io.tailwatch.model.Outcome;
+import io.tailwatch.paths.Window;
 import io.tailwatch.tools.Faults;
 import io.tailwatch.tools.TickCosts;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ public final class BenchReport {
     private static final double MIN_ACCEPTED_SHARE = 0.9999;
 
     private final Workload workload;
+    private final Window window;
     private final long firstTick;
     private final List<Tally> tallies;
     private final TickCosts costs;
@@ -27,6 +29,7 @@ public final class BenchReport {
 
     BenchReport(
             Workload workload,
+            Window window,
             long firstTick,
             List<Tally> tallies,
             TickCosts costs,
@@ -34,6 +37,7 @@ public final class BenchReport {
             ClusterClock clock) {
         this.clock = clock;
         this.workload = workload;
+        this.window = window;
         this.firstTick = firstTick;
         this.tallies = tallies;
         this.costs = costs;
@@ -64,6 +68,7 @@ public final class BenchReport {
         lines.add(line("Clock", "%s", clock));
         addPositions(lines);
         addCosts(lines);
+        addEpoch(lines);
         return lines;
     }
 
@@ -163,6 +168,26 @@ public final class BenchReport {
                 "%.0f MB at most; by server %s",
                 Arrays.stream(megabytes).max().orElse(0),
                 listed(megabytes)));
+    }
+
+    /** Work that comes once an epoch shows here, where the run's means would hide it. */
+    private void addEpoch(List<String> lines) {
+        int period = window.period();
+        double[] p99 = new double[period];
+        double[] matching = new double[period];
+        for (int place = 0; place < period; place++) {
+            int first = workload.warmup() + Math.floorMod(place - firstTick - workload.warmup(), period);
+            int[] ticks = IntStream.iterate(first, i -> i < tallies.size(), i -> i + period)
+                    .toArray();
+            p99[place] = Tally.millis(
+                    Tally.sum(Arrays.stream(ticks).mapToObj(tallies::get).toList()).latency, 99);
+            matching[place] = Arrays.stream(ticks)
+                    .mapToDouble(i -> Arrays.stream(mean(TickCosts.Cost::matchCpuMillis, i, 1))
+                            .sum())
+                    .average()
+                    .orElse(0);
+        }
+        lines.add(line("By tick of epoch", "p99 %s ms; matching CPU %s ms", listed(p99), listed(matching)));
     }
 
     private String cpuLine(String label, ToDoubleFunction<TickCosts.Cost> measure) {

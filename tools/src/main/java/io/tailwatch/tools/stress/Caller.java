@@ -2,6 +2,7 @@ package io.tailwatch.tools.stress;
 
 import io.tailwatch.client.ClientOptions;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -19,6 +20,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 
@@ -28,6 +30,7 @@ public final class Caller implements AutoCloseable {
 
     private final ClientOptions options;
     private final HttpClient http;
+    private final Supplier<List<URI>> servers;
 
     /** The JDK's are slow, and a server ends one that takes ten seconds. */
     private final Semaphore handshakes = new Semaphore(256);
@@ -37,18 +40,24 @@ public final class Caller implements AutoCloseable {
     private final Map<String, LongAdder> counts = new ConcurrentSkipListMap<>();
 
     public Caller(ClientOptions options) {
+        this(options, options::servers);
+    }
+
+    /** @param servers those that may be called now */
+    Caller(ClientOptions options, Supplier<List<URI>> servers) {
+        this.servers = servers;
         this.options = options;
         http = options.newHttpClient();
     }
 
     /** The reply's body if its status is 200. */
     Optional<String> call(String method, String path, String type, byte[] body) throws InterruptedException {
-        HttpRequest request = request(path)
-                .header("Content-Type", type)
-                .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
-                .build();
         long startNanos = System.nanoTime();
         try {
+            HttpRequest request = request(path)
+                    .header("Content-Type", type)
+                    .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
+                    .build();
             HttpResponse<String> reply = http.send(request, HttpResponse.BodyHandlers.ofString());
             boolean success = reply.statusCode() == 200;
             time(method + " " + reply.statusCode() + (success ? "" : " " + reply.body()), startNanos);
@@ -103,12 +112,15 @@ public final class Caller implements AutoCloseable {
                 .recordValue(TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos));
     }
 
-    private URI nextServer() {
-        return options.servers()
-                .get(Math.floorMod(turn.getAndIncrement(), options.servers().size()));
+    private URI nextServer() throws ConnectException {
+        List<URI> choice = servers.get();
+        if (choice.isEmpty()) {
+            throw new ConnectException("no server is ready");
+        }
+        return choice.get(Math.floorMod(turn.getAndIncrement(), choice.size()));
     }
 
-    private HttpRequest.Builder request(String path) {
+    private HttpRequest.Builder request(String path) throws ConnectException {
         HttpRequest.Builder request =
                 HttpRequest.newBuilder(nextServer().resolve(path)).timeout(TIMEOUT);
         return options.token() == null ? request : request.header("Authorization", "Bearer " + options.token());

@@ -16,13 +16,18 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
-/** Sends positions as a simple program would: a fixed number of requests at a time, oldest first, one attempt each. */
+/**
+ * Sends positions as a simple program behind a load balancer would: a fixed number of requests at a time, oldest first, one
+ * attempt each.
+ */
 public final class PlainSender implements AutoCloseable {
+    private final ReadyServers ready;
     private final Caller caller;
     private final ExecutorService connections;
 
     public PlainSender(ClientOptions options, int connections) {
-        caller = new Caller(options);
+        ready = new ReadyServers(options);
+        caller = new Caller(options, ready::get);
         this.connections = Executors.newFixedThreadPool(connections);
     }
 
@@ -52,5 +57,6 @@ public final class PlainSender implements AutoCloseable {
     public void close() {
         connections.shutdownNow();
         caller.close();
+        ready.close();
     }
 }
