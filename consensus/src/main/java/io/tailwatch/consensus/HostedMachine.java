@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
@@ -68,6 +69,7 @@ final class HostedMachine extends BaseStateMachine {
     private final Runnable onLeadChange;
     private final Object machineLock = new Object();
     private final NavigableMap<Long, LogEntryProto> voterChanges = new ConcurrentSkipListMap<>();
+    private final Supplier<Optional<? extends Throwable>> damage;
     private @Nullable Machine machine;
     private volatile Snapshot snapshot;
     private volatile @Nullable Throwable failure;
@@ -83,6 +85,7 @@ final class HostedMachine extends BaseStateMachine {
         this.onRestart = onRestart;
         this.snapshot = snapshot;
         this.machine = machine;
+        damage = machine::damage;
         voterChanges.put(snapshot.voters().getIndex(), snapshot.voters());
         setLastAppliedTermIndex(snapshot.at());
     }
@@ -108,6 +111,7 @@ final class HostedMachine extends BaseStateMachine {
 
     @Nullable
     Throwable failure() {
+        damage.get().ifPresent(this::fail);
         return failure;
     }
 

@@ -17,6 +17,11 @@ public interface Machine {
     /** Called at most once, on a new machine, before any entry. */
     void restore(Checkpoint checkpoint);
 
+    /** Why this machine can no longer be trusted. Any thread may ask. The replica is then rebuilt from its log. */
+    default Optional<? extends Throwable> damage() {
+        return Optional.empty();
+    }
+
     /** This replica is gone or will be rebuilt in a new machine; nothing more may be served from this one. */
     void close();
 }

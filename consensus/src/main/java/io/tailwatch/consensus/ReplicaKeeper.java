@@ -122,8 +122,10 @@ final class ReplicaKeeper {
             failures = index > failedAtIndex ? 0 : failures;
             failedAtIndex = Math.max(index, failedAtIndex);
             failed("stopped", open.failure().get());
+            // Asked before closing frees its scratch files. A rebuilt replica would fit no better.
+            boolean outOfRoom = isDiskFull();
             close();
-            needsSnapshot = failures >= FAILURES_BEFORE_REBUILD;
+            needsSnapshot = failures >= FAILURES_BEFORE_REBUILD && !outOfRoom;
         } else {
             noteProgress();
             noteIndispensable(open);

@@ -70,6 +70,11 @@ record PathQuestion(int shard, long tick, Kind kind, Priority priority, byte[] r
         } catch (PositionTable.ExpiredException e) {
             answer = new PathAnswer(
                     PathAnswer.Kind.EXPIRED, String.valueOf(e.getMessage()).getBytes(StandardCharsets.UTF_8));
+        } catch (RuntimeException e) {
+            if (machine.damage().isEmpty()) {
+                throw e;
+            }
+            answer = PathAnswer.of(PathAnswer.Kind.ELSEWHERE);
         }
         return machine.isClosed() ? PathAnswer.of(PathAnswer.Kind.ELSEWHERE) : answer;
     }

@@ -7,30 +7,32 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.tailwatch.paths.Scratch;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.function.Supplier;
+import java.util.Optional;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one replica's sealed ticks in mapped files, which the kernel may page out. The files have no name once they are
- * open and are never synced: the Raft log is what lasts. Ticks expire in the order in which they came, so a file is
- * filled from its start, and is used again when all that it held has gone. Thread-safe, with one writer at a time.
+ * Keeps sealed ticks, or past results, in mapped files, which the kernel may page out. The files have no name once they
+ * are open and are never synced, so every read is {@link CheckedBlocks checked}. Copies expire in the order in which they
+ * came, so a file is filled from its start, and is used again when all that it held has gone. Thread-safe, with one
+ * writer at a time.
  *
  * <p>Bytes go in through the channel, never the mapping, and only bytes that were written are read. So a full disk is an
- * exception here, which leaves the tick on the heap, and never a fault on a mapped page.
+ * exception here, and never a fault on a mapped page.
  */
 public final class ScratchFiles implements Scratch {
     /** Copies start on a page and fill their last one, so that writing over an evicted page never reads it first. */
     private static final int PAGE_BYTES = 4096;
 
-    /** A channel copies through a buffer of this size, which its thread then keeps. */
     private static final int WRITE_BYTES = 64 * PAGE_BYTES;
 
     private static final int COPIES_PER_FILE = 16;
@@ -45,7 +47,7 @@ public final class ScratchFiles implements Scratch {
         final FileChannel channel;
         final MemorySegment mapped;
         long end;
-        long written;
+
         int copies;
 
         File(FileChannel channel, long bytes) throws IOException {
@@ -69,26 +71,27 @@ public final class ScratchFiles implements Scratch {
     }
 
     private final Opener opener;
-    private final Supplier<DiskWatch.Disk> disk;
+    private final MemorySegment buffer = Arena.ofAuto().allocate(WRITE_BYTES, PAGE_BYTES);
     private @Nullable File filling;
     private @Nullable File spare;
     private int copies;
-    private boolean failing;
 
-    ScratchFiles(Opener opener, Supplier<DiskWatch.Disk> disk) {
+    /** Random, since a page that was never written may show what another process left on the disk. */
+    private long nextSerial = new SplittableRandom().nextLong() | 1;
+
+    private volatile @Nullable DamagedException damage;
+
+    ScratchFiles(Opener opener) {
         this.opener = opener;
-        this.disk = disk;
     }
 
     /** Each file has this name for a moment. */
     public ScratchFiles(Path name) {
-        this(
-                () -> {
-                    Files.createDirectories(name.toAbsolutePath().getParent());
-                    Files.deleteIfExists(name);
-                    return FileChannel.open(name, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
-                },
-                () -> DiskWatch.Disk.of(name.resolveSibling(".")));
+        this(() -> {
+            Files.createDirectories(name.toAbsolutePath().getParent());
+            Files.deleteIfExists(name);
+            return FileChannel.open(name, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
+        });
     }
 
     @Override
@@ -96,49 +99,44 @@ public final class ScratchFiles implements Scratch {
         if (bytes.length < PAGE_BYTES) {
             return null;
         }
-        long length = Math.ceilDiv(bytes.length, PAGE_BYTES) * (long) PAGE_BYTES;
+        int pagePayload = PAGE_BYTES / CheckedBlocks.BLOCK_BYTES * CheckedBlocks.PAYLOAD_BYTES;
+        long length = Math.ceilDiv(bytes.length, pagePayload) * (long) PAGE_BYTES;
+        long serial = nextSerial;
+        nextSerial = CheckedBlocks.serial(serial, length / CheckedBlocks.BLOCK_BYTES);
         File file = null;
         try {
             file = fileWithRoom(length);
-            long start = file.end;
-            if (start + length > file.written) {
-                requireRoom(length);
-            }
-            write(file.channel, bytes, start);
+            write(bytes, serial, length, file);
+            MemorySegment blocks = file.mapped.asSlice(file.end, length);
             file.end += length;
-            file.written = Math.max(file.written, file.end);
-            failing = false;
             File holder = file;
-            return new Copy(file.mapped.asSlice(start, bytes.length), () -> release(holder));
+            return new CheckedBlocks(blocks, bytes.length, serial, this::noteDamage, () -> release(holder));
         } catch (IOException e) {
-            if (!failing) {
-                LOG.warn("Sealed ticks stay on the heap while they cannot be written to disk: {}", e.toString());
-            }
-            failing = true;
             if (file != null) {
                 abandon(file);
             }
-            return null;
+            throw new UncheckedIOException(e);
         }
     }
 
-    /** The Raft log comes first: it must be able to go on sealing, so that old ticks leave. */
-    private void requireRoom(long length) throws IOException {
-        DiskWatch.Disk space = disk.get();
-        if (space.free() - length < space.reserve() / 2) {
-            throw new IOException("the disk is nearly full");
-        }
+    @Override
+    public Optional<DamagedException> damage() {
+        return Optional.ofNullable(damage);
     }
 
-    private static void write(FileChannel channel, byte[] bytes, long start) throws IOException {
-        int whole = bytes.length - bytes.length % PAGE_BYTES;
-        for (int at = 0; at < whole; ) {
-            at += channel.write(ByteBuffer.wrap(bytes, at, Math.min(WRITE_BYTES, whole - at)), start + at);
-        }
-        ByteBuffer last =
-                ByteBuffer.allocate(whole < bytes.length ? PAGE_BYTES : 0).put(0, bytes, whole, bytes.length - whole);
-        while (last.hasRemaining()) {
-            channel.write(last, start + whole + last.position());
+    private DamagedException noteDamage() {
+        var found = new DamagedException("a scratch file does not hold what was written to it; check the disk");
+        damage = found;
+        return found;
+    }
+
+    private void write(byte[] bytes, long serial, long length, File file) throws IOException {
+        for (long at = 0; at < length; at += WRITE_BYTES) {
+            MemorySegment part = buffer.asSlice(0, Math.min(WRITE_BYTES, length - at));
+            CheckedBlocks.encode(bytes, serial, (int) (at / CheckedBlocks.BLOCK_BYTES), part);
+            for (ByteBuffer left = part.asByteBuffer(); left.hasRemaining(); ) {
+                file.channel.write(left, file.end + at + left.position());
+            }
         }
     }
 

@@ -46,6 +46,7 @@ final class ShardMachine implements Machine {
     private static final int IDLE_SEALS = 8;
 
     private final PositionTable table;
+    private final Scratch scratch;
     private final Function<Priority, PathServer> newPathServer;
 
     /** Live reads have their own, so that they never wait for others, nor lose what they remember to them. */
@@ -73,6 +74,7 @@ final class ShardMachine implements Machine {
                 new PathServer(table, window, plane, (count, task) -> platform.forEach(priority, count, task));
         retention = new Retention(config);
         this.onSeal = onSeal;
+        this.scratch = scratch;
     }
 
     PositionTable table() {
@@ -88,8 +90,14 @@ final class ShardMachine implements Machine {
                 .paths;
     }
 
+    /** Nothing may be served from it any more. */
     boolean isClosed() {
-        return closed;
+        return closed || damage().isPresent();
+    }
+
+    @Override
+    public Optional<Scratch.DamagedException> damage() {
+        return scratch.damage();
     }
 
     /** All that it holds anything of, however rarely they report. Takes no lock. */

@@ -1,10 +1,13 @@
 package io.tailwatch.log;
 
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine;
 import io.tailwatch.consensus.RatisGroups;
 import io.tailwatch.model.Schedule;
-import io.tailwatch.paths.Scratch;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.ThreadPlatform;
 import io.tailwatch.transport.ClusterConfig;
@@ -12,7 +15,10 @@ import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.LocalNetworks;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Network;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -79,6 +85,7 @@ final class LogCluster implements AutoCloseable {
 
     final ClusterConfig config;
     private final LocalNetworks networks;
+    private final Map<Integer, List<FileChannel>> scratchFiles = new ConcurrentHashMap<>();
     private final Platform platform = new ThreadPlatform(2);
     private final Map<Integer, Server> running = new ConcurrentHashMap<>();
 
@@ -134,10 +141,26 @@ final class LogCluster implements AutoCloseable {
                 groups,
                 ticks,
                 () -> Long.MAX_VALUE,
-                new ShardedLog.Storage(() -> new DiskWatch.Disk(free.get(), DISK_BYTES), _ -> Scratch.NONE));
+                new ShardedLog.Storage(
+                        () -> new DiskWatch.Disk(free.get(), DISK_BYTES),
+                        _ -> new ScratchFiles(() -> openScratch(id))));
         groups.start(group -> group == Groups.CONTROL ? new Idle() : log.newMachine(group - 1));
         log.start();
         running.put(id, new Server(network.liveness(), groups, log, ticks, free));
+    }
+
+    /** Puts zeros in the place of all that the server has in scratch files, as failed writebacks would. */
+    void loseScratch(int id) throws IOException {
+        for (FileChannel file : scratchFiles.getOrDefault(id, List.of())) {
+            file.write(ByteBuffer.allocate((int) file.size()), 0);
+        }
+    }
+
+    private FileChannel openScratch(int id) throws IOException {
+        Path name = Files.createTempFile(networks.dataDir(id), "scratch", "");
+        FileChannel file = FileChannel.open(name, READ, WRITE, DELETE_ON_CLOSE);
+        scratchFiles.computeIfAbsent(id, _ -> new CopyOnWriteArrayList<>()).add(file);
+        return file;
     }
 
     /** The network goes first, so that the others see a crash and not a farewell. */

@@ -4,10 +4,13 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.paths.Scratch;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -26,14 +29,13 @@ class ScratchFilesTest {
     private final ArrayDeque<Kept> kept = new ArrayDeque<>();
     private final List<FileChannel> opened = new ArrayList<>();
     private boolean full;
-    private long free = 1L << 40;
 
     @TempDir
     Path folder;
 
     @Test
     void usesItsFilesAgainAndFollowsTheFleetsSize() {
-        var scratch = new ScratchFiles(this::open, this::disk);
+        var scratch = new ScratchFiles(this::open);
         for (int size : new int[] {5000, 50_000, 8192}) {
             IntStream.range(0, 100).forEach(_ -> tick(scratch, size));
             int files = opened.size();
@@ -45,8 +47,8 @@ class ScratchFilesTest {
     }
 
     @Test
-    void aDiskThatFailsCostsOnlyHeapAndOnlyMeanwhile() throws IOException {
-        var scratch = new ScratchFiles(this::open, this::disk);
+    void aDiskThatFailsSaysSoAndHarmsNoEarlierCopy() throws IOException {
+        var scratch = new ScratchFiles(this::open);
         for (int round = 0; round < 30; round++) {
             for (int left = random.nextInt(1, 50); left > 0; left--) {
                 tick(scratch, random.nextInt(4096, 30_000));
@@ -56,7 +58,7 @@ class ScratchFilesTest {
                 channel.close();
             }
             for (int attempt = 0; attempt < 3; attempt++) {
-                assertThat(scratch.copy(new byte[10_000])).isNull();
+                assertThatThrownBy(() -> scratch.copy(new byte[10_000])).isInstanceOf(UncheckedIOException.class);
             }
             full = false;
         }
@@ -64,14 +66,39 @@ class ScratchFilesTest {
     }
 
     @Test
-    void leavesTheLastOfTheDiskToTheLogButGoesOnInTheRoomThatItHas() {
-        var scratch = new ScratchFiles(this::open, this::disk);
-        IntStream.range(0, 100).forEach(_ -> tick(scratch, 10_000));
-        free = 100 << 20;
-        IntStream.range(0, 100).forEach(_ -> tick(scratch, 10_000));
-        assertThat(new ScratchFiles(this::open, this::disk).copy(new byte[10_000]))
-                .isNull();
-        releaseAll();
+    void aReadGivesWhatWasWrittenOrFailsWhateverHappensToTheFile() throws IOException {
+        for (int trial = 0; trial < 60; trial++) {
+            var scratch = new ScratchFiles(this::open);
+            kept.clear();
+            tick(scratch, 20_000);
+            tick(scratch, 20_000);
+            FileChannel file = opened.getLast();
+            int page = 4096 * random.nextInt(5);
+            ByteBuffer wrong = ByteBuffer.allocate(trial % 3 == 2 ? 1 : 4096);
+            if (trial % 3 == 1) {
+                file.read(wrong, page + file.size() / 2);
+            } else if (trial % 3 == 2) {
+                page += random.nextInt(4096);
+                file.read(wrong, page);
+                wrong.put(0, (byte) (wrong.get(0) ^ 1 << random.nextInt(8)));
+            }
+            file.write(wrong.clear(), page);
+
+            Kept damaged = kept.getFirst();
+            ByteBuffer truth = ByteBuffer.wrap(damaged.bytes).order(ByteOrder.LITTLE_ENDIAN);
+            assertThat(scratch.damage()).isEmpty();
+            for (int at = trial % 7; at < 19_990; at += 7) {
+                try {
+                    assertThat(damaged.copy.longAt(at)).isEqualTo(truth.getLong(at));
+                } catch (Scratch.DamagedException found) {
+                    assertThat(scratch.damage()).contains(found);
+                }
+            }
+            assertThat(scratch.damage()).isPresent();
+            assertThatThrownBy(() -> checkAndRelease(damaged)).isInstanceOf(Scratch.DamagedException.class);
+            checkAndRelease(kept.getLast());
+            file.close();
+        }
     }
 
     @Test
@@ -99,8 +126,12 @@ class ScratchFilesTest {
     }
 
     private static void checkAndRelease(Kept oldest) {
-        assertThat(oldest.copy.bytes().asByteBuffer()).isEqualTo(ByteBuffer.wrap(oldest.bytes));
-        oldest.copy.release().run();
+        byte[] read = new byte[oldest.copy.length()];
+        int half = read.length / 2;
+        oldest.copy.read(0, read, 0, half);
+        oldest.copy.read(half, read, half, read.length - half);
+        assertThat(ByteBuffer.wrap(read)).isEqualTo(ByteBuffer.wrap(oldest.bytes));
+        oldest.copy.release();
     }
 
     private FileChannel open() throws IOException {
@@ -109,10 +140,6 @@ class ScratchFilesTest {
         }
         opened.add(FileChannel.open(folder.resolve("file-" + opened.size()), CREATE_NEW, READ, WRITE));
         return opened.getLast();
-    }
-
-    private DiskWatch.Disk disk() {
-        return new DiskWatch.Disk(free, 1L << 40);
     }
 
     private long diskBytes() {

@@ -18,6 +18,7 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.roads.Point;
 import io.tailwatch.transport.Failures;
 import io.tailwatch.transport.Liveness;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -78,6 +79,28 @@ class ShardedLogTest {
                             .readPaths(0, 5, Town.allPaths(cluster.config, 0, 5))
                             .handle((_, failure) -> failure instanceof PositionLog.ExpiredException)
                             .join());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aReplicaWhoseScratchFilesAreDamagedServesNothingFromThemAndIsRebuilt(int servers) throws IOException {
+        try (var cluster = new LogCluster(folder, servers, 1, Schedule.MANUAL)) {
+            long[] vehicles = LongStream.range(0, 5000).toArray();
+            long[] points = Town.points(new SplittableRandom(1), vehicles.length);
+            ShardedLog log = cluster.log(0);
+            assertThat(save(log, 0, vehicles, points)).containsOnly(ACCEPTED);
+            cluster.closeTicks(0, -1);
+            // The entry after a seal moves the tick off the heap.
+            assertThat(log.readTick(0, 0).join().points()).containsExactly(points);
+            assertThat(save(log, 1, vehicles, points)).containsOnly(ACCEPTED);
+
+            cluster.loseScratch(cluster.leader(0));
+
+            assertThat(log.readTick(0, 0).join().points()).containsExactly(points);
+            await(
+                    "true outcomes",
+                    () -> Set.copyOf(save(log, 0, vehicles, points)).equals(Set.of(ACCEPTED)));
         }
     }
 

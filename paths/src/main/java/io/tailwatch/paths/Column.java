@@ -1,9 +1,6 @@
 package io.tailwatch.paths;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
+import io.tailwatch.roads.Point;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -22,9 +19,8 @@ import java.util.BitSet;
 final class Column {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-    private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
     private static final int ENTRY_BYTES = Long.BYTES + Integer.BYTES;
+    private static final int INDEX_PART_WORDS = 120;
     private static final byte[] MOVED = {};
 
     static final Column EMPTY = new Column(new BitSet(), PointCode.covering(0, 0));
@@ -32,12 +28,10 @@ final class Column {
     private final PointCode code;
     private final int words;
     private final int size;
-    private final MemorySegment bytes;
+    private final Scratch.Copy bytes;
 
-    /** The same bytes while they are on the heap. A loop over an array is twice as quick as one over any segment. */
+    /** The same bytes while they are on the heap. */
     private final byte[] array;
-
-    private final Runnable release;
 
     /** A column on the heap, to be {@link #fill filled} with a point for each of these slots before it is shared. */
     Column(BitSet slots, PointCode code) {
@@ -46,8 +40,7 @@ final class Column {
         words = present.length;
         size = slots.cardinality();
         array = new byte[codesStart() + size * code.bytes() + PointCode.SLACK];
-        bytes = MemorySegment.ofArray(array);
-        release = () -> {};
+        bytes = new HeapBytes(array);
         for (int word = 0, earlier = 0; word < words; word++) {
             earlier += Long.bitCount(present[word]);
             LONGS.set(array, word * ENTRY_BYTES, present[word]);
@@ -55,13 +48,12 @@ final class Column {
         }
     }
 
-    private Column(Column same, MemorySegment bytes, byte[] array, Runnable release) {
+    private Column(Column same, Scratch.Copy bytes, byte[] array) {
         code = same.code;
         words = same.words;
         size = same.size;
         this.bytes = bytes;
         this.array = array;
-        this.release = release;
     }
 
     void fill(int[] slots, long[] points, int count) {
@@ -80,7 +72,7 @@ final class Column {
     /** An equal column in the scratch, or this one if the scratch declines. */
     Column movedTo(Scratch scratch) {
         Scratch.Copy copy = scratch.copy(array);
-        return copy == null ? this : new Column(this, copy.bytes(), MOVED, copy.release());
+        return copy == null ? this : new Column(this, copy, MOVED);
     }
 
     /** This column, or a copy if it has left the heap. */
@@ -88,22 +80,24 @@ final class Column {
         if (array.length > 0) {
             return this;
         }
-        byte[] copy = bytes.toArray(JAVA_BYTE);
-        return new Column(this, MemorySegment.ofArray(copy), copy, () -> {});
+        byte[] copy = new byte[bytes.length()];
+        bytes.read(0, copy, 0, copy.length);
+        return new Column(this, new HeapBytes(copy), copy);
     }
 
     /** The column must not be read again. */
     void release() {
-        release.run();
+        bytes.release();
     }
 
-    /** The slot's point, or {@code Point.NONE}. No branch depends on what is read, so a loop's cache misses overlap. */
+    /** The slot's point, or {@code Point.NONE}. */
     long point(int slot) {
-        long entry = Math.min(slot >>> 6, words) * (long) ENTRY_BYTES;
-        long present = bytes.get(LONG, entry);
-        long rank = bytes.get(INT, entry + Long.BYTES) + (long) Long.bitCount(present & ((1L << slot) - 1));
-        return code.decode(
-                bytes.get(LONG, codesStart() + rank * code.bytes()) & code.mask() & -((present >>> slot) & 1));
+        long present = word(slot >>> 6);
+        if ((present >>> slot & 1) == 0) {
+            return Point.NONE;
+        }
+        int rank = positionsBefore(slot >>> 6) + Long.bitCount(present & ((1L << slot) - 1));
+        return code.decode(bytes.longAt(codesStart() + rank * code.bytes()) & code.mask());
     }
 
     /**
@@ -122,11 +116,10 @@ final class Column {
             }
             return;
         }
-        MemorySegment.copy(bytes, JAVA_BYTE, (long) firstWord * ENTRY_BYTES, buffer, 0, indexBytes);
+        bytes.read(firstWord * ENTRY_BYTES, buffer, 0, indexBytes);
         int firstRank = rank(buffer, 0, 0);
         int ranks = Math.min(size, rank(buffer, indexBytes - ENTRY_BYTES, 0) + Long.SIZE) - firstRank;
-        MemorySegment.copy(
-                bytes, JAVA_BYTE, codesStart() + (long) firstRank * width, buffer, indexBytes, ranks * width);
+        bytes.read(codesStart() + firstRank * width, buffer, indexBytes, ranks * width);
         int start = indexBytes - firstRank * width;
         long mask = code.mask();
         for (int i = 0; i < count; i++) {
@@ -146,13 +139,7 @@ final class Column {
         int width = code.bytes();
         int first = positionsBefore(firstWord);
         long mask = code.mask();
-        MemorySegment.copy(
-                bytes,
-                JAVA_BYTE,
-                codesStart() + (long) first * width,
-                buffer,
-                0,
-                (positionsBefore(endWord) - first) * width);
+        bytes.read(codesStart() + first * width, buffer, 0, (positionsBefore(endWord) - first) * width);
         for (int word = firstWord, at = 0; word < endWord; word++) {
             int base = (word - firstWord) * Long.SIZE;
             for (long present = word(word); present != 0; present &= present - 1, at += width) {
@@ -162,7 +149,7 @@ final class Column {
     }
 
     private int positionsBefore(int word) {
-        return bytes.get(INT, Math.min(word, words) * (long) ENTRY_BYTES + Long.BYTES);
+        return (int) (bytes.longAt(Math.min(word, words) * ENTRY_BYTES + Integer.BYTES) >>> Integer.SIZE);
     }
 
     /** Writes the code of each of these slots, in any order. The column must be {@link #onHeap}. */
@@ -181,13 +168,18 @@ final class Column {
 
     /** A bit for each of the slots from {@code 64 * word} on that has a position. */
     long word(int word) {
-        return bytes.get(LONG, Math.min(word, words) * (long) ENTRY_BYTES);
+        return bytes.longAt(Math.min(word, words) * ENTRY_BYTES);
     }
 
     /** Sets the bit of every slot that has a position. */
     void addSlotsTo(long[] set) {
-        for (int word = 0; word < words; word++) {
-            set[word] |= bytes.get(LONG, word * (long) ENTRY_BYTES);
+        byte[] index = new byte[INDEX_PART_WORDS * ENTRY_BYTES];
+        for (int first = 0; first < words; first += INDEX_PART_WORDS) {
+            int count = Math.min(INDEX_PART_WORDS, words - first);
+            bytes.read(first * ENTRY_BYTES, index, 0, count * ENTRY_BYTES);
+            for (int i = 0; i < count; i++) {
+                set[first + i] |= (long) LONGS.get(index, i * ENTRY_BYTES);
+            }
         }
     }
 
@@ -200,7 +192,7 @@ final class Column {
     }
 
     long scratchBytes() {
-        return bytes.byteSize() - array.length;
+        return (long) bytes.length() - array.length;
     }
 
     /** Eight bytes that start with the slot's code, or zero. */

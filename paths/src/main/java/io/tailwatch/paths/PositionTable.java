@@ -160,7 +160,7 @@ public final class PositionTable {
         measure();
     }
 
-    /** Moves the ticks that were sealed since the last call into the scratch. It holds no lock while it writes. */
+    /** Moves newly sealed ticks into the scratch, and holds no lock while it writes. If that fails, close the table. */
     public void offload() {
         if (offloadedThrough == sealed) {
             return;
@@ -216,22 +216,20 @@ public final class PositionTable {
         return positions == null ? columns.of(tick).size() : positions.size();
     }
 
-    /** What positions of these vehicles for this tick would be to the table. */
+    /** What positions of these vehicles for this open tick would be to the table. */
     public synchronized Novelty[] novelties(long tick, long[] vehicles) {
         findSlots(vehicles, vehicles.length);
         OpenTick positions = open.get(tick);
-        Column column = columns.of(tick);
         Novelty[] novelties = new Novelty[vehicles.length];
-        Arrays.setAll(novelties, i -> novelty(batchSlots[i], positions, column));
+        Arrays.setAll(novelties, i -> novelty(batchSlots[i], positions));
         return novelties;
     }
 
-    private static Novelty novelty(int slot, @Nullable OpenTick positions, Column column) {
+    private static Novelty novelty(int slot, @Nullable OpenTick positions) {
         if (slot == VehicleSlots.ABSENT) {
             return Novelty.NEW_VEHICLE;
         }
-        boolean has = positions == null ? column.point(slot) != Point.NONE : positions.has(slot);
-        return has ? Novelty.REPEAT : Novelty.NEXT_POSITION;
+        return positions != null && positions.has(slot) ? Novelty.REPEAT : Novelty.NEXT_POSITION;
     }
 
     /** The first tick from this one on that has a position, or may have: one that is still open, or has expired. */
@@ -243,23 +241,37 @@ public final class PositionTable {
     }
 
     /** A vehicle's saved positions, sealed or not, from one tick through another, oldest first. */
-    public synchronized void positions(long vehicle, long fromTick, long throughTick, PositionConsumer consumer) {
-        int slot = slots.find(vehicle);
-        long first = Math.max(fromTick, retainedFrom);
-        if (slot == VehicleSlots.ABSENT || first > throughTick) {
-            return;
+    public void positions(long vehicle, long fromTick, long throughTick, PositionConsumer consumer) {
+        int slot;
+        long first;
+        List<Map.Entry<Long, Column>> sealedTicks;
+        var openPoints = new TreeMap<Long, Long>();
+        synchronized (this) {
+            slot = slots.find(vehicle);
+            first = Math.max(fromTick, retainedFrom);
+            if (slot == VehicleSlots.ABSENT || first > throughTick) {
+                return;
+            }
+            sealedTicks = columns.copyFrom(first);
+            open.subMap(first, true, throughTick, true).forEach((tick, positions) -> {
+                if (positions.has(slot)) {
+                    openPoints.put(tick, positions.point(slot));
+                }
+            });
+            pinned.add(first);
         }
-        columns.from(first).headMap(throughTick, true).forEach((tick, column) -> {
-            long point = column.point(slot);
-            if (point != Point.NONE) {
-                consumer.accept(tick, point);
+        // Without the lock, since a column may have to come from the disk.
+        try {
+            for (var column : sealedTicks) {
+                long point = column.getKey() <= throughTick ? column.getValue().point(slot) : Point.NONE;
+                if (point != Point.NONE) {
+                    consumer.accept(column.getKey(), point);
+                }
             }
-        });
-        open.subMap(first, true, throughTick, true).forEach((tick, positions) -> {
-            if (positions.has(slot)) {
-                consumer.accept(tick, positions.point(slot));
-            }
-        });
+        } finally {
+            unpin(first);
+        }
+        openPoints.forEach(consumer::accept);
     }
 
     /** Gives all of a sealed tick's positions, in batches of at most that many, in an order of this replica's own. */

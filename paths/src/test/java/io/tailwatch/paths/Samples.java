@@ -2,8 +2,7 @@ package io.tailwatch.paths;
 
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.distance.Plane;
-import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -29,11 +28,29 @@ final class Samples {
         @Override
         public Copy copy(byte[] bytes) {
             copies.incrementAndGet();
-            ByteBuffer copy = ByteBuffer.allocateDirect(bytes.length).put(0, bytes);
-            return new Copy(MemorySegment.ofBuffer(copy), () -> {
-                copies.decrementAndGet();
-                copy.put(0, new byte[bytes.length]);
-            });
+            var heap = new HeapBytes(bytes.clone());
+            return new Copy() {
+                @Override
+                public int length() {
+                    return bytes.length;
+                }
+
+                @Override
+                public long longAt(int at) {
+                    return heap.longAt(at);
+                }
+
+                @Override
+                public void read(int from, byte[] into, int at, int length) {
+                    heap.read(from, into, at, length);
+                }
+
+                @Override
+                public void release() {
+                    copies.decrementAndGet();
+                    Arrays.fill(heap.array(), (byte) 0x5A);
+                }
+            };
         }
     }
 

@@ -8,11 +8,10 @@ import io.tailwatch.gateway.streams.SteppedGateway.Client;
 import io.tailwatch.log.ScratchFiles;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.paths.HeapBytes;
 import io.tailwatch.paths.Scratch;
 import io.tailwatch.region.results.ResultSpace;
 import io.tailwatch.region.results.ResultStore;
-import java.lang.foreign.Arena;
-import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -90,7 +89,28 @@ class KeptResultsTest {
         AtomicInteger copies = new AtomicInteger();
         Scratch counted = bytes -> {
             copies.incrementAndGet();
-            return new Scratch.Copy(Arena.ofAuto().allocateFrom(ValueLayout.JAVA_BYTE, bytes), copies::decrementAndGet);
+            var heap = new HeapBytes(bytes);
+            return new Scratch.Copy() {
+                @Override
+                public int length() {
+                    return bytes.length;
+                }
+
+                @Override
+                public long longAt(int at) {
+                    return heap.longAt(at);
+                }
+
+                @Override
+                public void read(int from, byte[] into, int at, int length) {
+                    heap.read(from, into, at, length);
+                }
+
+                @Override
+                public void release() {
+                    copies.decrementAndGet();
+                }
+            };
         };
         SteppedGateway gateway = begin(new ResultSpace(HEAP, counted, 1 << 30));
         gateway.pass(31_000);

@@ -5,6 +5,7 @@ import io.tailwatch.paths.Scratch;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.Priority;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -100,6 +101,11 @@ final class Archive {
         }
     }
 
+    /** One of them has been found damaged. */
+    void dropFiles() {
+        List.copyOf(inFiles).forEach(this::drop);
+    }
+
     /** Starts at a quarter of the heap's share, so that the rest can absorb a slow disk. */
     private void moveOldest() {
         if (moving || heapBytes <= space.heapBytes() / 4 || unmoved.size() < 2) {
@@ -109,7 +115,7 @@ final class Archive {
         Part part = unmoved.removeFirst();
         byte[] records = part.results.heapRecords();
         platform.workers(Priority.CATCHING_UP).execute(() -> {
-            Scratch.Copy copy = space.scratch().copy(records);
+            Scratch.Copy copy = copyOf(records);
             loop.execute(() -> {
                 moving = false;
                 if (copy != null) {
@@ -120,14 +126,22 @@ final class Archive {
         });
     }
 
+    /** What the disk refuses stays within the heap's share, or is dropped. */
+    private Scratch.@Nullable Copy copyOf(byte[] records) {
+        try {
+            return space.scratch().copy(records);
+        } catch (UncheckedIOException refused) {
+            return null;
+        }
+    }
+
     private void moved(Part part, Scratch.Copy copy) {
         if (!onHeap.contains(part)) {
-            platform.workers(Priority.CATCHING_UP).execute(copy.release());
+            platform.workers(Priority.CATCHING_UP).execute(copy::release);
             return;
         }
         leave(part);
-        part.results = new PackedResults(
-                part.results.firstIds(), part.results.starts(), copy.bytes().asByteBuffer());
+        part.results = new PackedResults(part.results.firstIds(), part.results.starts(), copy);
         part.copy = copy;
         enter(part);
         while (fileBytes > space.fileBytes() || inFiles.size() > MOST_IN_FILES) {
@@ -165,7 +179,7 @@ final class Archive {
 
     void letGo(Part part) {
         if (--part.holders == 0 && part.copy != null) {
-            platform.workers(Priority.CATCHING_UP).execute(part.copy.release());
+            platform.workers(Priority.CATCHING_UP).execute(part.copy::release);
         }
     }
 

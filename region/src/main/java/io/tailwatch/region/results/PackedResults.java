@@ -4,10 +4,11 @@ import io.tailwatch.model.Result;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.model.wire.ResultCodec;
+import io.tailwatch.paths.HeapBytes;
+import io.tailwatch.paths.Scratch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 
@@ -17,7 +18,7 @@ import java.util.List;
  * @param starts where each page starts, and then where the last ends
  * @param records on the heap or in a mapped file
  */
-record PackedResults(long[] firstIds, int[] starts, ByteBuffer records) {
+record PackedResults(long[] firstIds, int[] starts, Scratch.Copy records) {
     /** A page ends with the record that takes it past this. Finding one query reads one page. */
     private static final int PAGE_BYTES = 8 << 10;
 
@@ -51,7 +52,7 @@ record PackedResults(long[] firstIds, int[] starts, ByteBuffer records) {
             out.unsigned(length).raw(unsorted.array(), (int) (places[i] >>> Integer.SIZE), length);
         }
         starts.add(size);
-        return new PackedResults(firstIds.toLongArray(), starts.toIntArray(), ByteBuffer.wrap(out.toArray()));
+        return new PackedResults(firstIds.toLongArray(), starts.toIntArray(), new HeapBytes(out.toArray()));
     }
 
     /** Copies out the records of the wanted queries, whose ids rise. */
@@ -74,7 +75,7 @@ record PackedResults(long[] firstIds, int[] starts, ByteBuffer records) {
         int length = starts[page + 1] - starts[page];
         byte[] bytes = isOnHeap() ? heapRecords() : new byte[length];
         if (!isOnHeap()) {
-            records.get(starts[page], bytes);
+            records.read(starts[page], bytes, 0, length);
         }
         int next = from;
         int first = isOnHeap() ? starts[page] : 0;
@@ -93,22 +94,21 @@ record PackedResults(long[] firstIds, int[] starts, ByteBuffer records) {
         }
     }
 
-    @SuppressWarnings("ByteBufferBackingArray") // It wraps a whole array.
     byte[] heapRecords() {
-        return records.array();
+        return ((HeapBytes) records).array();
     }
 
     boolean isOnHeap() {
-        return records.hasArray();
+        return records instanceof HeapBytes;
     }
 
     long heapBytes() {
         return FIXED_BYTES
                 + (long) (Long.BYTES + Integer.BYTES) * firstIds.length
-                + (isOnHeap() ? records.capacity() : 0);
+                + (isOnHeap() ? records.length() : 0);
     }
 
     long fileBytes() {
-        return isOnHeap() ? 0 : records.capacity();
+        return isOnHeap() ? 0 : records.length();
     }
 }

@@ -4,6 +4,7 @@ import io.tailwatch.model.Result;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.RegionMap;
 import io.tailwatch.paths.RegionView;
+import io.tailwatch.paths.Scratch;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.Priority;
@@ -173,6 +174,11 @@ public final class ResultStore {
         platform.workers(recent ? Priority.LIVE : Priority.CATCHING_UP).execute(() -> {
             try {
                 waiter.reply().complete(encode(ticks, request.ids()));
+            } catch (Scratch.DamagedException damaged) {
+                loop.execute(() -> {
+                    archive.dropFiles();
+                    answer(waiter);
+                });
             } finally {
                 loop.execute(() -> read.forEach(archive::letGo));
             }

@@ -1,0 +1,111 @@
+package io.tailwatch.log;
+
+import io.tailwatch.paths.Scratch;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+import java.util.function.Supplier;
+
+/**
+ * Bytes in a mapped file, in blocks that each carry a check. The kernel may drop a page and bring back something else
+ * at any moment, so every read checks the blocks that it used, after using them. A block is two cache lines, which the
+ * processor fetches together.
+ *
+ * <pre>
+ * 120 bytes | int64 the block's serial, minus the sum of those 15 int64s
+ * </pre>
+ *
+ * <p>Serials are odd and never used twice. So zeros fail the check, and so do an older or misplaced block and any change
+ * within one int64.
+ */
+final class CheckedBlocks implements Scratch.Copy {
+    static final int BLOCK_BYTES = 128;
+    static final int PAYLOAD_BYTES = BLOCK_BYTES - Long.BYTES;
+    private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
+    private final MemorySegment blocks;
+    private final int length;
+    private final long firstSerial;
+    private final Supplier<Scratch.DamagedException> damaged;
+    private final Runnable release;
+
+    CheckedBlocks(
+            MemorySegment blocks,
+            int length,
+            long firstSerial,
+            Supplier<Scratch.DamagedException> damaged,
+            Runnable release) {
+        this.blocks = blocks;
+        this.length = length;
+        this.firstSerial = firstSerial;
+        this.damaged = damaged;
+        this.release = release;
+    }
+
+    static long serial(long firstSerial, long block) {
+        return firstSerial + 2 * block;
+    }
+
+    /** Fills the segment with the blocks of these bytes from {@code firstBlock} on. Past their end it keeps what it held. */
+    static void encode(byte[] bytes, long firstSerial, int firstBlock, MemorySegment into) {
+        for (int i = 0; i < into.byteSize() / BLOCK_BYTES; i++) {
+            long start = (long) i * BLOCK_BYTES;
+            int from = Math.min(bytes.length, (firstBlock + i) * PAYLOAD_BYTES);
+            MemorySegment.copy(
+                    bytes, from, into, ValueLayout.JAVA_BYTE, start, Math.min(PAYLOAD_BYTES, bytes.length - from));
+            into.set(LONG, start + PAYLOAD_BYTES, serial(firstSerial, firstBlock + i) - sum(into, start));
+        }
+    }
+
+    @Override
+    public int length() {
+        return length;
+    }
+
+    @Override
+    public long longAt(int at) {
+        int block = at / PAYLOAD_BYTES;
+        int ownBytes = (block + 1) * PAYLOAD_BYTES - at;
+        long place = at + (long) block * Long.BYTES;
+        long value = blocks.get(LONG, place);
+        if (ownBytes < Long.BYTES) {
+            // The rest lies beyond the check.
+            long rest = -1L << (ownBytes * Byte.SIZE);
+            value = (value & ~rest) | (blocks.get(LONG, place + Long.BYTES) & rest);
+            check(block + 1);
+        }
+        check(block);
+        return value;
+    }
+
+    @Override
+    public void read(int from, byte[] into, int at, int length) {
+        for (int done = 0, block = from / PAYLOAD_BYTES; done < length; block++) {
+            int count = Math.min(length - done, (block + 1) * PAYLOAD_BYTES - from - done);
+            MemorySegment.copy(
+                    blocks, ValueLayout.JAVA_BYTE, from + done + (long) block * Long.BYTES, into, at + done, count);
+            check(block);
+            done += count;
+        }
+    }
+
+    @Override
+    public void release() {
+        release.run();
+    }
+
+    private void check(int block) {
+        long start = (long) block * BLOCK_BYTES;
+        if (sum(blocks, start) + blocks.get(LONG, start + PAYLOAD_BYTES) != serial(firstSerial, block)) {
+            throw damaged.get();
+        }
+    }
+
+    private static long sum(MemorySegment blocks, long start) {
+        long sum = 0;
+        for (int at = 0; at < PAYLOAD_BYTES; at += Long.BYTES) {
+            sum += blocks.get(LONG, start + at);
+        }
+        return sum;
+    }
+}
