@@ -3,31 +3,58 @@
 rule_files: [alerts.yml]
 evaluation_interval: 1m
 tests:
-  - name: results stop
+  - name: a subscriber of an empty feed is no fault, but a pause of the ticks is
     interval: 1m
     input_series:
       - {series: 'tailwatch_streams{instance="a"}', values: 1x30}
-      - {series: 'tailwatch_results_total{instance="a", status="exact"}', values: 0+60x10 600x20}
+      - {series: 'tailwatch_results_total{instance="a", status="exact"}', values: 0x30}
+      - {series: 'tailwatch_paused_seconds{instance="a"}', values: 0x10 60+60x20}
     alert_rule_test:
       - {alertname: TailwatchResultsStopped, eval_time: 10m}
       - alertname: TailwatchResultsStopped
         eval_time: 12m
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: 'Streams are open but no results are being written'}
-  - name: results stop as the server that wrote them dies
+            exp_annotations: {summary: 'No tick begins, so no results are being written'}
+  - name: ticks pause as a server dies
     interval: 1m
     input_series:
-      - {series: 'tailwatch_streams{instance="a"}', values: 1x10 stale}
-      - {series: 'tailwatch_results_total{instance="a", status="exact"}', values: 0+60x10 stale}
-      - {series: 'tailwatch_streams{instance="b"}', values: 0x10 1x20}
+      - {series: 'tailwatch_paused_seconds{instance="a"}', values: 0x10 stale}
+      - {series: 'tailwatch_paused_seconds{instance="b"}', values: 0x10 60+60x20}
     alert_rule_test:
       - {alertname: TailwatchResultsStopped, eval_time: 10m}
       - alertname: TailwatchResultsStopped
         eval_time: 12m
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: 'Streams are open but no results are being written'}
+            exp_annotations: {summary: 'No tick begins, so no results are being written'}
+  - name: positions stop as the server that took them dies
+    interval: 1m
+    input_series:
+      - {series: 'tailwatch_problems{instance="a"}', values: 0x10 stale}
+      - {series: 'tailwatch_positions_total{instance="a", outcome="accepted"}', values: 0x4 60+60x5 stale}
+      - {series: 'tailwatch_problems{instance="b"}', values: 0x90}
+      - {series: 'tailwatch_positions_total{instance="b", outcome="accepted"}', values: 0x90}
+    alert_rule_test:
+      - {alertname: TailwatchPositionsStopped, eval_time: 4m}
+      - {alertname: TailwatchPositionsStopped, eval_time: 10m}
+      - alertname: TailwatchPositionsStopped
+        eval_time: 12m
+        exp_alerts: &stopped
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: No positions are being saved}
+      - {alertname: TailwatchPositionsStopped, eval_time: 90m, exp_alerts: *stopped}
+  - name: auditing fails
+    interval: 1m
+    input_series:
+      - {series: 'tailwatch_audit_failures_total{instance="a"}', values: 0x10 1x5}
+    alert_rule_test:
+      - {alertname: TailwatchAuditFailing, eval_time: 10m}
+      - alertname: TailwatchAuditFailing
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: a is losing lines of its audit log}
   - name: results are stale
     interval: 1m
     input_series:

@@ -11,13 +11,20 @@ groups:
         labels: {severity: page}
         annotations: {summary: '{{ $value | humanizePercentage }} of results are stale'}
       - alert: TailwatchResultsStopped
-        # irate reads the last two samples alone, and the join leaves out the old samples of a server that has died.
-        expr: >
-          sum(tailwatch_streams) > 0
-          unless sum(irate(tailwatch_results_total[5m]) and on (instance) tailwatch_streams) > 0
+        # While ticks begin, every stream gets its events, and the rule above says if they are stale.
+        expr: min(tailwatch_paused_seconds) > 10
         for: 1m
         labels: {severity: page}
-        annotations: {summary: Streams are open but no results are being written}
+        annotations: {summary: 'No tick begins, so no results are being written'}
+      - alert: TailwatchPositionsStopped
+        # Results then turn to no_path, which counts as on time. A cluster that had none in the last week is left alone.
+        # irate reads the last two samples alone, and the join leaves out the old samples of a server that has died.
+        expr: >
+          sum(max_over_time(tailwatch_positions_total{outcome="accepted"}[1w])) > 0
+          unless sum(irate(tailwatch_positions_total{outcome="accepted"}[5m]) and on (instance) tailwatch_problems) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: No positions are being saved}
       - alert: TailwatchPositionsRefused
         expr: >
           sum by (outcome) (rate(tailwatch_positions_total{outcome!="accepted"}[5m]))
@@ -74,6 +81,10 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: 'Read the problems in /v1/status of {{ $labels.instance }}'}
+      - alert: TailwatchAuditFailing
+        expr: increase(tailwatch_audit_failures_total[15m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: '{{ $labels.instance }} is losing lines of its audit log'}
       - alert: TailwatchNearlyFull
         expr: >
           min(tailwatch_room_vehicles / (tailwatch_room_vehicles + tailwatch_vehicles)) < 0.2

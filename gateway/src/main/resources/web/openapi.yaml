@@ -134,6 +134,10 @@ paths:
         - $ref: '#/components/parameters/id'
         - {name: seconds, in: query, schema: {type: integer, minimum: 1, maximum: 14400, default: 900}}
         - {name: origin, in: query, description: The site whose pages may use it., schema: {type: string}}
+        - name: paths
+          in: query
+          description: Lets it read the paths of the query's latest matches. The caller needs the right vehicles too.
+          schema: {type: boolean, default: false}
       responses:
         '200':
           description: The token, and the Unix time at which it stops working.
@@ -322,7 +326,7 @@ components:
       type: apiKey
       in: query
       name: access_token
-      description: Reads one query's results and its latest matches' paths. It may also be sent as a bearer token.
+      description: Reads one query's results and, if made with paths=true, its latest matches' paths. It may also be sent as a bearer token.
   parameters:
     id: {name: id, in: path, required: true, schema: {$ref: '#/components/schemas/Whole'}}
     feed: {name: feed, in: path, required: true, schema: {type: string, minLength: 1, maxLength: 128}}
@@ -395,7 +399,7 @@ components:
             properties:
               index: {type: integer, minimum: 0}
               reason: {enum: [invalid, early, expired, unavailable, unknown, conflict, late]}
-              detail: {type: string, description: Why it is invalid.}
+              detail: {type: string, description: 'Why it is invalid. For early and expired, the current tick.'}
     NewQuery:
       type: object
       required: [rider]

@@ -39,10 +39,10 @@ final class Credentials {
         return folder.path().resolve("server-" + member.id() + ".key");
     }
 
-    /** Reaches all of the folder's servers, with every right. */
+    /** Reaches all of the folder's servers, with the token that has the most rights. */
     static ClientOptions clientOptions(ClusterFolder folder) throws IOException {
         String token = Files.exists(folder.tokensFile())
-                ? Tokens.read(folder.tokensFile()).secretFor(Tokens.Right.values())
+                ? Tokens.read(folder.tokensFile()).broadestSecret()
                 : null;
         return ClientOptions.of(folder.urls()).withCredentials(folder.usesTls() ? folder.caCert() : null, token);
     }

@@ -29,6 +29,9 @@ public final class RoadGraph {
     private static final int HEADER_BYTES = 16;
     private static final int FREE = -1;
 
+    /** So many slots stay in the nearest cache from one pass to the next. */
+    private static final int FETCHED_TOGETHER = 256;
+
     private final MemorySegment image;
     private final LongBuffer nodeIds;
     private final DoubleBuffer lats;
@@ -113,12 +116,16 @@ public final class RoadGraph {
 
     /** Where the slot with this id starts, or else the free one where it would go. */
     private int slotOf(int edgeId) {
-        long hash = Integer.toUnsignedLong(HashCommon.murmurHash3(edgeId));
-        int slot = 2 * (int) ((hash * (idSlots.capacity() / 2)) >>> 32);
+        int slot = firstSlotOf(edgeId);
         while (idSlots.get(slot) != edgeId && idSlots.get(slot) != FREE) {
             slot = slot + 2 == idSlots.capacity() ? 0 : slot + 2;
         }
         return slot;
+    }
+
+    private int firstSlotOf(int edgeId) {
+        long hash = Integer.toUnsignedLong(HashCommon.murmurHash3(edgeId));
+        return 2 * (int) ((hash * (idSlots.capacity() / 2)) >>> 32);
     }
 
     /** In the machine's byte order. It is cached on disk, so a new layout or numbering needs a new version there. */
@@ -153,6 +160,27 @@ public final class RoadGraph {
     /** The index of the edge with this id, or -1. */
     public int edgeIndex(int edgeId) {
         return idSlots.get(slotOf(edgeId) + 1);
+    }
+
+    /**
+     * The {@link Point} at the far end of each of these edges, or {@link Point#NONE} for an unknown id. It is nearly all
+     * cache misses, so each pass that has them is a loop of loads with no branch on what they bring, and they overlap.
+     */
+    public long[] farEnds(int[] ids) {
+        long[] ends = new long[ids.length];
+        for (int start = 0; start < ids.length; start += FETCHED_TOGETHER) {
+            int stop = Math.min(ids.length, start + FETCHED_TOGETHER);
+            for (int i = start; i < stop; i++) {
+                ends[i] = idSlots.get(firstSlotOf(ids[i]));
+            }
+            for (int i = start; i < stop; i++) {
+                ends[i] = edgeIndex(ids[i]);
+            }
+            for (int i = start; i < stop; i++) {
+                ends[i] = ends[i] < 0 ? Point.NONE : Point.of((int) ends[i], lengthDm((int) ends[i]));
+            }
+        }
+        return ends;
     }
 
     public int from(int edge) {

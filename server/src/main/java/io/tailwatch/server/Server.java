@@ -104,7 +104,11 @@ public final class Server implements AutoCloseable {
                         platform,
                         parts.ticks().whenBusy());
 
-        Supplier<ServerStatus> status = () -> ServerStatus.of(identity, liveness, groups, parts);
+        TokenFile tokens = identity.tokens() == null
+                ? null
+                : new TokenFile(
+                        Identity.tokensFile(options.configFile()), identity.tokens(), platform.newLoop("tokens"));
+        Supplier<ServerStatus> status = () -> ServerStatus.of(identity, liveness, groups, parts, tokens);
         ServerGauges.register(registry, status);
         own(Gateway.start(new Gateway.Parts(
                 platform,
@@ -120,12 +124,7 @@ public final class Server implements AutoCloseable {
                 parts,
                 registry,
                 identity.keys(),
-                identity.tokens() == null
-                        ? null
-                        : new TokenFile(
-                                Identity.tokensFile(options.configFile()),
-                                identity.tokens(),
-                                platform.newLoop("tokens")),
+                tokens,
                 data.resolve("audit"))));
 
         parts.start();

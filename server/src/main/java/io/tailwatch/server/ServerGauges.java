@@ -30,6 +30,12 @@ final class ServerGauges {
                 "Members that this server cannot reach",
                 now -> now.servers().stream().filter(peer -> !peer.up()).count());
         gauges.add(
+                "paused.seconds",
+                "How long streams have waited for the control group to begin a tick; 0 on the manual clock",
+                now -> now.clock().equals("manual") || now.fixedThrough() < 0
+                        ? 0
+                        : Math.max(0, now.nowMs() - (now.fixedThrough() + 1) * now.tickMs()) / 1000.0);
+        gauges.add(
                 "problems",
                 "Lines in the problems list of /v1/status",
                 now -> now.problems().size());

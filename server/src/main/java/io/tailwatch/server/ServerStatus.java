@@ -4,6 +4,7 @@ import io.tailwatch.consensus.Groups;
 import io.tailwatch.control.Backfill;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.MapPlan;
+import io.tailwatch.gateway.http.TokenFile;
 import io.tailwatch.paths.RegionMap;
 import io.tailwatch.region.tick.TickStats;
 import io.tailwatch.server.memory.Headroom;
@@ -45,7 +46,7 @@ record ServerStatus(
 
     record Recomputing(long fromTick, long toTick) {}
 
-    static ServerStatus of(Identity identity, Liveness liveness, Groups groups, Core core) {
+    static ServerStatus of(Identity identity, Liveness liveness, Groups groups, Core core, @Nullable TokenFile tokens) {
         ClusterState layout = core.control().view().layout();
         ClusterConfig config = identity.config();
         Backfill backfill = layout.backfill();
@@ -72,7 +73,10 @@ record ServerStatus(
                         .toList(),
                 layout.planFor(layout.fixedThrough()).map(MapPlan::map).orElse(null),
                 backfill == null ? null : new Recomputing(backfill.fromTick(), backfill.toTick()),
-                groups.problems(),
+                Stream.concat(
+                                groups.problems().stream(),
+                                Stream.ofNullable(tokens).flatMap(file -> file.problem().stream()))
+                        .toList(),
                 TickStats.processCpuNanos() / 1_000_000,
                 residentBytes(),
                 core.memory().headroom(),

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,14 @@ import org.jspecify.annotations.Nullable;
 final class Access {
     /** With a grant, the caller holds only that query's token, and this is the token that gave it out. */
     record Caller(Tokens.Token token, @Nullable Grant grant) {}
+
+    /** With no right, any token of the file will do. */
+    private record Need(@Nullable Right right, boolean takesGrant) {}
+
+    private record Pass(Caller caller, Need need) {}
+
+    /** How often {@link #review} is due. */
+    static final long REVIEW_MILLIS = 250;
 
     /** For browsers' EventSource, which can send no header. Only a query's token is taken from a URL. */
     static final String TOKEN_PARAMETER = "access_token";
@@ -30,6 +39,7 @@ final class Access {
 
     private final Gateway.Parts parts;
     private final AuditLog audit;
+    private final Map<RoutingContext, Pass> unfinished = new ConcurrentHashMap<>();
 
     Access(Gateway.Parts parts, AuditLog audit) {
         this.parts = parts;
@@ -46,16 +56,42 @@ final class Access {
     }
 
     Handler<RoutingContext> with(Right right, Handler<RoutingContext> handler) {
-        return guarded(List.of(right), false, handler);
+        return guarded(new Need(right, false), handler);
     }
 
     Handler<RoutingContext> withAnyRight(Handler<RoutingContext> handler) {
-        return guarded(List.of(), false, handler);
+        return guarded(new Need(null, false), handler);
     }
 
     /** The handler must keep a caller with a {@link #grantOf grant} to what that allows. */
     Handler<RoutingContext> withQueryTokenOr(Right right, Handler<RoutingContext> handler) {
-        return guarded(List.of(right), true, handler);
+        return guarded(new Need(right, true), handler);
+    }
+
+    /** Breaks off every unfinished request that would not be let in now, as a stream whose token has gone or expired. */
+    void review() {
+        Supplier<Tokens> source = parts.tokens();
+        if (source == null) {
+            return;
+        }
+        Tokens tokens = source.get();
+        long now = parts.liveness().nowMillis();
+        unfinished.forEach((request, pass) -> {
+            Grant grant = pass.caller().grant();
+            if ((grant != null && grant.millisLeftAt(now) <= 0) || !stillAllows(tokens, pass)) {
+                Connections.breakOff(request.request().connection());
+            }
+        });
+    }
+
+    private static boolean stillAllows(Tokens tokens, Pass pass) {
+        Caller caller = pass.caller();
+        for (Tokens.Token token : tokens.tokens()) {
+            if (token.secret().equals(caller.token().secret())) {
+                return lack(new Caller(token, caller.grant()), pass.need()) == null;
+            }
+        }
+        return false;
     }
 
     /** Answers a browser that asks whether it may resume a stream from another site. */
@@ -66,7 +102,7 @@ final class Access {
                 .end();
     }
 
-    private Handler<RoutingContext> guarded(List<Right> needed, boolean takesGrant, Handler<RoutingContext> handler) {
+    private Handler<RoutingContext> guarded(Need need, Handler<RoutingContext> handler) {
         Supplier<Tokens> tokens = parts.tokens();
         if (tokens == null) {
             return handler;
@@ -74,17 +110,35 @@ final class Access {
         return request -> {
             Caller caller = identify(request.request(), tokens.get());
             request.put(CALLER, caller);
-            Grant grant = caller.grant();
-            if (grant != null) {
-                admit(request, grant, takesGrant);
-            } else if (!caller.token().rights().containsAll(needed)) {
-                throw forbidden(
-                        request,
-                        "this needs a token with the right '"
-                                + needed.getFirst().label() + "'");
+            if (caller.grant() != null) {
+                admit(request, caller.grant());
             }
+            require(request, caller, need);
+            unfinished.put(request, new Pass(caller, need));
+            request.addEndHandler(_ -> unfinished.remove(request));
             handler.handle(request);
         };
+    }
+
+    private void require(RoutingContext request, Caller caller, Need need) {
+        String lack = lack(caller, need);
+        if (lack != null) {
+            throw forbidden(request, lack);
+        }
+    }
+
+    /** Why the caller may not, or null if it may. A query's token has no right that the token behind it lacks. */
+    private static @Nullable String lack(Caller caller, Need need) {
+        Grant grant = caller.grant();
+        if (grant != null && !need.takesGrant()) {
+            return "a token for one query reads only its results";
+        }
+        if (grant != null && need.right() == Right.VEHICLES && !grant.paths()) {
+            return "this token reads no paths; one with the right 'vehicles' must ask for it with paths=true";
+        }
+        return need.right() == null || caller.token().rights().contains(need.right())
+                ? null
+                : "this needs a token with the right '" + need.right().label() + "'";
     }
 
     private Caller identify(HttpServerRequest request, Tokens tokens) {
@@ -107,7 +161,7 @@ final class Access {
                                 : TOKEN_PARAMETER + " takes only a token for one query"));
     }
 
-    private void admit(RoutingContext request, Grant grant, boolean takesGrant) {
+    private void admit(RoutingContext request, Grant grant) {
         String origin = request.request().getHeader("Origin");
         request.response().putHeader("Vary", "Origin").putHeader("Cache-Control", "no-store");
         if (origin != null && origin.equals(grant.origin())) {
@@ -120,9 +174,6 @@ final class Access {
         }
         if (origin != null && !origin.equals(grant.origin())) {
             throw forbidden(request, "this token was not made for pages of " + Numbers.quote(origin));
-        }
-        if (!takesGrant) {
-            throw forbidden(request, "a token for one query reads only its results and its matches' paths");
         }
     }
 
@@ -145,10 +196,14 @@ final class Access {
         if (caller == null || tokens == null) {
             throw new Refusal(400, "this cluster has no tokens, so it can give out none");
         }
+        boolean paths = Numbers.flag("paths", request.request().getParam("paths"));
+        if (paths) {
+            require(request, caller, new Need(Right.VEHICLES, false));
+        }
         return queries.sync().thenApply(_ -> {
             StandingQuery query = queries.find(id);
             AuditLog.concerns(request, List.of(query.query()));
-            Grant grant = Grant.of(query, Math.ceilDiv(parts.liveness().nowMillis(), 1000) + seconds, origin);
+            Grant grant = Grant.of(query, Math.ceilDiv(parts.liveness().nowMillis(), 1000) + seconds, origin, paths);
             return Map.of(
                     "token",
                     new QueryTokens(tokens.get(), parts.config().clusterId()).issue(caller.token(), grant),

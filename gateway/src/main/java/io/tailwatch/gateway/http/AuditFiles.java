@@ -15,10 +15,8 @@ import java.util.Comparator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The audit log's folder: files of lines, each named for when it began, and deleted by age and size. One thread's. */
+/** One series of the audit log's files, each named for when it began, and deleted by age and size. One thread's. */
 final class AuditFiles {
-    static final long FILE_BYTES = 32 << 20;
-
     /** No line is kept for longer. They name riders. */
     static final Duration KEPT = Duration.ofDays(30);
 
@@ -29,16 +27,18 @@ final class AuditFiles {
     private static final Duration PERIOD = Duration.ofHours(1);
 
     private static final DateTimeFormatter NAME =
-            DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z.jsonl'").withZone(ZoneOffset.UTC);
+            DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
 
     private final Path folder;
+    private final String suffix;
     private final long fileBytes;
     private @Nullable OutputStream out;
     private long written;
     private Instant rolled = Instant.EPOCH;
 
-    AuditFiles(Path folder, long fileBytes) {
+    AuditFiles(Path folder, String suffix, long fileBytes) {
         this.folder = folder;
+        this.suffix = suffix;
         this.fileBytes = fileBytes;
     }
 
@@ -48,7 +48,9 @@ final class AuditFiles {
             DurableFiles.createFolder(folder);
             out = new BufferedOutputStream(
                     Files.newOutputStream(
-                            folder.resolve(NAME.format(now)), StandardOpenOption.CREATE, StandardOpenOption.APPEND),
+                            folder.resolve(NAME.format(now) + suffix),
+                            StandardOpenOption.CREATE,
+                            StandardOpenOption.APPEND),
                     64 << 10);
         }
         written += line.length + 1;
@@ -90,7 +92,7 @@ final class AuditFiles {
         }
         try (Stream<Path> files = Files.list(folder)) {
             long bytes = 0;
-            for (Path file : files.filter(path -> path.toString().endsWith("Z.jsonl"))
+            for (Path file : files.filter(path -> path.toString().endsWith("Z" + suffix))
                     .sorted(Comparator.reverseOrder())
                     .toList()) {
                 bytes += Files.size(file);

@@ -10,6 +10,7 @@ import io.vertx.core.Handler;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -32,7 +33,7 @@ final class AuditLog {
     private static final long MAX_WAITING = 200_000;
 
     /** The parameters that say what was read. Others may be secret, or of any length. */
-    private static final List<String> PARAMETERS = List.of("from", "until", "seconds", "origin");
+    private static final List<String> PARAMETERS = List.of("from", "until", "seconds", "origin", "paths");
 
     private static final int MAX_TEXT_CHARS = 500;
 
@@ -50,23 +51,33 @@ final class AuditLog {
             @Nullable Integer status,
             List<Concern> queries) {}
 
+    /** Each has room of its own, on disk and in the queue, so that a flood of one kind pushes out no other. */
+    private record Series(AuditFiles files, AtomicLong waiting) {
+        Series(Path folder, String suffix, long fileBytes) {
+            this(new AuditFiles(folder, suffix, fileBytes), new AtomicLong());
+        }
+    }
+
     private final Gateway.Parts parts;
-    private final AuditFiles files;
+    private final Series done;
+    private final Series byPhones;
+    private final Series refused;
     private final Loop loop;
     private final Counter lost;
-    private final AtomicLong waiting = new AtomicLong();
     private boolean failing;
 
     AuditLog(Gateway.Parts parts) {
         this.parts = parts;
-        files = new AuditFiles(parts.auditFolder(), AuditFiles.FILE_BYTES);
+        done = new Series(parts.auditFolder(), ".jsonl", 32 << 20);
+        byPhones = new Series(parts.auditFolder(), ".phones.jsonl", 4 << 20);
+        refused = new Series(parts.auditFolder(), ".refused.jsonl", 1 << 20);
         lost = Counter.builder("tailwatch.audit.failures")
                 .description("Times that the audit log could not be written, each of which may have lost lines")
                 .register(parts.registry());
         // It waits for the disk, so it shares its loop with nothing.
         loop = parts.platform().newLoop("audit");
         loop.every(
-                FLUSH, () -> attempt(() -> files.flush(parts.platform().wall().instant())));
+                FLUSH, () -> onAll(files -> files.flush(parts.platform().wall().instant())));
     }
 
     /** Names the riders that a request is about, for its line. */
@@ -84,22 +95,20 @@ final class AuditLog {
                                 : Refusal.of(Failures.cause(failure)).status()));
     }
 
-    /** For a stream, which may never end: records that it was asked for. */
+    /** For a stream, which may never end: records its refusal or its start. */
     Handler<RoutingContext> ofStream(Handler<RoutingContext> handler) {
         return request -> {
-            note(request, null);
+            request.addHeadersEndHandler(_ -> {
+                int status = request.response().getStatusCode();
+                note(request, status == 200 ? null : status);
+            });
             handler.handle(request);
         };
     }
 
     void note(RoutingContext context, @Nullable Integer status) {
-        List<Query> queries = context.get(CONCERNS, List.of());
-        int weight = 1 + queries.size();
-        if (waiting.addAndGet(weight) > MAX_WAITING) {
-            waiting.addAndGet(-weight);
-            lost.increment();
-            return;
-        }
+        boolean didNothing = status != null && status >= 400 && status != 500 && status != 504;
+        List<Query> queries = didNothing ? List.of() : context.get(CONCERNS, List.of());
         HttpServerRequest request = context.request();
         Access.Caller caller = Access.callerOf(context);
         QueryTokens.Grant grant = Access.grantOf(context);
@@ -120,15 +129,25 @@ final class AuditLog {
                 queries.stream()
                         .map(query -> new Concern(query.id(), query.rider(), query.feed()))
                         .toList());
+        enqueue(didNothing ? refused : grant == null ? done : byPhones, now, line);
+    }
+
+    private void enqueue(Series series, Instant now, Line line) {
+        int weight = 1 + line.queries().size();
+        if (series.waiting().addAndGet(weight) > MAX_WAITING) {
+            series.waiting().addAndGet(-weight);
+            lost.increment();
+            return;
+        }
         loop.execute(() -> {
-            waiting.addAndGet(-weight);
-            attempt(() -> files.append(now, Json.write(line)));
+            series.waiting().addAndGet(-weight);
+            attempt(series, files -> files.append(now, Json.write(line)));
         });
     }
 
     /** Completes once the lines so far are in their file. */
     CompletableFuture<Void> close() {
-        return CompletableFuture.runAsync(() -> attempt(files::close), loop);
+        return CompletableFuture.runAsync(() -> onAll(AuditFiles::close), loop);
     }
 
     private static String cut(String text) {
@@ -136,12 +155,16 @@ final class AuditLog {
     }
 
     private interface Step {
-        void run() throws IOException;
+        void run(AuditFiles files) throws IOException;
     }
 
-    private void attempt(Step step) {
+    private void onAll(Step step) {
+        List.of(done, byPhones, refused).forEach(series -> attempt(series, step));
+    }
+
+    private void attempt(Series series, Step step) {
         try {
-            step.run();
+            step.run(series.files());
         } catch (IOException e) {
             lost.increment();
             if (!failing) {

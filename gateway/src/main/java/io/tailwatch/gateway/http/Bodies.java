@@ -8,56 +8,50 @@ import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.SequencedSet;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 
-/**
- * Reads request bodies whatever their content type says, within one budget for all the requests that are being read or
- * answered. A body that has not arrived holds its share only until a newer request needs it, so stalled uploads need no
- * timeout and cannot keep anyone out.
- */
+/** Reads request bodies whatever their content type says, and charges them until they are answered. */
 final class Bodies {
-    static final long MAX_BYTES_IN_FLIGHT = 128 << 20;
-
     /** Charged to every request, so that a flood of tiny ones is bounded too. */
     private static final int OVERHEAD_BYTES = 4096;
 
     /**
-     * A flood ignores Retry-After but waits for its replies, so a request that is refused for overload is answered as
-     * if it had been read at this speed, within a second. By then it holds no memory.
+     * A flood ignores refusals but waits for them, so a body that is refused for what it is or for overload is answered
+     * as if it had been read at this speed, within a second. By then it holds no memory.
      */
     private static final int REFUSED_BYTES_PER_MILLI = 1 << 10;
 
+    /** What takes much more memory than the body's bytes is to be added to the share. */
+    interface Answer<T> {
+        CompletableFuture<T> to(byte[] body, RequestMemory.Share share);
+    }
+
     private final Platform platform;
+    private final RequestMemory memory;
 
-    // Guarded by this.
-    private final SequencedSet<Upload> arriving = new LinkedHashSet<>();
-    private long inFlight;
-
-    /** The share of the bodies that have arrived, which nothing can free sooner. */
-    private long arrived;
-
-    Bodies(Platform platform) {
+    Bodies(Platform platform, RequestMemory memory) {
         this.platform = platform;
+        this.memory = memory;
     }
 
     /** Reads the body and passes it on. Its bytes stay charged until the answer is known, even if the client leaves. */
-    <T> CompletableFuture<T> read(RoutingContext context, int maxBytes, Function<byte[], CompletableFuture<T>> answer) {
+    <T> CompletableFuture<T> read(RoutingContext context, int maxBytes, Answer<T> answer) {
         Upload upload = new Upload(maxBytes);
         upload.start(context.request());
         return upload.body
-                .thenCompose(answer)
-                .whenComplete((_, _) -> refund(upload))
+                .thenCompose(body -> answer.to(body, upload.share))
+                .whenComplete((_, _) -> {
+                    upload.share.release();
+                    upload.chunks.clear();
+                })
                 .exceptionallyCompose(failure -> refuse(context.vertx(), Refusal.of(failure), upload.size));
     }
 
     private static <T> CompletableFuture<T> refuse(Vertx vertx, Refusal refusal, int bytes) {
-        long millis = refusal.status() == 429 ? Math.min(1000, bytes / REFUSED_BYTES_PER_MILLI) : 0;
+        long millis = refusal.status() < 500 ? Math.min(1000, bytes / REFUSED_BYTES_PER_MILLI) : 0;
         if (millis == 0) {
             return CompletableFuture.failedFuture(refusal);
         }
@@ -75,41 +69,12 @@ final class Bodies {
         return big ? platform.workers(priority) : Runnable::run;
     }
 
-    synchronized long bytesInFlight() {
-        return inFlight;
-    }
-
-    /** Adds a chunk to an upload, and returns the uploads that have to go for it, which may include that one. */
-    private synchronized List<Upload> charge(Upload upload, Buffer chunk, int bytes) {
-        if (!arriving.contains(upload)) {
-            return List.of();
-        }
-        upload.chunks.add(chunk);
-        upload.charged += bytes;
-        inFlight += bytes;
-        // The larger a request, the sooner it is refused, so a flood of large ones leaves room for the rest.
-        long limit = MAX_BYTES_IN_FLIGHT - Math.min(8 * upload.charged, MAX_BYTES_IN_FLIGHT / 20);
-        List<Upload> ousted = new ArrayList<>(0);
-        while (inFlight > limit && arriving.contains(upload)) {
-            ousted.add(arrived + upload.charged > limit ? upload : arriving.getFirst());
-            refund(ousted.getLast());
-        }
-        return ousted;
-    }
-
-    private synchronized void refund(Upload upload) {
-        arrived -= arriving.remove(upload) ? 0 : upload.charged;
-        upload.chunks.clear();
-        inFlight -= upload.charged;
-        upload.charged = 0;
-    }
-
     private final class Upload {
         final CompletableFuture<byte[]> body = new CompletableFuture<>();
-        final List<Buffer> chunks = new ArrayList<>();
+        final RequestMemory.Share share = memory.open(() -> body.completeExceptionally(RequestMemory.full()));
+        final Queue<Buffer> chunks = new ConcurrentLinkedQueue<>();
         private final int maxBytes;
         volatile int size;
-        long charged;
 
         Upload(int maxBytes) {
             this.maxBytes = maxBytes;
@@ -117,10 +82,7 @@ final class Bodies {
 
         /** After a refusal the rest is read and dropped, since many clients read no reply until they have sent all. */
         void start(HttpServerRequest request) {
-            synchronized (Bodies.this) {
-                arriving.add(this);
-            }
-            add(Buffer.buffer(0), OVERHEAD_BYTES);
+            share.add(OVERHEAD_BYTES);
             request.handler(this::append)
                     .endHandler(_ -> end())
                     .exceptionHandler(
@@ -138,23 +100,15 @@ final class Bodies {
             } else {
                 size += chunk.length();
                 // A chunk costs more to hold than its bytes, which matters if they come one at a time.
-                add(chunk, Math.max(chunk.length(), 64));
-            }
-        }
-
-        private void add(Buffer chunk, int bytes) {
-            for (Upload ousted : charge(this, chunk, bytes)) {
-                ousted.body.completeExceptionally(
-                        new Refusal(429, "this server is overloaded: too many request bytes are waiting"));
+                if (share.add(Math.max(chunk.length(), 64))) {
+                    chunks.add(chunk);
+                }
             }
         }
 
         private void end() {
-            synchronized (Bodies.this) {
-                if (!arriving.remove(this)) {
-                    return;
-                }
-                arrived += charged;
+            if (body.isDone() || !share.settle()) {
+                return;
             }
             byte[] whole = new byte[size];
             int at = 0;

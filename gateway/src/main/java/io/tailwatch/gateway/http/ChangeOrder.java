@@ -5,7 +5,6 @@ import io.tailwatch.control.QueryBook;
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.transport.Failures;
 import io.vertx.core.Context;
-import io.vertx.core.net.impl.ConnectionBase;
 import io.vertx.ext.web.RoutingContext;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -77,7 +76,7 @@ final class ChangeOrder {
      */
     private <T> CompletableFuture<T> ifStillAwaited(long version, LongFunction<CompletableFuture<T>> change) {
         CompletableFuture<Boolean> awaited = new CompletableFuture<>();
-        Channel channel = ((ConnectionBase) request.request().connection()).channel();
+        Channel channel = Connections.channelOf(request.request().connection());
         eventLoop.runOnContext(_ -> request.vertx()
                 .setTimer(
                         1,

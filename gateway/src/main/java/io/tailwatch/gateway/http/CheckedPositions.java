@@ -3,37 +3,35 @@ package io.tailwatch.gateway.http;
 import io.tailwatch.model.Metres;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.roads.Point;
+import io.tailwatch.roads.RoadGraph;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A request's positions placed on the graph, each either a point or the reason why it is invalid. */
 final class CheckedPositions {
-    private final EdgeEnds ends;
+    private final RoadGraph graph;
     private final LongArrayList vehicles;
     private final LongArrayList points;
     private final Map<Integer, String> details = new HashMap<>();
 
-    CheckedPositions(EdgeEnds ends, int expected) {
-        this(ends, new long[expected], new long[expected], 0);
+    CheckedPositions(RoadGraph graph, int expected) {
+        this(graph, new long[expected], new long[expected], 0);
     }
 
-    private CheckedPositions(EdgeEnds ends, long[] roomForVehicles, long[] roomForPoints, int size) {
-        this.ends = ends;
+    private CheckedPositions(RoadGraph graph, long[] roomForVehicles, long[] roomForPoints, int size) {
+        this.graph = graph;
         vehicles = LongArrayList.wrap(roomForVehicles, size);
         points = LongArrayList.wrap(roomForPoints, size);
     }
 
     /** Takes over the batch's array of vehicles. */
-    static CheckedPositions of(PositionBatch batch, EdgeEnds ends) {
-        // A loop of nothing but loads lets their cache misses overlap.
-        long[] edgeEnds = new long[batch.size()];
-        for (int i = 0; i < edgeEnds.length; i++) {
-            edgeEnds[i] = ends.of(Integer.toUnsignedLong(batch.edgeIds()[i]));
-        }
+    static CheckedPositions of(PositionBatch batch, RoadGraph graph) {
+        long[] edgeEnds = graph.farEnds(batch.edgeIds());
         // Each result is written over the place that it was read from.
-        CheckedPositions checked = new CheckedPositions(ends, batch.vehicles(), edgeEnds, edgeEnds.length);
+        CheckedPositions checked = new CheckedPositions(graph, batch.vehicles(), edgeEnds, edgeEnds.length);
         for (int i = 0; i < edgeEnds.length; i++) {
             long vehicle = batch.vehicles()[i];
             long offsetDm = Integer.toUnsignedLong(batch.offsetsDm()[i]);
@@ -50,10 +48,9 @@ final class CheckedPositions {
 
     /** Adds positions given as vehicle, edge id and offset in turn. Together, their cache misses overlap. */
     void addOnEdges(long[] triples, int count) {
-        long[] edgeEnds = new long[count];
-        for (int i = 0; i < count; i++) {
-            edgeEnds[i] = ends.of(triples[3 * i + 1]);
-        }
+        int[] edgeIds = new int[count];
+        Arrays.setAll(edgeIds, i -> triples[3 * i + 1] > Integer.MAX_VALUE ? -1 : (int) triples[3 * i + 1]);
+        long[] edgeEnds = graph.farEnds(edgeIds);
         for (int i = 0; i < count; i++) {
             addBefore(edgeEnds[i], triples[3 * i], triples[3 * i + 1], triples[3 * i + 2]);
         }
@@ -97,8 +94,8 @@ final class CheckedPositions {
         return points.size();
     }
 
-    boolean anyValid() {
-        return details.size() < size();
+    int invalidCount() {
+        return details.size();
     }
 
     long[] vehicles() {

@@ -1,44 +1,92 @@
 package io.tailwatch.gateway.http;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import io.vertx.core.http.HttpConnection;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
+import io.netty.util.concurrent.EventExecutor;
+import io.tailwatch.model.BadInputException;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Keeps clients from using up the process's file descriptors, which the log and the other servers need too. */
-final class ConnectionLimit {
-    private static final Logger LOG = LoggerFactory.getLogger(ConnectionLimit.class);
+/**
+ * Sits on the listening socket. It keeps clients from using up the file descriptors that the log and the other servers
+ * need, and accepts the next few only when every event loop has had a turn since the last few. Thousands that arrive at
+ * once then wait in the kernel, and their handshakes never stand between an open connection and its next request.
+ */
+final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     private static final int MOST = 80_000;
 
-    private final int max;
-    private final AtomicInteger open = new AtomicInteger();
-    private final AcceptPace pace = new AcceptPace();
+    /** For libraries, the logs' files and the links to other servers. A small cluster's server uses about half. */
+    private static final int KEPT_DESCRIPTORS = 512;
 
-    ConnectionLimit(int max) {
+    /** Their handshakes take the loops some tens of milliseconds. With fewer, a new sender waits long in the kernel. */
+    private static final int ACCEPTED_A_TURN = 128;
+
+    private final int max;
+    private final EventLoopGroup eventLoops;
+    private final AtomicInteger open = new AtomicInteger();
+
+    ConnectionLimit(int max, EventLoopGroup eventLoops) {
         this.max = max;
+        this.eventLoops = eventLoops;
     }
 
-    static ConnectionLimit ofThisProcess() {
+    /** The most connections that this process can afford. */
+    static int ofThisProcess() {
         long descriptors = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
                 ? unix.getMaxFileDescriptorCount()
                 : MOST;
-        return new ConnectionLimit((int) Math.min(MOST, descriptors - descriptors / 5));
-    }
-
-    /** Streams stop short of the limit, so that there are connections left to refuse them on, and for positions. */
-    int maxStreams() {
-        return max - max / 5;
-    }
-
-    void admit(HttpConnection connection) {
-        pace.installBy(connection);
-        connection
-                .closeHandler(_ -> open.decrementAndGet())
-                .exceptionHandler(failure -> LOG.debug("A client's connection broke", failure));
-        if (open.incrementAndGet() > max) {
-            connection.close();
+        if (descriptors < 2 * KEPT_DESCRIPTORS) {
+            throw new BadInputException("a server needs at least %d file descriptors, but ulimit -n is %d"
+                    .formatted(2 * KEPT_DESCRIPTORS, descriptors));
         }
+        return (int) Math.min(MOST, descriptors - Math.max(KEPT_DESCRIPTORS, descriptors / 5));
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext listener) {
+        listener.channel()
+                .config()
+                .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
+                .maxMessagesPerRead(ACCEPTED_A_TURN);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext listener, Object accepted) {
+        Channel connection = (Channel) accepted;
+        if (open.get() >= max) {
+            connection.unsafe().closeForcibly();
+            return;
+        }
+        open.incrementAndGet();
+        listener.fireChannelRead(connection);
+        // Only now has it the event loop on which a listener runs.
+        connection.closeFuture().addListener(_ -> open.decrementAndGet());
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext listener) {
+        listener.channel().config().setAutoRead(false);
+        List<EventExecutor> loops = new ArrayList<>();
+        eventLoops.forEach(loops::add);
+        AtomicInteger busy = new AtomicInteger(loops.size());
+        Runnable hadTurn = () -> {
+            if (busy.decrementAndGet() == 0) {
+                listener.channel().config().setAutoRead(true);
+            }
+        };
+        // Behind the new connections' registration, and then behind the loop's next look at its sockets.
+        for (EventExecutor loop : loops) {
+            loop.execute(() -> {
+                var _ = loop.schedule(hadTurn, 1, TimeUnit.MILLISECONDS);
+            });
+        }
+        listener.fireChannelReadComplete();
     }
 }

@@ -11,9 +11,12 @@ import io.vertx.core.Context;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.ext.web.RoutingContext;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** Streams the saved positions of sealed ticks. An export holds one shard's part of one tick at a time. */
 final class ExportRoutes {
@@ -21,8 +24,13 @@ final class ExportRoutes {
 
     private static final long MAJORITY_CHECK_MILLIS = 250;
 
+    /** An export whose client has not taken a part in this time gives its place to any other that wants it. */
+    private static final long STALLED_NANOS = Duration.ofSeconds(2).toNanos();
+
     private final Gateway.Parts parts;
-    private final AtomicInteger open = new AtomicInteger();
+
+    // Guarded by this.
+    private final List<Export> open = new ArrayList<>();
 
     ExportRoutes(Gateway.Parts parts) {
         this.parts = parts;
@@ -33,11 +41,26 @@ final class ExportRoutes {
         long until = Numbers.whole(
                 "until", request.request().getParam("until", Long.toString(Numbers.MAX_TICK)), from, Numbers.MAX_TICK);
         Refusal.requireMajority(parts.liveness());
-        if (open.incrementAndGet() > MOST_AT_ONCE) {
-            open.decrementAndGet();
-            throw new Refusal(429, "this server already has " + MOST_AT_ONCE + " exports open; use another");
+        Export export = new Export(request, from, until);
+        admit(export);
+        export.start();
+    }
+
+    private synchronized void admit(Export export) {
+        if (open.size() == MOST_AT_ONCE) {
+            Export stalled = open.stream()
+                    .filter(Export::isStalled)
+                    .findFirst()
+                    .orElseThrow(() ->
+                            new Refusal(429, "this server already has " + MOST_AT_ONCE + " exports open; use another"));
+            open.remove(stalled);
+            Connections.breakOff(stalled.request.request().connection());
         }
-        new Export(request, from, until).start();
+        open.add(export);
+    }
+
+    private synchronized void forget(Export export) {
+        open.remove(export);
     }
 
     /** Batches that a cluster would take, and after a tick's last an empty one, which says that the tick is whole. */
@@ -67,6 +90,7 @@ final class ExportRoutes {
         private final long until;
         private long tick;
         private int shard;
+        private volatile OptionalLong untakenSinceNanos = OptionalLong.empty();
         private CompletableFuture<?> reading = CompletableFuture.completedFuture(null);
 
         Export(RoutingContext request, long from, long until) {
@@ -87,7 +111,7 @@ final class ExportRoutes {
             request.addEndHandler(_ -> {
                 request.vertx().cancelTimer(checks);
                 reading.cancel(false);
-                open.decrementAndGet();
+                forget(this);
             });
             readNext();
         }
@@ -125,7 +149,16 @@ final class ExportRoutes {
             if (!response.headWritten()) {
                 response.setChunked(true).putHeader("Content-Type", PositionBatchCodec.MEDIA_TYPE);
             }
-            response.write(Buffer.buffer(bytes)).onSuccess(_ -> readNext());
+            untakenSinceNanos = OptionalLong.of(parts.platform().nanos());
+            response.write(Buffer.buffer(bytes)).onSuccess(_ -> {
+                untakenSinceNanos = OptionalLong.empty();
+                readNext();
+            });
+        }
+
+        /** On any thread. */
+        boolean isStalled() {
+            return untakenSinceNanos.stream().anyMatch(since -> parts.platform().nanos() - since > STALLED_NANOS);
         }
 
         /** Once the head has gone, only a broken connection tells that the export is not whole. */
@@ -134,7 +167,7 @@ final class ExportRoutes {
                 return;
             }
             if (response.headWritten()) {
-                ResponseSink.breakOff(request.request());
+                Connections.breakOff(request.request().connection());
             } else {
                 request.fail(failure);
             }

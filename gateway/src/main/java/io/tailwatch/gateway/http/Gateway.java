@@ -77,20 +77,24 @@ public final class Gateway implements AutoCloseable {
 
     /** Listens on the member's host and HTTP port, with event loops of its own, so that no client can delay a heartbeat. */
     public static Gateway start(Parts parts) {
-        return start(parts, ConnectionLimit.ofThisProcess());
+        return start(parts, ConnectionLimit.ofThisProcess(), RequestMemory.ofThisProcess());
     }
 
-    static Gateway start(Parts parts, ConnectionLimit connections) {
+    static Gateway start(Parts parts, int maxConnections, RequestMemory memory) {
         requireSecurityBeyondLoopback(parts);
         int loops = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
-        Vertx eventLoops = Vertx.vertx(new VertxOptions()
-                .setEventLoopPoolSize(loops)
-                .setPreferNativeTransport(true)
-                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+        Vertx eventLoops = Vertx.builder()
+                .withTransport(Connections.limitedTo(maxConnections))
+                .with(new VertxOptions()
+                        .setEventLoopPoolSize(loops)
+                        .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)))
+                .build();
         Gateway gateway = new Gateway(eventLoops, new AuditLog(parts));
         LoadBoard loads = new LoadBoard(parts);
-        Routes routes = new Routes(parts, new Bodies(parts.platform()), loads, gateway.audit);
-        Supplier<Deployable> listener = () -> context -> listen(context, parts, routes, connections);
+        Routes routes = new Routes(parts, memory, loads, gateway.audit);
+        // Streams stop short of the limit, so that there are connections left to refuse them on, and for positions.
+        int maxStreams = maxConnections - maxConnections / 5;
+        Supplier<Deployable> listener = () -> context -> listen(context, parts, routes, memory, maxStreams);
         try {
             eventLoops
                     .deployVerticle(listener, new DeploymentOptions().setInstances(loops))
@@ -110,6 +114,9 @@ public final class Gateway implements AutoCloseable {
         eventLoops.setPeriodic(
                 LoadBoard.POST_MILLIS,
                 _ -> parts.platform().workers(Priority.LIVE).execute(loads::post));
+        eventLoops.setPeriodic(
+                Access.REVIEW_MILLIS,
+                _ -> parts.platform().workers(Priority.LIVE).execute(routes.access()::review));
         return gateway;
     }
 
@@ -120,7 +127,7 @@ public final class Gateway implements AutoCloseable {
     }
 
     private static io.vertx.core.Future<?> listen(
-            Context eventLoop, Parts parts, Routes routes, ConnectionLimit connections) {
+            Context eventLoop, Parts parts, Routes routes, RequestMemory memory, int maxStreams) {
         HttpServerOptions options = new HttpServerOptions()
                 .setHttp2ClearTextEnabled(false)
                 .setPerFrameWebSocketCompressionSupported(false)
@@ -140,10 +147,10 @@ public final class Gateway implements AutoCloseable {
         return eventLoop
                 .owner()
                 .createHttpServer(options)
-                .requestHandler(routes.router(eventLoop, connections.maxStreams()))
+                .requestHandler(routes.handler(eventLoop, maxStreams))
                 .invalidRequestHandler(routes::refuseMalformed)
                 .exceptionHandler(failure -> LOG.debug("A client's connection failed", failure))
-                .connectionHandler(connections::admit)
+                .connectionHandler(connection -> Connections.prepare(connection, memory))
                 .listen(parts.self().httpPort(), parts.self().host());
     }
 

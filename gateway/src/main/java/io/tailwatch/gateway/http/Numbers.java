@@ -37,6 +37,14 @@ final class Numbers {
         return value;
     }
 
+    /** False if it is absent. */
+    static boolean flag(String name, @Nullable String text) {
+        if (text != null && !text.equalsIgnoreCase("true") && !text.equalsIgnoreCase("false")) {
+            throw new Refusal(400, name + " must be true or false, not " + quote(text));
+        }
+        return Boolean.parseBoolean(text);
+    }
+
     /** A JSON value as text, or null if it is absent or null. */
     static @Nullable String text(JsonNode value) {
         if (value.isMissingNode() || value.isNull()) {

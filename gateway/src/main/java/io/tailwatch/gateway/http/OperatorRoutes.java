@@ -62,7 +62,7 @@ final class OperatorRoutes {
     }
 
     CompletableFuture<?> addMember(RoutingContext request) {
-        return bodies.read(request, MAX_MEMBER_BYTES, json -> {
+        return bodies.read(request, MAX_MEMBER_BYTES, (json, _) -> {
             Refusal.requireMajority(parts.liveness());
             Member member = member(QueryJson.tree(json));
             return parts.admin().addMember(member).thenApply(_ -> member);

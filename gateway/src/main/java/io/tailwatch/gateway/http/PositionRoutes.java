@@ -36,6 +36,9 @@ final class PositionRoutes {
     private static final int SMALL_BINARY_BYTES = 64 << 10;
     private static final int SMALL_REPLY_POSITIONS = 4096;
 
+    /** An invalid position's detail, and its place in the reply. It may have been two bytes of the body. */
+    private static final int INVALID_BYTES = 300;
+
     record Receipt(long tick, int accepted, List<Rejection> rejected) {}
 
     @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -51,7 +54,6 @@ final class PositionRoutes {
 
     private final Gateway.Parts parts;
     private final Bodies bodies;
-    private final EdgeEnds ends;
     private final Snapper snapper;
     private final Counter[] byOutcome = new Counter[Outcome.values().length];
     private final Timer acknowledgement;
@@ -60,7 +62,6 @@ final class PositionRoutes {
     PositionRoutes(Gateway.Parts parts, Bodies bodies) {
         this.parts = parts;
         this.bodies = bodies;
-        ends = new EdgeEnds(parts.roads().graph());
         snapper = new Snapper(parts.roads().graph());
         for (Outcome outcome : Outcome.values()) {
             byOutcome[outcome.code()] = Counter.builder("tailwatch.positions")
@@ -81,12 +82,12 @@ final class PositionRoutes {
         long startNanos = System.nanoTime();
         String type = Objects.requireNonNullElse(request.request().getHeader("Content-Type"), "");
         boolean binary = type.toLowerCase(Locale.ROOT).startsWith(PositionBatchCodec.MEDIA_TYPE);
-        return bodies.read(request, binary ? MAX_BINARY_BYTES : MAX_JSON_BYTES, bytes -> {
+        return bodies.read(request, binary ? MAX_BINARY_BYTES : MAX_JSON_BYTES, (bytes, share) -> {
             Refusal.requireMajority(parts.liveness());
             boolean big = bytes.length > (binary ? SMALL_BINARY_BYTES : SMALL_JSON_BYTES);
             return CompletableFuture.completedFuture(bytes)
                     .thenComposeAsync(
-                            body -> answer(binary ? readBinary(body) : readJson(body), startNanos),
+                            body -> answer(binary ? readBinary(body) : readJson(body), share, startNanos),
                             bodies.executor(big, Priority.SAVING));
         });
     }
@@ -102,17 +103,21 @@ final class PositionRoutes {
     }
 
     private PositionsJson.Body readJson(byte[] json) {
-        return PositionsJson.read(json, ends, snapper);
+        return PositionsJson.read(json, parts.roads().graph(), snapper);
     }
 
     private PositionsJson.Body readBinary(byte[] bytes) {
         PositionBatch batch = PositionBatchCodec.decode(bytes);
         long tick = Numbers.tick("tick", Long.toString(batch.tick()));
-        return new PositionsJson.Body(tick, CheckedPositions.of(batch, ends));
+        return new PositionsJson.Body(
+                tick, CheckedPositions.of(batch, parts.roads().graph()));
     }
 
-    private CompletableFuture<byte[]> answer(PositionsJson.Body body, long startNanos) {
+    private CompletableFuture<byte[]> answer(PositionsJson.Body body, RequestMemory.Share share, long startNanos) {
         CheckedPositions positions = body.positions();
+        if (positions.invalidCount() > 0 && !share.add((long) INVALID_BYTES * positions.invalidCount())) {
+            throw RequestMemory.full();
+        }
         return save(body.tick(), positions)
                 .thenApplyAsync(
                         outcomes -> {
@@ -124,9 +129,8 @@ final class PositionRoutes {
 
     private CompletableFuture<byte[]> save(long tick, CheckedPositions positions) {
         Schedule schedule = parts.config().schedule();
-        boolean early =
-                !schedule.manual() && tick > schedule.tickAt(parts.liveness().nowMillis()) + MAX_TICKS_AHEAD;
-        if (early || !positions.anyValid()) {
+        boolean early = !schedule.manual() && tick > currentTick() + MAX_TICKS_AHEAD;
+        if (early || positions.invalidCount() == positions.size()) {
             byte[] outcomes = new byte[positions.size()];
             for (int i = 0; i < outcomes.length; i++) {
                 outcomes[i] = (positions.detail(i) == null ? Outcome.EARLY : Outcome.INVALID).code();
@@ -143,14 +147,24 @@ final class PositionRoutes {
         return parts.log().save(tick, positions.vehicles(), positions.points());
     }
 
+    private long currentTick() {
+        Schedule schedule = parts.config().schedule();
+        return schedule.manual()
+                ? parts.book().currentTick().orElse(0)
+                : schedule.tickAt(parts.liveness().nowMillis());
+    }
+
     private Receipt receipt(long tick, CheckedPositions positions, byte[] outcomes) {
         int[] counts = new int[byOutcome.length];
         List<Rejection> rejected = new ArrayList<>();
+        String now = "the current tick is " + currentTick();
         byte accepted = Outcome.ACCEPTED.code();
         for (int i = 0; i < outcomes.length; i++) {
             counts[outcomes[i]]++;
             if (outcomes[i] != accepted) {
-                rejected.add(new Rejection(i, Outcome.ofCode(outcomes[i]).reason(), positions.detail(i)));
+                Outcome outcome = Outcome.ofCode(outcomes[i]);
+                boolean wrongTime = outcome == Outcome.EARLY || outcome == Outcome.EXPIRED;
+                rejected.add(new Rejection(i, outcome.reason(), wrongTime ? now : positions.detail(i)));
             }
         }
         for (int code = 0; code < counts.length; code++) {

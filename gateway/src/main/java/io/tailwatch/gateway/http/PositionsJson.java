@@ -9,6 +9,7 @@ import io.tailwatch.model.Metres;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.roads.Point;
+import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.Snapper;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
@@ -56,10 +57,10 @@ final class PositionsJson {
         this.positions = positions;
     }
 
-    static Body read(byte[] json, EdgeEnds ends, Snapper snapper) {
+    static Body read(byte[] json, RoadGraph graph, Snapper snapper) {
         try (JsonParser in = READER.createParser(json)) {
             int expected = Math.min(PositionBatch.MAX_SIZE, json.length / USUAL_POSITION_BYTES);
-            return new PositionsJson(in, snapper, new CheckedPositions(ends, expected)).envelope();
+            return new PositionsJson(in, snapper, new CheckedPositions(graph, expected)).envelope();
         } catch (IOException e) {
             throw Refusal.badJson(e);
         }

@@ -5,6 +5,7 @@ import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
+import io.tailwatch.runtime.Priority;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
 import java.util.List;
@@ -94,9 +95,9 @@ final class QueryRoutes {
     private CompletableFuture<byte[]> add(
             RoutingContext request, Function<byte[], List<Query>> parse, Function<List<StandingQuery>, Object> reply) {
         ChangeOrder order = new ChangeOrder(book, request);
-        return bodies.read(request, MAX_BYTES, json -> {
+        return bodies.read(request, MAX_BYTES, (json, _) -> {
             Refusal.requireMajority(parts.liveness());
-            Executor executor = bodies.executor(json.length > SMALL_BYTES);
+            Executor executor = bodies.executor(json.length > SMALL_BYTES, Priority.CATCHING_UP);
             return CompletableFuture.supplyAsync(() -> inTicks(parse.apply(json)), executor)
                     .thenCompose(queries -> queries.isEmpty()
                             ? CompletableFuture.completedFuture(List.<StandingQuery>of())

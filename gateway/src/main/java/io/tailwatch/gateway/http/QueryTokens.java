@@ -26,20 +26,23 @@ final class QueryTokens {
      *
      * @param exp Unix seconds
      * @param origin the one site whose pages may use it
+     * @param paths whether it reads its matches' paths
      */
     record Grant(
             String query,
             String rider,
             long firstTick,
             long exp,
-            @Nullable String origin) {
-        static Grant of(StandingQuery standing, long exp, @Nullable String origin) {
+            @Nullable String origin,
+            boolean paths) {
+        static Grant of(StandingQuery standing, long exp, @Nullable String origin, boolean paths) {
             return new Grant(
                     Long.toString(standing.query().id()),
                     Long.toString(standing.query().rider()),
                     standing.firstTick(),
                     exp,
-                    origin);
+                    origin,
+                    paths);
         }
 
         long millisLeftAt(long nowMillis) {
@@ -48,7 +51,7 @@ final class QueryTokens {
 
         /** False for any other query that has had the id, before or since. */
         boolean isFor(StandingQuery standing) {
-            return equals(of(standing, exp, origin));
+            return equals(of(standing, exp, origin, paths));
         }
     }
 

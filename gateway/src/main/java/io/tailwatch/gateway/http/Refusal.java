@@ -10,12 +10,14 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A request that is answered with an error status and a message that names the cause. */
 final class Refusal extends RuntimeException {
     private static final Logger LOG = LoggerFactory.getLogger(Refusal.class);
+    private static final AtomicLong BUGS = new AtomicLong();
 
     private final int status;
 
@@ -73,10 +75,18 @@ final class Refusal extends RuntimeException {
             case QueryBook.ChangeException change -> new Refusal(status(change.kind()), message);
             case TimeoutException _ -> new Refusal(504, "no answer came in time; repeat the request");
             default -> {
-                LOG.error("A request failed", cause);
+                logSparingly(cause);
                 yield new Refusal(500, "internal error: " + message);
             }
         };
+    }
+
+    /** A client can repeat whatever fails, and must not be able to fill the disk that way. */
+    private static void logSparingly(Throwable bug) {
+        long count = BUGS.incrementAndGet();
+        if (count <= 16 || Long.bitCount(count) == 1) {
+            LOG.error("A request failed, which makes {} so far", count, bug);
+        }
     }
 
     private static int status(QueryBook.ChangeException.Kind kind) {

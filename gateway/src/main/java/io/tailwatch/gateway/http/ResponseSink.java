@@ -1,15 +1,11 @@
 package io.tailwatch.gateway.http;
 
 import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelException;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.epoll.EpollChannelOption;
 import io.tailwatch.gateway.streams.Sink;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.internal.buffer.BufferInternal;
-import io.vertx.core.net.impl.ConnectionBase;
 
 /** Writes a stream to its HTTP response, on the connection's event loop. */
 final class ResponseSink implements Sink {
@@ -21,15 +17,6 @@ final class ResponseSink implements Sink {
         this.turns = turns;
         this.request = request;
         response = request.response();
-        try {
-            // Otherwise the kernel takes megabytes for a subscriber that reads nothing. It has no effect without epoll.
-            ((ConnectionBase) request.connection())
-                    .channel()
-                    .config()
-                    .setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, 2L * SLICE_BYTES);
-        } catch (ChannelException _) {
-            // The client has gone, which the response is about to report.
-        }
     }
 
     @Override
@@ -49,7 +36,7 @@ final class ResponseSink implements Sink {
         }
         int length = Math.min(SLICE_BYTES, bytes.length - at);
         response.write(BufferInternal.buffer(Unpooled.wrappedBuffer(bytes, at, length)))
-                .onFailure(_ -> breakOff(request))
+                .onFailure(_ -> Connections.breakOff(request.connection()))
                 .onSuccess(_ -> {
                     if (at + length == bytes.length) {
                         write.finished();
@@ -80,15 +67,6 @@ final class ResponseSink implements Sink {
 
     @Override
     public void abort() {
-        turns.execute(() -> breakOff(request));
-    }
-
-    /** An orderly close would wait for the unread bytes, so this one goes past every handler, that of TLS too. */
-    static void breakOff(HttpServerRequest request) {
-        ChannelHandlerContext first =
-                ((ConnectionBase) request.connection()).channel().pipeline().firstContext();
-        if (first != null) {
-            var _ = first.close();
-        }
+        turns.execute(() -> Connections.breakOff(request.connection()));
     }
 }

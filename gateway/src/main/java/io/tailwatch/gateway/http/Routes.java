@@ -5,6 +5,7 @@ import static io.tailwatch.gateway.http.Replies.json;
 import io.micrometer.core.instrument.Gauge;
 import io.tailwatch.gateway.http.Tokens.Right;
 import io.vertx.core.Context;
+import io.vertx.core.Handler;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.Router;
@@ -24,19 +25,38 @@ final class Routes {
     private final MapRoutes map;
     private final Pages pages = new Pages();
 
-    Routes(Gateway.Parts parts, Bodies bodies, LoadBoard loads, AuditLog audit) {
+    Routes(Gateway.Parts parts, RequestMemory memory, LoadBoard loads, AuditLog audit) {
         this.parts = parts;
         this.audit = audit;
         access = new Access(parts, audit);
+        Bodies bodies = new Bodies(parts.platform(), memory);
         positions = new PositionRoutes(parts, bodies);
         exports = new ExportRoutes(parts);
         queries = new QueryRoutes(parts, bodies);
         granted = new GrantedQuery(parts, queries);
         operator = new OperatorRoutes(parts, bodies, loads);
         map = new MapRoutes(parts);
-        Gauge.builder("tailwatch.request.bytes", bodies, Bodies::bytesInFlight)
-                .description("Bytes of requests being read or answered")
+        Gauge.builder("tailwatch.request.bytes", memory, RequestMemory::bytes)
+                .description("Bytes of requests being read or answered, and of replies not read yet")
                 .register(parts.registry());
+    }
+
+    Access access() {
+        return access;
+    }
+
+    /** A query string is decoded when it is first used, which could be after the request has had its effect. */
+    Handler<HttpServerRequest> handler(Context eventLoop, int maxStreams) {
+        Router router = router(eventLoop, maxStreams);
+        return request -> {
+            try {
+                request.params();
+            } catch (IllegalArgumentException quotingTheUrl) {
+                refuse(request, new Refusal(400, "the URL is malformed: a % must be followed by two hex digits"));
+                return;
+            }
+            router.handle(request);
+        };
     }
 
     Router router(Context eventLoop, int maxStreams) {
@@ -73,11 +93,13 @@ final class Routes {
         router.get("/healthz").method(HttpMethod.HEAD).handler(json(_ -> OperatorRoutes.health()));
         router.get("/readyz").method(HttpMethod.HEAD).handler(json(_ -> operator.readiness()));
         router.errorHandler(
-                400, request -> refuse(request, new Refusal(400, "the request's path or Host is malformed")));
+                400, request -> refuse(request.request(), new Refusal(400, "the request's path or Host is malformed")));
         pages.addTo(router);
-        router.errorHandler(404, request -> refuse(request, unrouted(404, "there is nothing at ", request)));
-        router.errorHandler(405, request -> refuse(request, unrouted(405, "this method is not allowed: ", request)));
-        router.errorHandler(500, request -> refuse(request, Refusal.of(Objects.requireNonNull(request.failure()))));
+        router.errorHandler(404, request -> refuse(request.request(), unrouted(404, "there is nothing at ", request)));
+        router.errorHandler(
+                405, request -> refuse(request.request(), unrouted(405, "this method is not allowed: ", request)));
+        router.errorHandler(
+                500, request -> refuse(request.request(), Refusal.of(Objects.requireNonNull(request.failure()))));
         return router;
     }
 
@@ -93,7 +115,7 @@ final class Routes {
         return new Refusal(status, message + request.method() + " " + request.path() + "; see /openapi.yaml");
     }
 
-    private void refuse(RoutingContext request, Refusal refusal) {
+    private void refuse(HttpServerRequest request, Refusal refusal) {
         parts.registry()
                 .counter("tailwatch.refused.requests", "status", Integer.toString(refusal.status()))
                 .increment();

@@ -49,16 +49,10 @@ final class StreamRoutes {
         open(request, Format.QUERY_EVENTS, !certain, () -> single(id, from, resumes(request.request())));
     }
 
-    /** The stream lasts only as long as the token. */
     private void ofGrant(RoutingContext request, long id, QueryTokens.Grant grant) {
         if (!grant.query().equals(Long.toString(id))) {
             throw new Refusal(403, "this token is for query " + grant.query());
         }
-        long timer = request.vertx()
-                .setTimer(
-                        Math.max(1, grant.millisLeftAt(parts.liveness().nowMillis())),
-                        _ -> ResponseSink.breakOff(request.request()));
-        request.addEndHandler(_ -> request.vertx().cancelTimer(timer));
         Replies.whenDone(
                 request,
                 granted.subject(grant),

@@ -1,21 +1,28 @@
 package io.tailwatch.gateway.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.runtime.Loop;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The tokens as their file last had them. A file that is missing or wrong changes nothing. */
+/** The tokens as their file last had them. A file with a mistake can take tokens away, but adds or changes none. */
 public final class TokenFile implements Supplier<Tokens> {
     private static final Logger LOG = LoggerFactory.getLogger(TokenFile.class);
-    private static final Duration REREAD = Duration.ofSeconds(2);
+    private static final Duration REREAD = Duration.ofSeconds(1);
 
     private final Path file;
     private volatile Tokens tokens;
-    private boolean unreadable;
+    private volatile Optional<String> problem = Optional.empty();
+    private String lastText = "";
 
     /** The loop waits for the disk. */
     public TokenFile(Path file, Tokens first, Loop loop) {
@@ -24,25 +31,51 @@ public final class TokenFile implements Supplier<Tokens> {
         loop.every(REREAD, this::reread);
     }
 
+    /** The same object for as long as nothing changes. */
     @Override
     public Tokens get() {
         return tokens;
     }
 
+    /** What is wrong with the file. */
+    public Optional<String> problem() {
+        return problem;
+    }
+
     private void reread() {
+        String text = "";
         try {
-            Tokens read = Tokens.read(file);
-            if (unreadable || !read.equals(tokens)) {
-                LOG.info("The tokens are now {}", read.tokens());
+            text = new String(Files.readAllBytes(file), UTF_8);
+            use(Tokens.parse(text, file));
+            problem = Optional.empty();
+        } catch (IOException | BadInputException e) {
+            String cause = e instanceof IOException ? "cannot read " + file + ": " + e : e.getMessage();
+            if (problem.isEmpty()) {
+                LOG.warn("{}", cause);
             }
+            problem = Optional.of(cause + "; until it is mended, a token that was edited or commented out still works");
+            // Text that has just changed may be half written.
+            if (text.equals(lastText)) {
+                dropThoseMissingFrom(text);
+            }
+        }
+        lastText = text;
+    }
+
+    /** Text with no secret at all is no edit of the file, and with no token left nobody could read the problem. */
+    private void dropThoseMissingFrom(String text) {
+        List<Tokens.Token> left = tokens.tokens().stream()
+                .filter(token -> text.contains(token.secret()))
+                .toList();
+        if (!left.isEmpty()) {
+            use(new Tokens(tokens.format(), left));
+        }
+    }
+
+    private void use(Tokens read) {
+        if (!read.equals(tokens)) {
             tokens = read;
-            unreadable = false;
-        } catch (BadInputException e) {
-            if (!unreadable) {
-                // The parser's own message may quote a secret.
-                LOG.warn("{} is missing or is not a valid tokens file; keeping the tokens as they were", file);
-            }
-            unreadable = true;
+            LOG.info("The tokens are now {}", read.tokens());
         }
     }
 }

@@ -3,18 +3,25 @@ package io.tailwatch.gateway.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.runtime.disk.DurableFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The bearer tokens that a cluster accepts, as kept in its tokens file.
@@ -23,9 +30,6 @@ import java.util.Optional;
  */
 public record Tokens(int format, List<Token> tokens) {
     private static final int FORMAT = 2;
-
-    /** All the rights that there were in format 1. */
-    private static final List<Right> FIRST_RIGHTS = List.of(Right.POSITIONS, Right.QUERY, Right.ADMIN);
 
     private static final int SECRET_BYTES = 32;
     private static final int MIN_SECRET_CHARS = 16;
@@ -73,11 +77,25 @@ public record Tokens(int format, List<Token> tokens) {
     }
 
     public static Tokens read(Path file) {
+        try {
+            return parse(Files.readString(file), file);
+        } catch (IOException e) {
+            throw new BadInputException("cannot read tokens from " + file + ": " + e, e);
+        }
+    }
+
+    static Tokens parse(String text, Path file) {
         Tokens read;
         try {
-            read = Json.MAPPER.readValue(file.toFile(), Tokens.class);
-        } catch (IOException e) {
-            throw new BadInputException("cannot read tokens from " + file + ": " + e.getMessage(), e);
+            read = Json.MAPPER
+                    .readerFor(Tokens.class)
+                    .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                    .readValue(text.replaceFirst("^\uFEFF", ""));
+        } catch (JsonProcessingException e) {
+            // The parser's own message may quote a secret.
+            JsonLocation at = Objects.requireNonNullElse(e.getLocation(), JsonLocation.NA);
+            throw new BadInputException(
+                    "%s has a mistake at line %d, column %d".formatted(file, at.getLineNr(), at.getColumnNr()));
         }
         if (read == null
                 || read.format < 1
@@ -98,19 +116,23 @@ public record Tokens(int format, List<Token> tokens) {
                         FORMAT, read.tokens.stream().map(Tokens::fromFormat1).toList());
     }
 
-    /** A token that could do everything still can. */
+    /** A token that could do everything still reads paths. There was no export then, so none may use it. */
     private static Token fromFormat1(Token token) {
-        return token.rights.containsAll(FIRST_RIGHTS)
-                ? new Token(token.name, token.secret, List.of(Right.values()))
+        return token.rights.containsAll(List.of(Right.POSITIONS, Right.QUERY, Right.ADMIN))
+                        && !token.rights.contains(Right.VEHICLES)
+                ? new Token(
+                        token.name,
+                        token.secret,
+                        Stream.concat(token.rights.stream(), Stream.of(Right.VEHICLES))
+                                .toList())
                 : token;
     }
 
-    /** The secret of the first token that has all of these rights. */
-    public String secretFor(Right... rights) {
+    /** The secret of the first token that has the most rights. */
+    public String broadestSecret() {
         return tokens.stream()
-                .filter(token -> token.rights.containsAll(List.of(rights)))
-                .findFirst()
-                .orElseThrow(() -> new BadInputException("no token has the rights " + List.of(rights)))
+                .max(Comparator.comparingInt(token -> token.rights.size()))
+                .orElseThrow(() -> new BadInputException("the tokens file has no token"))
                 .secret;
     }
 

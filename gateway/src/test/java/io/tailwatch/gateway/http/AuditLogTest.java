@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.http;
 
+import static io.tailwatch.gateway.http.TestGateway.secretFor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,6 +8,7 @@ import io.tailwatch.gateway.http.Tokens.Right;
 import io.tailwatch.model.Schedule;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.Socket;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,7 +40,7 @@ class AuditLogTest {
     @Test
     void saysWhoDidWhatAndHoldsNoSecret() {
         Tokens tokens = Tokens.create(folder.resolve("tokens.json"));
-        String[] asBackend = {"Authorization", "Bearer " + tokens.secretFor(Right.QUERY)};
+        String[] asBackend = {"Authorization", "Bearer " + secretFor(tokens, Right.QUERY)};
         try (TestGateway api =
                 new TestGateway(Schedule.MANUAL, TestGateway.TWO_ROADS, null, tokens, HttpClient.newBuilder())) {
             api.send("PUT", "/v1/queries/7", "{'rider':5,'feed':'a\\nb'}", asBackend);
@@ -48,7 +50,7 @@ class AuditLogTest {
                     .asText();
             api.stream("/v1/queries/7/results?from=0&access_token=" + phone).close();
             api.get("/v1/vehicles/9/path", asBackend);
-            api.get("/v1/vehicles/9/path", "Authorization", "Bearer " + tokens.secretFor(Right.VEHICLES));
+            api.get("/v1/vehicles/9/path", "Authorization", "Bearer " + secretFor(tokens, Right.VEHICLES));
             api.get("/v1/vehicles/9/path");
             api.send("DELETE", "/v1/queries/7", "", asBackend);
 
@@ -58,13 +60,52 @@ class AuditLogTest {
                     .map(line -> line.replaceAll(
                                     "\"format\":1,\"time\":\"20[^\"]+\",|\"address\":\"127.0.0.1:\\d+\",", "")
                             .replace('"', '\''))
-                    .containsExactly(
+                    .containsExactlyInAnyOrder(
                             "{'token':'query','request':'PUT /v1/queries/7','status':200,'queries':[{'query':7,'rider':5,'feed':'a\\nb'}]}",
                             "{'token':'query','request':'POST /v1/queries/7/token','status':200,'queries':[{'query':7,'rider':5,'feed':'a\\nb'}]}",
                             "{'token':'query','token_for_query':'7','request':'GET /v1/queries/7/results','parameters':{'from':'0'}}",
                             "{'token':'query','request':'GET /v1/vehicles/9/path','status':403}",
                             "{'token':'vehicles','request':'GET /v1/vehicles/9/path','status':200}",
                             "{'token':'query','request':'DELETE /v1/queries/7','status':200}");
+            assertThat(api.parts.auditFolder().toFile().list())
+                    .extracting(name -> name.replaceFirst(".*Z", ""))
+                    .containsOnly(".jsonl", ".phones.jsonl", ".refused.jsonl");
+        }
+    }
+
+    @Test
+    void aBadEscapeIsRefusedBeforeAnythingIsDoneAndIsNotQuoted() throws IOException {
+        Tokens tokens = Tokens.create(folder.resolve("tokens.json"));
+        byte[] member = "{\"id\":9,\"host\":\"localhost\",\"http_port\":1,\"peer_port\":2}".getBytes(UTF_8);
+        try (TestGateway api =
+                new TestGateway(Schedule.MANUAL, TestGateway.TWO_ROADS, null, tokens, HttpClient.newBuilder())) {
+            for (String request : List.of(
+                    "POST /v1/members?%",
+                    "GET /v1/status?access_token=hush&%",
+                    "GET /v1/queries/7/results?access_token=hush%zz",
+                    "GET /v1/queries/%/results?access_token=hush")) {
+                String token = (request.contains("hush") ? "Other" : "Authorization") + ": Bearer "
+                        + secretFor(tokens, Right.ADMIN);
+                try (Socket socket = api.sendRaw(
+                        request, request.startsWith("POST") ? member : new byte[0], 1, token, "Connection: close")) {
+                    assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                            .startsWith("HTTP/1.1 400")
+                            .contains("malformed")
+                            .doesNotContain("hush");
+                }
+            }
+            assertThat(api.cluster.members).hasSize(1);
+        }
+    }
+
+    @Test
+    void aRefusedBatchsLineListsNoQueries() {
+        try (TestGateway api = new TestGateway(Schedule.MANUAL)) {
+            api.send("PUT", "/v1/queries/7", "{'rider':5}");
+            api.send("POST", "/v1/queries", "[{'query':7,'rider':6}]").assertRefused(409, "query 7");
+            TestGateway.await(
+                    "it is flushed", () -> lines(api.parts.auditFolder()).size() == 2);
+            assertThat(lines(api.parts.auditFolder())).anyMatch(line -> line.endsWith("\"status\":409}"));
         }
     }
 
@@ -86,7 +127,7 @@ class AuditLogTest {
 
     @Test
     void linesGoAfterThirtyDaysEvenOnAnIdleServer() throws IOException {
-        AuditFiles files = new AuditFiles(folder, 100);
+        AuditFiles files = new AuditFiles(folder, ".jsonl", 100);
         files.append(START, "old".getBytes(UTF_8));
         files.append(START.plus(Duration.ofDays(2)), "new".getBytes(UTF_8));
         files.flush(START.plus(Duration.ofDays(29)));
@@ -97,11 +138,24 @@ class AuditLogTest {
 
     @Test
     void theOldestLinesMakeRoomForTheNewest() throws IOException {
-        AuditFiles files = new AuditFiles(folder, 100);
+        AuditFiles files = new AuditFiles(folder, ".jsonl", 100);
         for (int line = 1000; line < 3000; line++) {
             files.append(START.plusMillis(line), Integer.toString(line).getBytes(UTF_8));
         }
         files.close();
         assertThat(lines(folder)).hasSize(AuditFiles.FULL_FILES * 20).endsWith("2999");
+    }
+
+    @Test
+    void refusalsAndPhonesHaveFilesOfTheirOwnThatPushOutNoOthers() throws IOException {
+        AuditFiles done = new AuditFiles(folder, ".jsonl", 100);
+        AuditFiles refused = new AuditFiles(folder, ".refused.jsonl", 100);
+        done.append(START, "kept".getBytes(UTF_8));
+        done.close();
+        for (int line = 1000; line < 3000; line++) {
+            refused.append(START.plusMillis(line), Integer.toString(line).getBytes(UTF_8));
+        }
+        done.flush(START.plus(Duration.ofDays(1)));
+        assertThat(lines(folder)).contains("kept").doesNotContain("1000");
     }
 }

@@ -1,6 +1,7 @@
 package io.tailwatch.gateway.http;
 
 import static io.tailwatch.gateway.http.TestGateway.await;
+import static io.tailwatch.gateway.http.TestGateway.secretFor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.model.Query;
@@ -223,7 +224,7 @@ class MapBrowserTest {
                             "/v1/queries/7/token?origin=" + site.uri(""),
                             "",
                             "Authorization",
-                            "Bearer " + tokens.secretFor(Tokens.Right.QUERY))
+                            "Bearer " + secretFor(tokens, Tokens.Right.QUERY))
                     .json()
                     .get("token")
                     .asText();
@@ -247,7 +248,7 @@ class MapBrowserTest {
         api = new TestGateway(Schedule.WALL, TestGateway.TWO_ROADS, null, tokens, HttpClient.newBuilder());
         open("/?view=cluster");
         awaitText("#error", "needs a token");
-        browser.findElement(By.id("token")).sendKeys(tokens.secretFor(Tokens.Right.QUERY), Keys.ENTER);
+        browser.findElement(By.id("token")).sendKeys(secretFor(tokens, Tokens.Right.QUERY), Keys.ENTER);
         awaitText("#servers", "0 12 ms 0.08 – 1 DOWN");
         awaitText("#servers-up", "1 of 2");
         await(

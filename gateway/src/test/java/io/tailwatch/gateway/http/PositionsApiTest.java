@@ -153,8 +153,9 @@ class PositionsApiTest {
         api.cluster.now = 10_999;
         post("{'tick':12,'positions':[" + GOOD + "]}").assertJson("{'tick':12,'accepted':1,'rejected':[]}");
         post("{'tick':13,'positions':[" + GOOD + ",{}]}")
-                .assertJson("{'tick':13,'accepted':0,'rejected':[{'index':0,'reason':'early'},"
-                        + "{'index':1,'reason':'invalid','detail':'vehicle is missing'}]}");
+                .assertJson(
+                        "{'tick':13,'accepted':0,'rejected':[{'index':0,'reason':'early','detail':'the current tick is 10'},"
+                                + "{'index':1,'reason':'invalid','detail':'vehicle is missing'}]}");
         assertThat(api.cluster.saved.get(5L)).containsOnlyKeys(12L);
     }
 
@@ -235,7 +236,7 @@ class PositionsApiTest {
         for (int i = 0; i < 20; i++) {
             post(batchOf(65_536)).join().assertJson("{'tick':1,'accepted':65536,'rejected':[]}");
         }
-        assertThat(api.gauge("tailwatch.request.bytes")).isBetween(64e6, (double) Bodies.MAX_BYTES_IN_FLIGHT);
+        assertThat(api.gauge("tailwatch.request.bytes")).isBetween(64e6, (double) TestGateway.MAX_REQUEST_BYTES);
         for (java.net.Socket socket : stalled) {
             socket.close();
         }

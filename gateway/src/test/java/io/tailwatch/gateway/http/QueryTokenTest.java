@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.http;
 
+import static io.tailwatch.gateway.http.TestGateway.secretFor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,6 +9,7 @@ import io.tailwatch.gateway.http.Tokens.Right;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -35,13 +37,30 @@ class QueryTokenTest {
         api.cluster.book.close(4).join();
     }
 
+    private String[] as(Right... rights) {
+        return new String[] {"Authorization", "Bearer " + secretFor(tokens, rights)};
+    }
+
     private TestGateway.Reply ask(String parameters) {
-        return api.send(
-                "POST",
-                "/v1/queries/7/token" + parameters,
-                "",
-                "Authorization",
-                "Bearer " + tokens.secretFor(Right.QUERY));
+        return api.send("POST", "/v1/queries/7/token" + parameters, "", as(Right.QUERY));
+    }
+
+    private String tokenByAll(String parameters) {
+        return api.send("POST", "/v1/queries/7/token" + parameters, "", as(Right.values()))
+                .json()
+                .required("token")
+                .asText();
+    }
+
+    private void giveRights(String name, Right... rights) {
+        api.tokens = new Tokens(
+                tokens.format(),
+                api.tokens.tokens().stream()
+                        .filter(token -> !token.name().equals(name) || rights.length > 0)
+                        .map(token -> token.name().equals(name)
+                                ? new Tokens.Token(name, token.secret(), List.of(rights))
+                                : token)
+                        .toList());
     }
 
     private String token(String parameters) {
@@ -61,7 +80,7 @@ class QueryTokenTest {
 
     @Test
     void readsThePathsOfItsLatestMatchesOnly() {
-        String token = "?access_token=" + token("");
+        String token = "?access_token=" + tokenByAll("?paths=true");
         api.get("/v1/vehicles/2/path" + token).assertJson("{'positions':[]}");
         api.get("/v1/vehicles/3/path" + token).assertRefused(403, "latest matches");
         api.get("/v1/vehicles/5/path" + token).assertRefused(403, "latest matches");
@@ -76,7 +95,7 @@ class QueryTokenTest {
 
     @Test
     void neverReachesAnotherQueryWithItsId() throws IOException {
-        String earlier = "access_token=" + token("");
+        String earlier = "access_token=" + tokenByAll("?paths=true");
         api.cluster.book.endNow(7);
         api.cluster.book.addNow(List.of(Query.of(7, 6, 4)));
         api.cluster.book.close(5).join();
@@ -94,10 +113,10 @@ class QueryTokenTest {
         String token = token("?seconds=60");
         api.cluster.pass(59_700);
         try (EventStream stream = api.stream("/v1/queries/7/results?access_token=" + token)) {
+            api.cluster.pass(300);
             TestGateway.await("it is closed", () -> api.parts.streams().openCount() == 0);
             assertThatThrownBy(stream::next).isInstanceOf(IOException.class);
         }
-        api.cluster.pass(300);
         api.get("/v1/queries/7/results?access_token=" + token).assertRefused(401, "expired");
         ask("?seconds=14401").assertRefused(400, "seconds");
     }
@@ -109,7 +128,7 @@ class QueryTokenTest {
         String claims = new String(Base64.getUrlDecoder().decode(parts[1]), UTF_8);
         String edited = base64.encodeToString(claims.replace("\"7\"", "\"8\"").getBytes(UTF_8));
         String unsigned = base64.encodeToString("{\"alg\":\"none\"}".getBytes(UTF_8));
-        QueryTokens.Grant grant = QueryTokens.Grant.of(api.cluster.book.find(7).orElseThrow(), 1000, null);
+        QueryTokens.Grant grant = QueryTokens.Grant.of(api.cluster.book.find(7).orElseThrow(), 1000, null, false);
         Tokens revoked = Tokens.create(elsewhere.resolve("tokens.json"));
         for (String bad : List.of(
                 parts[0] + "." + edited + "." + parts[2],
@@ -118,7 +137,7 @@ class QueryTokenTest {
                 new QueryTokens(revoked, "test").issue(revoked.tokens().getLast(), grant),
                 new QueryTokens(tokens, "another cluster").issue(tokens.tokens().getLast(), grant),
                 new QueryTokens(tokens, "test").issue(tokens.tokens().getFirst(), grant),
-                tokens.secretFor(Right.QUERY))) {
+                secretFor(tokens, Right.QUERY))) {
             api.get("/v1/queries/7/results?access_token=" + bad).assertRefused(401, "only a token for one query");
         }
     }
@@ -126,7 +145,7 @@ class QueryTokenTest {
     @Test
     void worksOnlyFromThePagesOfItsOrigin() throws IOException, InterruptedException {
         String app = "https://app.example";
-        String target = "/v1/vehicles/1/path?access_token=" + token("?origin=" + app);
+        String target = "/v1/vehicles/1/path?access_token=" + tokenByAll("?paths=true&origin=" + app);
         HttpResponse<String> reply = api.client.send(
                 HttpRequest.newBuilder(api.uri(target)).header("Origin", app).build(),
                 HttpResponse.BodyHandlers.ofString());
@@ -136,5 +155,43 @@ class QueryTokenTest {
         api.get(target, "Origin", "https://other.example").assertRefused(403, "not made for");
         api.get("/v1/vehicles/1/path?access_token=" + token(""), "Origin", app).assertRefused(403, "not made for");
         ask("?origin=" + app + "/").assertRefused(400, "no path");
+    }
+
+    @Test
+    void readsNoPathUnlessATokenThatMayReadThemAskedForThat() {
+        String path = "/v1/vehicles/2/path?access_token=";
+        api.get(path + token("")).assertRefused(403, "paths=true");
+        api.get(path + tokenByAll("")).assertRefused(403, "paths=true");
+        ask("?paths=true").assertRefused(403, "vehicles");
+        ask("?paths=yes").assertRefused(400, "true or false");
+
+        String withPaths = tokenByAll("?paths=true");
+        api.get(path + withPaths).assertJson("{'positions':[]}");
+        giveRights("all", Right.QUERY);
+        api.get(path + withPaths).assertRefused(403, "vehicles");
+    }
+
+    @Test
+    void removingATokenOrItsRightEndsItsStreamsAndThoseOfItsPhonesAndNoOthers() throws IOException {
+        String feed = "/v1/feeds/default/results?from=5&keepalive_ms=300000";
+        String phone = "/v1/queries/7/results?from=5&keepalive_ms=300000&access_token=";
+        List<EventStream> kept = List.of(api.stream(feed, as(Right.values())), api.stream(phone + tokenByAll("")));
+        List<EventStream> ended = List.of(
+                api.stream(feed, as(Right.QUERY)),
+                api.stream(phone + token("")),
+                api.stream("/v1/positions?from=4", as(Right.EXPORT)));
+
+        giveRights("query");
+        giveRights("export", Right.POSITIONS);
+
+        for (EventStream stream : ended) {
+            assertThatThrownBy(stream::line)
+                    .isInstanceOf(IOException.class)
+                    .isNotInstanceOf(SocketTimeoutException.class);
+        }
+        api.cluster.book.close(5).join();
+        for (EventStream stream : kept) {
+            assertThat(stream.next().tick()).isEqualTo(5);
+        }
     }
 }

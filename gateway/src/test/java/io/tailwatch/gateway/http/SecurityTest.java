@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.http;
 
+import static io.tailwatch.gateway.http.TestGateway.secretFor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,6 +24,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import javax.net.ssl.SSLContext;
@@ -53,6 +55,26 @@ class SecurityTest {
     }
 
     @Test
+    void connectionsCountTowardsTheLimitBeforeTheirHandshake() throws Exception {
+        Keys keys = CertificateAuthority.create(folder, "test")
+                .issue(new Member(0, "127.0.0.1", 0, 0), folder.resolve("0.pem"), folder.resolve("0.key"));
+        try (TestGateway api = new TestGateway(Schedule.MANUAL, TestGateway.TWO_ROADS, keys, null, trusting(keys))) {
+            api.get("/healthz");
+            List<Socket> silent = new ArrayList<>();
+            while (silent.size() < TestGateway.MAX_CONNECTIONS) {
+                silent.add(new Socket(
+                        InetAddress.getLoopbackAddress(), api.parts.self().httpPort()));
+            }
+            // Well before the handshake's own time limit.
+            silent.getLast().setSoTimeout(5000);
+            assertThat(silent.getLast().getInputStream().read()).isEqualTo(-1);
+            for (Socket socket : silent) {
+                socket.close();
+            }
+        }
+    }
+
+    @Test
     void theClientTrustsEveryCertificateInItsFile() throws Exception {
         Path other = Files.createDirectory(folder.resolve("other"));
         Member member = new Member(0, "127.0.0.1", 0, 0);
@@ -77,7 +99,7 @@ class SecurityTest {
             assertThat(api.send(method, target, "").status()).isEqualTo(200);
             return;
         }
-        String secret = tokens.secretFor(Tokens.Right.values());
+        String secret = secretFor(tokens, Tokens.Right.values());
         api.send(method, target, "").assertRefused(401, "needs a token");
         api.send(method, target, "", "Authorization", "Bearer " + secret + "x").assertRefused(401, "not one of");
         api.send(method, target, "", "Authorization", "Bearer " + secret.substring(0, 20))
@@ -85,7 +107,7 @@ class SecurityTest {
         String needed = security.at("/1/token/0").asText();
         for (Tokens.Right right : Tokens.Right.values()) {
             TestGateway.Reply reply =
-                    api.send(method, target, "", "Authorization", "bearer " + tokens.secretFor(right));
+                    api.send(method, target, "", "Authorization", "bearer " + secretFor(tokens, right));
             if (needed.isEmpty() || needed.equals(right.label())) {
                 assertThat(reply.status()).as(target).isIn(200, 204, 400);
             } else {
@@ -93,7 +115,7 @@ class SecurityTest {
             }
         }
         String forOneQuery = new QueryTokens(tokens, "test")
-                .issue(tokens.tokens().getLast(), new QueryTokens.Grant("7", "5", 0, 1000, null));
+                .issue(tokens.tokens().getLast(), new QueryTokens.Grant("7", "5", 0, 1000, null, true));
         TestGateway.Reply reply = api.send(method, target, "", "Authorization", "Bearer " + forOneQuery);
         if (security.at("/2").has("queryToken")) {
             assertThat(reply.status()).as(target).isIn(204, 400);
@@ -171,7 +193,7 @@ class SecurityTest {
         Path file = folder.resolve("tokens.json");
         Tokens tokens = Tokens.create(file);
         assertThat(Tokens.read(file)).isEqualTo(tokens);
-        assertThat(tokens.toString()).doesNotContain(tokens.secretFor());
+        assertThat(tokens.toString()).doesNotContain(secretFor(tokens));
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
                 .isEqualTo("rw-------");
         assertThatThrownBy(() -> Tokens.create(file)).isInstanceOf(BadInputException.class);
@@ -201,13 +223,41 @@ class SecurityTest {
     }
 
     @Test
-    void inTheFirstReleasesFileOnlyTheTokenWithEveryRightGainsTheNewOnes() throws IOException {
+    void aTokenThatWasRemovedIsGoneEvenIfTheEditBrokeTheFile() throws IOException {
+        Path file = folder.resolve("tokens.json");
+        Tokens first = Tokens.create(file);
+        String whole = Files.readString(file);
+        SimulatedTime time = new SimulatedTime(1, Instant.EPOCH);
+        TokenFile tokens = new TokenFile(file, first, time.newLoop("tokens"));
+        String removed = secretFor(first, Tokens.Right.QUERY);
+        String unquoted = secretFor(first, Tokens.Right.ADMIN);
+
+        Files.writeString(file, whole.substring(0, whole.length() / 2));
+        time.advance(Duration.ofSeconds(1));
+        assertThat(tokens.get()).as("while it may be half written").isEqualTo(first);
+        Files.writeString(file, whole.replace(removed, "").replace('"' + unquoted + '"', unquoted));
+        time.advance(Duration.ofSeconds(2));
+
+        assertThat(tokens.get().find(removed)).isEmpty();
+        assertThat(tokens.get().tokens()).hasSize(first.tokens().size() - 1);
+        assertThat(tokens.problem().orElseThrow())
+                .contains("tokens.json", "line")
+                .doesNotContain(unquoted.substring(0, 8));
+        Files.writeString(file, whole);
+        time.advance(Duration.ofSeconds(1));
+        assertThat(tokens.problem()).isEmpty();
+    }
+
+    @Test
+    void inTheFirstReleasesFileOnlyTheTokenWithEveryRightStillReadsPathsAndNoneExports() throws IOException {
         Path file = Files.writeString(folder.resolve("tokens.json"), """
                 {"format":1,"tokens":[{"name":"query","secret":"0123456789abcdef","rights":["query"]},
                 {"name":"all","secret":"fedcba9876543210","rights":["positions","query","admin"]}]}""");
         assertThat(Tokens.read(file).tokens())
                 .map(Tokens.Token::rights)
-                .containsExactly(List.of(Tokens.Right.QUERY), List.of(Tokens.Right.values()));
+                .containsExactly(
+                        List.of(Tokens.Right.QUERY),
+                        List.of(Tokens.Right.POSITIONS, Tokens.Right.QUERY, Tokens.Right.ADMIN, Tokens.Right.VEHICLES));
     }
 
     private static HttpClient.Builder trusting(Keys keys) throws Exception {

@@ -22,7 +22,9 @@ import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -35,6 +37,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A real gateway on loopback over a {@link FakeCluster}, and a client that checks every reply against the OpenAPI. */
 final class TestGateway implements AutoCloseable {
@@ -44,6 +48,7 @@ final class TestGateway implements AutoCloseable {
             new RoadGraph.Edges(new int[] {17, 3}, new int[] {0, 1}, new int[] {1, 2}, new int[] {1000, 2000})));
 
     static final int MAX_CONNECTIONS = 200;
+    static final long MAX_REQUEST_BYTES = 128 << 20;
 
     record Reply(int status, String body) {
         JsonNode json() {
@@ -66,6 +71,7 @@ final class TestGateway implements AutoCloseable {
     final Gateway.Parts parts;
     final Vertx vertx = Vertx.vertx();
     final HttpClient client;
+    volatile Tokens tokens;
     private final Path scratch = newFolder();
     private final Gateway gateway;
     private final Platform platform = new ThreadPlatform(2);
@@ -75,10 +81,11 @@ final class TestGateway implements AutoCloseable {
     }
 
     TestGateway(Schedule schedule, RoadIndex roads, Keys keys, Tokens tokens, HttpClient.Builder clientBuilder) {
+        this.tokens = tokens;
         cluster = new FakeCluster(schedule);
         parts = parts(new Member(0, "127.0.0.1", freePort(), 1), cluster, roads, keys, tokens);
         cluster.members.add(parts.self());
-        gateway = Gateway.start(parts, new ConnectionLimit(MAX_CONNECTIONS));
+        gateway = Gateway.start(parts, MAX_CONNECTIONS, new RequestMemory(MAX_REQUEST_BYTES));
         client = clientBuilder.build();
     }
 
@@ -100,7 +107,7 @@ final class TestGateway implements AutoCloseable {
                 cluster,
                 registry,
                 keys,
-                tokens == null ? null : () -> tokens,
+                tokens == null ? null : () -> this.tokens,
                 scratch.resolve("audit"));
     }
 
@@ -138,8 +145,40 @@ final class TestGateway implements AutoCloseable {
         return new EventStream(uri(target), headers);
     }
 
+    /** A connection on which this has been sent, and which takes next to nothing until it is read. */
+    Socket sendRaw(String requestLine, byte[] body, int copies, String... headers) throws IOException {
+        Socket socket = new Socket();
+        socket.setReceiveBufferSize(8192);
+        socket.setSoTimeout(30_000);
+        socket.connect(new InetSocketAddress(
+                InetAddress.getLoopbackAddress(), parts.self().httpPort()));
+        String head = requestLine + " HTTP/1.1\r\nHost: localhost\r\n"
+                + Stream.of(headers).map(header -> header + "\r\n").collect(Collectors.joining())
+                + "Content-Length: " + body.length + "\r\n\r\n";
+        Thread.startVirtualThread(() -> {
+            try {
+                for (int i = 0; i < copies; i++) {
+                    socket.getOutputStream().write(head.getBytes(StandardCharsets.UTF_8));
+                    socket.getOutputStream().write(body);
+                }
+            } catch (IOException _) {
+                // Closed, which the test sees when it reads.
+            }
+        });
+        return socket;
+    }
+
     double gauge(String name) {
         return parts.registry().get(name).gauge().value();
+    }
+
+    /** The secret of the first token that has all of these rights. */
+    static String secretFor(Tokens tokens, Tokens.Right... rights) {
+        return tokens.tokens().stream()
+                .filter(token -> token.rights().containsAll(List.of(rights)))
+                .findFirst()
+                .orElseThrow()
+                .secret();
     }
 
     static void await(String what, BooleanSupplier condition) {
