@@ -37,7 +37,7 @@ final class CheckCommand implements Callable<Integer> {
         ClusterSettings.requireRange("--window", window, 1, ClusterSettings.MAX_WINDOW);
         List<Query> queries = QueriesFile.read(recording.queries);
         RoadGraph graph = GraphFolder.read(recording.graph);
-        try (Positions positions = Positions.open(recording.positions, graph)) {
+        try (Positions positions = recording.open(graph)) {
             Faults faults = new Faults();
             long compared = ResultsCheck.run(graph, window, positions, queries, results, faults);
             faults.examples().forEach(System.out::println);

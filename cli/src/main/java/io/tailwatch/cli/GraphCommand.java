@@ -1,16 +1,20 @@
 package io.tailwatch.cli;
 
+import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Decimals;
+import io.tailwatch.roads.EdgeIds;
+import io.tailwatch.roads.Fix;
 import io.tailwatch.roads.GraphCheck;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.city.CityGenerator;
 import io.tailwatch.roads.city.CountryRoads;
 import io.tailwatch.roads.distance.RoadIndexes;
-import io.tailwatch.roads.osm.EdgeIds;
 import io.tailwatch.roads.osm.OsmImport;
 import io.tailwatch.tools.Progress;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -63,7 +67,10 @@ final class GraphCommand {
             description = "Writes the largest connected part of an OpenStreetMap extract's car roads.",
             footer = "  tailwatch graph import monaco.osm.pbf --out monaco")
     void importMap(
-            @Parameters(paramLabel = "FILE.osm.pbf", description = "The extract.") Path file,
+            @Parameters(
+                            paramLabel = "FILE",
+                            description = "The extract: .osm.pbf, or XML as .osm, .osm.gz or .osm.bz2.")
+                    Path file,
             @Option(names = "--out", paramLabel = "DIR", required = true, description = "The folder to write.")
                     Path out,
             @Option(
@@ -72,10 +79,17 @@ final class GraphCommand {
                             description =
                                     "An earlier import, whose edge ids are kept and never reused (default: the graph in --out).")
                     @Nullable
-                    Path earlier)
+                    Path earlier,
+            @Option(
+                            names = "--around",
+                            paramLabel = "LAT,LON",
+                            description =
+                                    "Keeps the part nearest to this place, such as an island, instead of the largest.")
+                    @Nullable
+                    String around)
             throws IOException {
         Progress.note("Reading " + file + "...");
-        var imported = OsmImport.read(file);
+        var imported = OsmImport.read(file, around == null ? null : place(around));
         EdgeIds ids = new EdgeIds(imported.graph(), earlier == null && GraphFolder.holdsGraph(out) ? out : earlier);
         announce(ids.write(out), out);
         System.out.println(imported.leftOut());
@@ -116,6 +130,15 @@ final class GraphCommand {
                     Path out)
             throws IOException {
         write(GraphFolder.readLargestPart(folder), out);
+    }
+
+    private static Fix place(String text) {
+        double[] degrees =
+                Arrays.stream(text.split(",", -1)).mapToDouble(Decimals::parse).toArray();
+        if (degrees.length != 2 || !(Math.abs(degrees[0]) <= 90 && Math.abs(degrees[1]) <= 180)) {
+            throw new BadInputException("--around is " + text + ", but must be LAT,LON in degrees");
+        }
+        return new Fix(degrees[0], degrees[1], Double.NaN);
     }
 
     private static void write(RoadGraph graph, Path out) throws IOException {

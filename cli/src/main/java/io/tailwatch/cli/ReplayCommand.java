@@ -20,11 +20,12 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -40,10 +41,6 @@ final class ReplayCommand implements Callable<Integer> {
     /** No deadline presses, and a busy server's silence should not make the client send everything twice. */
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
-    enum Waiver {
-        TICKS
-    }
-
     @Mixin
     private RecordingOptions recording;
 
@@ -56,8 +53,12 @@ final class ReplayCommand implements Callable<Integer> {
     @Option(names = "--servers", paramLabel = "N", description = "Server processes (default: 3).")
     private @Nullable Integer servers;
 
-    @Option(names = "--accept", paramLabel = "ticks", description = "Insists on ticks that look like milliseconds.")
-    private List<Waiver> accepted = new ArrayList<>();
+    @Option(
+            names = "--accept",
+            paramLabel = "CHECK",
+            split = ",",
+            description = "Insists on a recording that a check refuses: ticks, offsets or invalid.")
+    private Set<RecordingCheck.Doubt> accepted = new HashSet<>();
 
     @Mixin
     private MatchingOptions matching;
@@ -70,23 +71,23 @@ final class ReplayCommand implements Callable<Integer> {
         ClusterSettings settings = matching.settings(servers, null, "manual", new TickOptions());
         List<Query> queries = QueriesFile.read(recording.queries);
         RoadGraph graph = RoadIndexes.openGraph(recording.graph);
-        try (Positions positions = Positions.open(recording.positions, graph)) {
+        try (Positions positions = recording.open(graph)) {
             var check = new RecordingCheck(
                     positions,
                     queries,
                     graph,
                     Objects.requireNonNullElse(settings.window(), ClusterSettings.DEFAULT_WINDOW));
-            if (!accepted.contains(Waiver.TICKS)) {
-                check.requireWholeTicks();
-            }
-            replay(settings, positions, queries);
+            check.requireUnits(accepted);
+            long invalid = replay(settings, positions, queries);
             check.requireLiveRider();
+            check.requireMostValid(invalid, accepted);
             check.strayTicks().ifPresent(warning -> System.err.println("Warning: " + warning));
         }
         return 0;
     }
 
-    private void replay(ClusterSettings settings, Positions positions, List<Query> queries)
+    /** Returns how many positions were invalid. */
+    private long replay(ClusterSettings settings, Positions positions, List<Query> queries)
             throws IOException, InterruptedException {
         Replay.Summary summary;
         try (OutputStream results = new BufferedOutputStream(create(out), 1 << 16);
@@ -112,6 +113,7 @@ final class ReplayCommand implements Callable<Integer> {
         if (summary.staleResults() > 0) {
             throw new IOException(summary.staleResults() + " of the results are incomplete");
         }
+        return summary.positions().count(Outcome.INVALID);
     }
 
     private LocalCluster start(ClusterSettings settings, ReplaySize size) throws IOException, InterruptedException {

@@ -25,10 +25,12 @@ class BadInputTest {
         Run.succeeding(folder, "init --hosts a,b,c --window 20 --out @/made");
         byte[] whole = Files.readAllBytes(folder.resolve("positions.bin"));
         Files.write(folder.resolve("cut.bin"), Arrays.copyOf(whole, whole.length - 5));
-        Files.writeString(folder.resolve("bad.csv"), "tick,vehicle,edge,offset_m\n0,1,1,0\n0,two,1,0\n");
+        Files.writeString(folder.resolve("bad.csv"), "tick,vehicle,edge,offset_m\n0,one,1,0\n0,two,1,0\n");
+        Files.writeString(folder.resolve("astray.csv"), "tick,vehicle,edge,offset_m\n0,1,1,0\n0,2,1,99999\nx,3,1,0\n");
         Files.writeString(folder.resolve("swapped.csv"), "tick,vehicle,lat,lon\n0,1,139.7,35.7\n");
         Files.writeString(
-                folder.resolve("millis.csv"), "tick,vehicle,edge,offset_m\n1800000000250,1,1,0\n1800000001250,1,1,0\n");
+                folder.resolve("millis.csv"),
+                "tick,vehicle,edge,offset_m\n250,1,1,0\n1250,1,1,5\n2250,1,1,10\n3250,1,1,15\n");
         Files.writeString(folder.resolve("stranger.csv"), "query,rider,k,from_tick,until_tick\n1,999999,3,0,1\n");
     }
 
@@ -45,7 +47,7 @@ class BadInputTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             replay --graph @/g --positions @/cut.bin --queries @/queries.csv --out @/r | cut off
-            replay --graph @/g --positions @/bad.csv --queries @/queries.csv --out @/r | bad.csv, line 3: vehicle
+            replay --graph @/g --positions @/bad.csv --queries @/queries.csv --out @/r | bad.csv, line 2: vehicle
             replay --graph @/none --positions @/cut.bin --queries @/queries.csv --out @/r | none
             replay --graph @/g --positions @/positions.bin --queries @/queries.csv --out @/queries.csv | overwritten
             replay --graph @/g --positions @/swapped.csv --queries @/queries.csv --out @/r | may be swapped
@@ -74,6 +76,17 @@ class BadInputTest {
         assertThat(run.err()).contains("no query's rider is ever live");
         assertThat(run.exitCode()).isEqualTo(Main.BAD_INPUT);
         assertThat(folder.resolve("none.jsonl")).content().contains("no_path").hasLineCount(2);
+    }
+
+    @Test
+    void aReplayOfMostlyInvalidRowsFailsUnlessTheUserInsists() throws IOException {
+        Files.writeString(folder.resolve("first.csv"), "query,rider,k,from_tick,until_tick\n1,1,3,0,0\n");
+        String replay =
+                "replay --servers 1 --graph @/g --positions @/astray.csv --queries @/first.csv --out @/few.jsonl";
+        Run run = Run.of(folder, replay);
+        assertThat(run.err()).contains("2 of the 3 positions are invalid", "line 4");
+        assertThat(run.exitCode()).isEqualTo(Main.BAD_INPUT);
+        Run.succeeding(folder, replay + " --accept invalid");
     }
 
     @Test

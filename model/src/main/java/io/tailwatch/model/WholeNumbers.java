@@ -1,6 +1,7 @@
 package io.tailwatch.model;
 
 import java.math.BigDecimal;
+import java.util.regex.Pattern;
 
 /** Whole numbers as programs write them, in files and over HTTP alike. */
 public final class WholeNumbers {
@@ -9,25 +10,30 @@ public final class WholeNumbers {
 
     private static final int MAX_CHARS = 64;
 
+    /** R writes round numbers so. Spreadsheets do only from 10^11, where they cut digits off. */
+    private static final Pattern ROUND = Pattern.compile("[1-9][eE]\\+?(0?\\d|10)");
+
+    private static final Pattern THOUSANDS = Pattern.compile("-?[1-9]\\d{0,2}\\.000");
+
     private WholeNumbers() {}
 
     /**
-     * Reads {@code 17}, {@code 17.00} and {@code 1.70e+01}.
+     * Reads {@code 17}, {@code 17.00}, {@code 1e+05} and {@code 1.70e+01}.
      *
      * @throws NumberFormatException for anything else, and where digits may have been lost, as in {@code 1.23457E+11}
      */
     public static long parse(String text) {
-        if (text.indexOf('.') < 0 || text.length() > MAX_CHARS) {
+        boolean exponent = text.indexOf('e') >= 0 || text.indexOf('E') >= 0;
+        if ((!exponent && text.indexOf('.') < 0) || text.length() > MAX_CHARS) {
             return Long.parseLong(text);
         }
         BigDecimal number = new BigDecimal(text);
-        boolean exponent = text.indexOf('e') >= 0 || text.indexOf('E') >= 0;
         try {
             long value = number.longValueExact();
-            // Three zeros after a point may be a thousands separator.
+            boolean allDigits = number.scale() >= 0 || ROUND.matcher(text).matches();
             if (exponent
-                    ? number.scale() >= 0 && value > -EXACT_IN_A_DOUBLE && value < EXACT_IN_A_DOUBLE
-                    : number.scale() != 3) {
+                    ? allDigits && value > -EXACT_IN_A_DOUBLE && value < EXACT_IN_A_DOUBLE
+                    : !THOUSANDS.matcher(text).matches()) {
                 return value;
             }
         } catch (ArithmeticException _) {

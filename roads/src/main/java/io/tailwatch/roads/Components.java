@@ -1,13 +1,20 @@
 package io.tailwatch.roads;
 
+import java.util.Comparator;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /** The connected parts of a graph. */
 public final class Components {
+    private final RoadGraph graph;
     private final int[] partOf;
     private int count;
     private int largest;
     private int largestSize;
 
     public Components(RoadGraph graph) {
+        this.graph = graph;
         partOf = new int[graph.nodeCount()];
         int[] queue = new int[graph.nodeCount()];
         for (int start = 0; start < partOf.length; start++) {
@@ -48,5 +55,19 @@ public final class Components {
 
     public boolean inLargest(int node) {
         return partOf[node] == largest;
+    }
+
+    /** The nodes of the largest part or, given a place, of the part whose roads come nearest to it. */
+    public IntPredicate keep(@Nullable Fix around) {
+        if (around == null) {
+            return this::inLargest;
+        }
+        int nearest = IntStream.range(0, graph.edgeCount())
+                .flatMap(edge -> IntStream.of(graph.from(edge), graph.to(edge)))
+                .boxed()
+                .min(Comparator.comparingDouble(
+                        node -> Earth.metres(around.lat(), around.lon(), graph.lat(node), graph.lon(node))))
+                .orElseThrow();
+        return node -> partOf[node] == partOf[nearest];
     }
 }

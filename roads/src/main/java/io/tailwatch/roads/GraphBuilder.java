@@ -16,6 +16,7 @@ public final class GraphBuilder {
     private final IntArrayList froms = new IntArrayList();
     private final IntArrayList tos = new IntArrayList();
     private final IntArrayList lengthsDm = new IntArrayList();
+    private final IntArrayList oneWays = new IntArrayList();
 
     /** Returns the number by which {@link #addEdge} names this node. */
     public int addNode(long id, double lat, double lon) {
@@ -26,6 +27,12 @@ public final class GraphBuilder {
     }
 
     public void addEdge(int id, int from, int to, int lengthDm) {
+        addEdge(id, from, to, lengthDm, RoadGraph.TWO_WAY);
+    }
+
+    /** See {@link RoadGraph#oneWay}. */
+    public void addEdge(int id, int from, int to, int lengthDm, int oneWay) {
+        oneWays.add(oneWay);
         edgeIds.add(id);
         froms.add(from);
         tos.add(to);
@@ -62,7 +69,12 @@ public final class GraphBuilder {
             int from = added[graph.from(edge)];
             int to = added[graph.to(edge)];
             if (from >= 0 && to >= 0) {
-                part.addEdge(keepsIds ? graph.edgeId(edge) : part.edgeCount(), from, to, graph.lengthDm(edge));
+                part.addEdge(
+                        keepsIds ? graph.edgeId(edge) : part.edgeCount(),
+                        from,
+                        to,
+                        graph.lengthDm(edge),
+                        graph.oneWay(edge));
             }
         }
         return part;
@@ -94,13 +106,15 @@ public final class GraphBuilder {
         }
         int count = edgeCount();
         int[] edgeOrder = orderBy(count, added -> Math.min(indexOf[froms.getInt(added)], indexOf[tos.getInt(added)]));
-        var edges = new RoadGraph.Edges(new int[count], new int[count], new int[count], new int[count]);
+        var edges =
+                new RoadGraph.Edges(new int[count], new int[count], new int[count], new int[count], new byte[count]);
         for (int edge = 0; edge < count; edge++) {
             int added = edgeOrder[edge];
             edges.ids()[edge] = edgeIds.getInt(added);
             edges.from()[edge] = indexOf[froms.getInt(added)];
             edges.to()[edge] = indexOf[tos.getInt(added)];
             edges.lengthsDm()[edge] = lengthsDm.getInt(added);
+            edges.oneWay()[edge] = (byte) oneWays.getInt(added);
         }
         return new RoadGraph(nodes, edges);
     }

@@ -1,7 +1,7 @@
 package io.tailwatch.roads;
 
 import io.tailwatch.model.BadInputException;
-import io.tailwatch.model.csv.CsvTable;
+import io.tailwatch.roads.csv.CsvTable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,11 +10,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Signs that a well-formed graph does not mean what it says. Each refuses the graph unless the folder's
+ * Signs that a well-formed graph does not mean what it says. Each refuses the graph, or only coordinates on it, unless the folder's
  * {@code accept.txt} names it. That file is no part of the fingerprint, so insisting never locks a cluster out of its data.
  */
 public enum GraphCheck {
@@ -38,17 +39,25 @@ public enum GraphCheck {
                 folder.resolve(ACCEPTED), "\n" + word() + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
     }
 
-    /** The graph must be the folder's. On an ordinary one this reads a sample of edges and one line of the file. */
-    public static void requireAll(Path folder, RoadGraph graph) {
-        List<String> waived = waived(folder.resolve(ACCEPTED));
-        Path edges = folder.resolve(GraphFolder.EDGES);
-        for (GraphCheck check : values()) {
-            Optional<String> cause = waived.contains(check.word()) ? Optional.empty() : check.failure(edges, graph);
-            if (cause.isPresent()) {
-                throw new BadInputException("%s: %s. To use the graph as it is: tailwatch graph index %s --accept %s"
-                        .formatted(edges, cause.get(), folder, check.word()));
-            }
+    /**
+     * The folder's graph, marked if coordinates cannot be snapped to it. On an ordinary one this reads a sample of edges
+     * and one line of the file.
+     */
+    public static RoadGraph checked(Path folder, RoadGraph graph) {
+        Path edges = GraphFolder.file(folder, GraphFolder.EDGES);
+        if (OsmnxTables.isEdgeTable(edges)) {
+            return graph;
         }
+        List<String> waived = waived(folder.resolve(ACCEPTED));
+        Function<GraphCheck, Optional<String>> complaint = check -> waived.contains(check.word())
+                ? Optional.empty()
+                : check.failure(edges, graph)
+                        .map(cause -> "%s: %s. To use the graph as it is: tailwatch graph index %s --accept %s"
+                                .formatted(edges, cause, folder, check.word()));
+        complaint.apply(LENGTHS).or(() -> complaint.apply(MIRRORS)).ifPresent(cause -> {
+            throw new BadInputException(cause);
+        });
+        return new RoadGraph(graph.image(), complaint.apply(GEOMETRY));
     }
 
     private static List<String> waived(Path file) {
@@ -100,13 +109,15 @@ public enum GraphCheck {
                         "length_m must be metres, but against the straight lines between nodes it looks like " + unit);
     }
 
-    /** Any parallel edges are valid, so it takes a directed graph's columns, or a good share of the rows, to refuse. */
+    /** Parallel edges are valid, so it takes a good share of the rows, or a directed graph's two-way street, to refuse. */
     private static Optional<String> mirroredRows(CsvTable table, RoadGraph graph) {
         int[] sample = sample(graph);
         int[] mirrored =
                 Arrays.stream(sample).filter(edge -> mirrorOf(edge, graph) >= 0).toArray();
-        boolean directed = Stream.of("reversed", "oneway", "osmid").anyMatch(table::has);
-        if (mirrored.length == 0 || (!directed && (mirrored.length < 8 || 4 * mirrored.length < sample.length))) {
+        boolean listedTwice = Stream.of("reversed", "oneway", "osmid").anyMatch(table::has)
+                && Arrays.stream(mirrored).anyMatch(edge -> graph.oneWay(edge) == RoadGraph.TWO_WAY);
+        int fewest = Math.max(Math.clamp(sample.length, 4, 8), Math.ceilDiv(sample.length, 4));
+        if (!listedTwice && mirrored.length < fewest) {
             return Optional.empty();
         }
         return Optional.of(
@@ -118,7 +129,7 @@ public enum GraphCheck {
                                 graph.edgeId(mirrorOf(mirrored[0], graph))));
     }
 
-    /** An edge of the same length that runs the other way, or -1. */
+    /** An edge that runs the other way and is about as long, or -1. Lanes differ by up to a few metres on a bend. */
     private static int mirrorOf(int edge, RoadGraph graph) {
         int from = graph.from(edge);
         int to = graph.to(edge);
@@ -126,7 +137,10 @@ public enum GraphCheck {
                 from != to && graph.lengthDm(edge) > 0 && arc < graph.firstArc(to + 1);
                 arc++) {
             int other = graph.arcEdge(arc);
-            if (graph.from(other) == to && graph.to(other) == from && graph.lengthDm(other) == graph.lengthDm(edge)) {
+            if (graph.from(other) == to
+                    && graph.to(other) == from
+                    && Math.abs(graph.lengthDm(other) - graph.lengthDm(edge))
+                            <= Math.min(50, graph.lengthDm(edge) / 50)) {
                 return other;
             }
         }

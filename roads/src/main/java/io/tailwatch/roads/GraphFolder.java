@@ -4,7 +4,7 @@ import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Metres;
-import io.tailwatch.model.csv.CsvTable;
+import io.tailwatch.roads.csv.CsvTable;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.IOException;
@@ -22,6 +22,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A road graph on disk: a folder that holds {@code nodes.csv} and {@code edges.csv}. */
 public final class GraphFolder {
@@ -34,8 +35,7 @@ public final class GraphFolder {
     public static RoadGraph read(Path folder) {
         RoadGraph graph = readRoads(folder);
         requireConnected(folder, graph);
-        GraphCheck.requireAll(folder, graph);
-        return graph;
+        return GraphCheck.checked(folder, graph);
     }
 
     /** The connected part that has the most nodes, unchecked. Its edges keep their ids. */
@@ -46,37 +46,43 @@ public final class GraphFolder {
 
     /** Leaves out the nodes that no edge uses. */
     private static RoadGraph readRoads(Path folder) {
-        requireFiles(folder);
+        Path nodes = file(folder, NODES);
+        Path edges = file(folder, EDGES);
         GraphBuilder builder = new GraphBuilder();
-        readEdges(folder.resolve(EDGES), readNodes(folder.resolve(NODES), builder), builder);
-        if (builder.edgeCount() == 0) {
-            throw new BadInputException(folder.resolve(EDGES) + ": there are no edges");
+        boolean osmnx = OsmnxTables.isEdgeTable(edges);
+        if (osmnx) {
+            OsmnxTables.readEdges(edges, readNodes(nodes, OsmnxTables.NODE_COLUMNS, builder), builder);
+        } else {
+            readEdges(edges, readNodes(nodes, List.of("id", "lat", "lon"), builder), builder);
         }
-        RoadGraph graph = builder.build();
+        if (builder.edgeCount() == 0) {
+            throw new BadInputException(edges + ": there are no edges");
+        }
+        RoadGraph graph = osmnx ? new EdgeIds(builder.build(), null).graph() : builder.build();
         IntPredicate used = node -> graph.firstArc(node) < graph.firstArc(node + 1);
         return IntStream.range(0, graph.nodeCount()).allMatch(used) ? graph : GraphBuilder.only(graph, used);
     }
 
     public static boolean holdsGraph(Path folder) {
-        return Files.exists(folder.resolve(EDGES));
+        return Files.exists(folder.resolve(EDGES)) || Files.exists(folder.resolve(EDGES + ".gz"));
     }
 
-    private static void requireFiles(Path folder) {
-        for (String name : List.of(NODES, EDGES)) {
-            if (!Files.isRegularFile(folder.resolve(name))) {
-                String cause = Files.isDirectory(folder) ? "it has no " + name : "there is no such folder";
-                throw new BadInputException(folder + " is not a graph folder: " + cause);
-            }
-        }
+    /** The file of this name, or else its gzipped form. */
+    static Path file(Path folder, String name) {
+        return Stream.of(folder.resolve(name), folder.resolve(name + ".gz"))
+                .filter(Files::isRegularFile)
+                .findFirst()
+                .orElseThrow(() -> new BadInputException(folder + " is not a graph folder: "
+                        + (Files.isDirectory(folder) ? "it has no " + name : "there is no such folder")));
     }
 
-    private static Long2IntOpenHashMap readNodes(Path file, GraphBuilder builder) {
+    private static Long2IntOpenHashMap readNodes(Path file, List<String> columns, GraphBuilder builder) {
         Long2IntOpenHashMap nodeById = new Long2IntOpenHashMap();
         nodeById.defaultReturnValue(-1);
         try (CsvTable table = CsvTable.open(file)) {
-            int id = table.column("id");
-            int lat = table.column("lat");
-            int lon = table.column("lon");
+            int id = table.column(columns.get(0));
+            int lat = table.column(columns.get(1));
+            int lon = table.column(columns.get(2));
             while (table.next()) {
                 long nodeId = table.integer(id, 0, Long.MAX_VALUE);
                 int node = builder.addNode(nodeId, table.latitude(lat), table.decimal(lon, -180, 180));
@@ -100,16 +106,29 @@ public final class GraphFolder {
                 if (!seen.add(edgeId)) {
                     throw table.error("edge " + edgeId + " is listed twice");
                 }
-                long lengthDm = table.decimetres(length);
-                if (lengthDm < 0 || lengthDm > Integer.MAX_VALUE) {
-                    throw table.badField(length, "from 0 to " + Metres.format(Integer.MAX_VALUE));
-                }
-                builder.addEdge(edgeId, node(table, from, nodeById), node(table, to, nodeById), (int) lengthDm);
+                builder.addEdge(
+                        edgeId,
+                        node(table, from, nodeById),
+                        node(table, to, nodeById),
+                        lengthDm(table, length),
+                        oneWay(table));
             }
         }
     }
 
-    private static int node(CsvTable table, int column, Long2IntOpenHashMap nodeById) {
+    static int lengthDm(CsvTable table, int column) {
+        long lengthDm = table.decimetres(column);
+        if (lengthDm < 0 || lengthDm > Integer.MAX_VALUE) {
+            throw table.badField(column, "from 0 to " + Metres.format(Integer.MAX_VALUE));
+        }
+        return (int) lengthDm;
+    }
+
+    static int oneWay(CsvTable table) {
+        return table.has("oneway") ? OneWay.parse(table.text(table.column("oneway"))) : RoadGraph.TWO_WAY;
+    }
+
+    static int node(CsvTable table, int column, Long2IntOpenHashMap nodeById) {
         int node = nodeById.get(table.integer(column, 0, Long.MAX_VALUE));
         if (node < 0) {
             throw table.badField(column, "the id of a node in " + NODES);
@@ -164,24 +183,27 @@ public final class GraphFolder {
 
     private static void writeEdges(RoadGraph graph, Path file) throws IOException {
         try (CsvWriter out = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(file)) {
-            out.writeRecord("id", "from", "to", "length_m");
+            boolean directed = IntStream.range(0, graph.edgeCount()).anyMatch(edge -> graph.oneWay(edge) != 0);
+            int columns = directed ? 5 : 4;
+            out.writeRecord(List.of("id", "from", "to", "length_m", "oneway").subList(0, columns));
             for (int edge = 0; edge < graph.edgeCount(); edge++) {
-                out.writeRecord(
+                List<String> row = List.of(
                         Integer.toString(graph.edgeId(edge)),
                         Long.toString(graph.nodeId(graph.from(edge))),
                         Long.toString(graph.nodeId(graph.to(edge))),
-                        Metres.format(graph.lengthDm(edge)));
+                        Metres.format(graph.lengthDm(edge)),
+                        Integer.toString(graph.oneWay(edge)));
+                out.writeRecord(row.subList(0, columns));
             }
         }
     }
 
     /** 32 hex digits of the SHA-256 of the two files' bytes. */
     public static String fingerprint(Path folder) {
-        requireFiles(folder);
         try {
             MessageDigest digest = MessageDigest.getInstance("SHA-256");
             for (String name : List.of(NODES, EDGES)) {
-                try (InputStream in = Files.newInputStream(folder.resolve(name));
+                try (InputStream in = Files.newInputStream(file(folder, name));
                         OutputStream out = new DigestOutputStream(OutputStream.nullOutputStream(), digest)) {
                     in.transferTo(out);
                 }

@@ -11,6 +11,7 @@ import java.nio.DoubleBuffer;
 import java.nio.IntBuffer;
 import java.nio.LongBuffer;
 import java.util.Arrays;
+import java.util.Optional;
 
 /**
  * An immutable, undirected road graph. Nodes and edges have dense indexes; the ids that users see are kept beside
@@ -24,7 +25,13 @@ public final class RoadGraph {
     public record Nodes(long[] ids, double[] lats, double[] lons) {}
 
     /** Edge columns, by edge index; {@code from} and {@code to} are node indexes. */
-    public record Edges(int[] ids, int[] from, int[] to, int[] lengthsDm) {}
+    public record Edges(int[] ids, int[] from, int[] to, int[] lengthsDm, byte[] oneWay) {
+        public Edges(int[] ids, int[] from, int[] to, int[] lengthsDm) {
+            this(ids, from, to, lengthsDm, new byte[ids.length]);
+        }
+    }
+
+    public static final int TWO_WAY = 0;
 
     private static final int HEADER_BYTES = 16;
     private static final int FREE = -1;
@@ -46,6 +53,9 @@ public final class RoadGraph {
     /** A hash table with linear probing, at most half full. A slot is an edge's id, or {@link #FREE}, and its index. */
     private final IntBuffer idSlots;
 
+    private final ByteBuffer oneWay;
+    private final Optional<String> whyNoSnapping;
+
     public RoadGraph(Nodes nodes, Edges edges) {
         this(blankImage(nodes.ids().length, edges.ids().length));
         nodeIds.put(0, nodes.ids());
@@ -55,6 +65,7 @@ public final class RoadGraph {
         from.put(0, edges.from());
         to.put(0, edges.to());
         lengthsDm.put(0, edges.lengthsDm());
+        oneWay.put(0, edges.oneWay());
         listArcs();
         MemorySegment.ofBuffer(idSlots).fill((byte) FREE);
         for (int edge = 0; edge < edgeCount(); edge++) {
@@ -65,7 +76,12 @@ public final class RoadGraph {
 
     /** A view of another graph's {@link #image}. */
     public RoadGraph(MemorySegment image) {
+        this(image, Optional.empty());
+    }
+
+    RoadGraph(MemorySegment image, Optional<String> whyNoSnapping) {
         this.image = image;
+        this.whyNoSnapping = whyNoSnapping;
         long nodes = image.getAtIndex(JAVA_INT, 0);
         long edges = image.getAtIndex(JAVA_INT, 1);
         var columns = new Object() {
@@ -87,11 +103,12 @@ public final class RoadGraph {
         arcEdge = columns.next(8 * edges).asIntBuffer();
         arcHead = columns.next(8 * edges).asIntBuffer();
         idSlots = columns.next(8L * image.getAtIndex(JAVA_INT, 2)).asIntBuffer();
+        oneWay = columns.next(edges);
     }
 
     private static MemorySegment blankImage(int nodes, int edges) {
         int slots = 2 * edges + 1;
-        MemorySegment blank = Arena.ofAuto().allocate(HEADER_BYTES + 28L * nodes + 4 + 32L * edges + 8L * slots, 8);
+        MemorySegment blank = Arena.ofAuto().allocate(HEADER_BYTES + 28L * nodes + 4 + 33L * edges + 8L * slots, 8);
         return blank.copyFrom(MemorySegment.ofArray(new int[] {nodes, edges, slots}));
     }
 
@@ -193,6 +210,32 @@ public final class RoadGraph {
 
     public int lengthDm(int edge) {
         return lengthsDm.get(edge);
+    }
+
+    /** 1 if traffic runs only from {@link #from} to {@link #to}, -1 if only back, or {@link #TWO_WAY}. Only snapping cares. */
+    public int oneWay(int edge) {
+        return oneWay.get(edge);
+    }
+
+    /** Present if the straight lines between nodes are known not to follow the roads. */
+    public Optional<String> whyNoSnapping() {
+        return whyNoSnapping;
+    }
+
+    /** The latitude of a {@link Point} on the straight line between its edge's nodes. */
+    public double pointLat(long point) {
+        int edge = Point.edge(point);
+        return lat(from(edge)) + share(point) * (lat(to(edge)) - lat(from(edge)));
+    }
+
+    public double pointLon(long point) {
+        int edge = Point.edge(point);
+        double east = Math.IEEEremainder(lon(to(edge)) - lon(from(edge)), 360);
+        return Math.IEEEremainder(lon(from(edge)) + share(point) * east, 360);
+    }
+
+    private double share(long point) {
+        return Point.offset(point) / (double) Math.max(1, lengthDm(Point.edge(point)));
     }
 
     /** The great-circle distance between an edge's nodes. */

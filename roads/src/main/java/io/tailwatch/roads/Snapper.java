@@ -5,10 +5,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the point for a latitude and longitude: the nearest one within 50 m on the straight line between an edge's
- * nodes, with ties to the lowest edge id, at the same share of the edge's length. Thread-safe, and the same on every
+ * nodes, with ties to the lowest edge id, at the same share of the edge's length. Given a bearing, a road that does not run that way
+ * counts as further off. Thread-safe, and the same on every
  * machine.
  *
  * <p>The lines are the leaves of a packed tree of bounding boxes. Unlike a grid, that takes linear space even if junk
@@ -26,6 +28,12 @@ public final class Snapper {
     private static final int FAN_OUT = 8;
     /** Distances are compared in these steps, so that rounding errors do not decide between lines that overlap. */
     private static final double STEPS_PER_METRE = 1e6;
+
+    /** What is added to a road's distance at 60 degrees from the bearing or more. That is about four times a phone's error. */
+    private static final double ASKEW_METRES = 20;
+
+    /** A road near a fix, and how much worse than the best one it fits. */
+    record Candidate(long point, double extraMetres) {}
 
     private static final double LONG_LINE_DEGREES = 0.01;
 
@@ -110,44 +118,74 @@ public final class Snapper {
 
     /** The {@link Point}, or {@link Point#NONE} if no road is near or these are not coordinates. */
     public long snap(double lat, double lon) {
-        if (!(Math.abs(lat) <= 90 && Math.abs(lon) <= 180)) {
-            return Point.NONE;
+        return snap(new Fix(lat, lon, Double.NaN));
+    }
+
+    /** As {@link #snap(double, double)}. */
+    public long snap(Fix fix) {
+        return search(fix).best;
+    }
+
+    private Search search(Fix fix) {
+        Search search = new Search(fix);
+        boolean onGlobe = Math.abs(fix.lat()) <= 90 && Math.abs(fix.lon()) <= 180;
+        if (onGlobe && graph.whyNoSnapping().isEmpty() && !search.within(FIRST_REACH_METRES)) {
+            search.within(REACH_METRES + ASKEW_METRES);
         }
-        Search search = new Search(lat);
-        long near = search.within(FIRST_REACH_METRES, lon);
-        return near != Point.NONE ? near : search.within(REACH_METRES, lon);
+        return search;
+    }
+
+    /** The roads that fit a fix at most this much worse than the best does, best first. */
+    List<Candidate> candidates(Fix fix, double mostExtraMetres) {
+        Search search = search(fix);
+        List<Candidate> others = new ArrayList<>(List.of(new Candidate(search.best, 0)));
+        search.others = others;
+        search.bestMetres = search.limitSteps / STEPS_PER_METRE;
+        search.within(search.bestMetres + mostExtraMetres);
+        return others;
     }
 
     /** Measures in a flat map centred on the position, which is true to a millimetre within the reach below 80°. */
     private final class Search {
+        final Fix fix;
         final double lat;
+        final double bearingEast;
+        final double bearingNorth;
         final double metresPerDegreeEast;
         double lon;
         long best = Point.NONE;
-        double bestSteps;
+        double limitSteps;
+        /** Set once the best is known, to gather all other roads within the limit. */
+        @Nullable
+        List<Candidate> others;
+
+        double bestMetres;
         /** Anything further away than the root of this can neither beat the best nor tie with it. */
         double squaredLimit;
         // That same distance in degrees.
         double limitNorth;
         double limitEast;
 
-        Search(double lat) {
-            this.lat = lat;
+        Search(Fix fix) {
+            this.fix = fix;
+            lat = fix.lat();
+            bearingEast = StrictMath.sin(Math.toRadians(fix.bearing()));
+            bearingNorth = StrictMath.cos(Math.toRadians(fix.bearing()));
             metresPerDegreeEast = Earth.metresPerDegreeEast(lat);
         }
 
-        long within(double metres, double givenLon) {
+        boolean within(double metres) {
             limitTo(metres * STEPS_PER_METRE);
             for (int turns = -1; turns <= 1; turns++) {
-                lon = givenLon + 360 * turns;
+                lon = fix.lon() + 360 * turns;
                 visit(boxes.length - 1, 0);
             }
-            return best;
+            return best != Point.NONE;
         }
 
         private void limitTo(double steps) {
-            double metres = (steps + 1) / STEPS_PER_METRE;
-            bestSteps = steps;
+            double metres = (Math.min(steps, REACH_METRES * STEPS_PER_METRE) + 1) / STEPS_PER_METRE;
+            limitSteps = steps;
             squaredLimit = metres * metres;
             limitNorth = metres / Earth.METRES_PER_DEGREE + SLACK_DEGREES;
             limitEast = metres / metresPerDegreeEast + SLACK_DEGREES;
@@ -206,11 +244,36 @@ public final class Snapper {
                 return;
             }
             double steps = Math.rint(Math.sqrt(x * x + y * y) * STEPS_PER_METRE);
-            if (steps < bestSteps
-                    || (steps == bestSteps
-                            && (best == Point.NONE || graph.edgeId(edge) < graph.edgeId(Point.edge(best))))) {
-                boolean reversed = squaredLength > 0 && graph.from(edge) > graph.to(edge);
-                best = Point.of(edge, (int) Math.round((reversed ? 1 - share : share) * graph.lengthDm(edge)));
+            if (steps > REACH_METRES * STEPS_PER_METRE) {
+                return;
+            }
+            boolean reversed = squaredLength > 0 && graph.from(edge) > graph.to(edge);
+            int oneWay = reversed ? -graph.oneWay(edge) : graph.oneWay(edge);
+            steps += Math.rint(askewMetres(alongX, alongY, oneWay) * STEPS_PER_METRE);
+            offer(Point.of(edge, (int) Math.round((reversed ? 1 - share : share) * graph.lengthDm(edge))), steps);
+        }
+
+        /** It is never negative, so a road beyond the limit still cannot win. */
+        private double askewMetres(double east, double north, int oneWay) {
+            if (Double.isNaN(fix.bearing())) {
+                return 0;
+            }
+            double length = Math.sqrt(east * east + north * north);
+            double cosine = length == 0 ? 0 : (east * bearingEast + north * bearingNorth) / length;
+            double along = oneWay == RoadGraph.TWO_WAY ? Math.abs(cosine) : oneWay * cosine;
+            return ASKEW_METRES * Math.clamp(2 * (1 - along), 0, 1);
+        }
+
+        private void offer(long point, double steps) {
+            if (others != null) {
+                if (steps <= limitSteps && point != best) {
+                    others.add(new Candidate(point, steps / STEPS_PER_METRE - bestMetres));
+                }
+            } else if (steps < limitSteps
+                    || (steps == limitSteps
+                            && (best == Point.NONE
+                                    || graph.edgeId(Point.edge(point)) < graph.edgeId(Point.edge(best))))) {
+                best = point;
                 limitTo(steps);
             }
         }

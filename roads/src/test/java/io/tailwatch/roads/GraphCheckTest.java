@@ -62,16 +62,19 @@ class GraphCheckTest {
     }
 
     @Test
-    void geometryIsRefusedOnlyWhereItLeavesTheStraightLine() throws IOException {
+    void coordinatesAreRefusedOnlyWhereGeometryLeavesTheStraightLine() throws IOException {
         String bent = ",\"LINESTRING (0 0, 0 1, 1 1)\"";
         saveEdges(
                 ",geometry",
                 edge -> edge % 2 == 0
                         ? row(edge, TOWN.straightMetres(edge)) + bent
                         : row(edge, metres(edge) + 40) + ",\"LINESTRING (0 0, 1 1)\"");
-        assertThat(GraphFolder.read(folder).edgeCount()).isEqualTo(TOWN.edgeCount());
+        assertThat(GraphFolder.read(folder).whyNoSnapping()).isEmpty();
         saveEdges(",geometry", edge -> edge == 9 ? row(edge, metres(edge) + 40) + bent : row(edge, metres(edge)) + ",");
-        assertRefusedUntilWaived(GraphCheck.GEOMETRY, "edge " + TOWN.edgeId(9) + " has a curved geometry");
+        assertThat(GraphFolder.read(folder).whyNoSnapping().orElseThrow())
+                .contains("edge " + TOWN.edgeId(9) + " has a curved geometry", "--accept geometry");
+        GraphCheck.GEOMETRY.waive(folder);
+        assertThat(GraphFolder.read(folder).whyNoSnapping()).isEmpty();
     }
 
     private void assertRefusedUntilWaived(GraphCheck check, String cause) throws IOException {
@@ -109,5 +112,17 @@ class GraphCheckTest {
                 IntStream.range(0, TOWN.edgeCount())
                         .mapToObj(rows)
                         .collect(Collectors.joining("", "id,from,to,length_m" + moreColumns, "")));
+    }
+
+    @Test
+    void mirrorsNeedNotBeEquallyLong() throws IOException {
+        saveEdges("", edge -> row(edge, metres(edge) + 0.4) + mirror(edge));
+        assertRefusedUntilWaived(GraphCheck.MIRRORS, "rows are mirrored");
+    }
+
+    @Test
+    void twoOneWayRoadsRoundAnIslandAreNoMirrors() throws IOException {
+        saveEdges(",oneway", edge -> row(edge, metres(edge)) + (edge == 7 ? ",YES" + mirror(edge) + ",YES" : ",NO"));
+        assertThat(GraphFolder.read(folder).edgeCount()).isEqualTo(TOWN.edgeCount() + 1);
     }
 }

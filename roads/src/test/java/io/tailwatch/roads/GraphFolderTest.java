@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.roads.city.CityGenerator;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,5 +125,32 @@ class GraphFolderTest {
                                 .mapToObj(e -> graph.edgeId(e) + ": " + graph.nodeId(graph.from(e)) + " to "
                                         + graph.nodeId(graph.to(e)) + ", " + graph.lengthDm(e)))
                 .toList();
+    }
+
+    @Test
+    void readsOsmnxTablesWithEachStreetOnceAndItsBends() throws IOException {
+        Files.writeString(folder.resolve("nodes.csv"), "osmid,y,x\n7,0,0\n8,0,0.002\n9,0,0.003\n");
+        Files.writeString(folder.resolve("edges.csv"), """
+                u,v,key,osmid,oneway,length,geometry
+                7,8,0,"[1, 2]",False,314.5,"LINESTRING (0 0, 0.001 0.001, 0.002 0)"
+                8,7,0,"[1, 2]",False,314.5,"LINESTRING (0.002 0, 0.001 0.001, 0 0)"
+                9,8,0,3,True,111.2,
+                """);
+        RoadGraph graph = GraphFolder.read(folder);
+        assertThat(IntStream.range(0, graph.edgeCount()).mapToObj(e -> graph.lengthDm(e) + " " + graph.oneWay(e)))
+                .containsExactlyInAnyOrder("1573 0", "1573 0", "1112 -1");
+        assertThat(new Snapper(graph).snap(0.001, 0.001)).isNotEqualTo(Point.NONE);
+    }
+
+    @Test
+    void readsGzippedFiles() throws IOException {
+        for (var file : Map.of("nodes", "id,lat,lon\n1,0,0\n2,0,0.001", "edges", "id,from,to,length_m\n5,1,2,111.2")
+                .entrySet()) {
+            try (var out = new GZIPOutputStream(Files.newOutputStream(folder.resolve(file.getKey() + ".csv.gz")))) {
+                out.write(file.getValue().getBytes(StandardCharsets.UTF_8));
+            }
+        }
+        assertThat(GraphFolder.read(folder).lengthDm(0)).isEqualTo(1112);
+        assertThat(GraphFolder.fingerprint(folder)).hasSize(32);
     }
 }

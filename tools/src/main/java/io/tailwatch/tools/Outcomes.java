@@ -15,6 +15,10 @@ public final class Outcomes {
         }
     }
 
+    public synchronized void add(Outcome outcome, long count) {
+        counts[outcome.code()] += count;
+    }
+
     public synchronized void add(Outcomes others) {
         for (Outcome outcome : Outcome.values()) {
             counts[outcome.code()] += others.count(outcome);

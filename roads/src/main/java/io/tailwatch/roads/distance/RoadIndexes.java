@@ -55,8 +55,7 @@ public final class RoadIndexes {
         });
         RoadGraph graph = new RoadGraph(Objects.requireNonNull(cached.get(Section.GRAPH)));
         // The image may have been made for another folder, whose owner waived a check.
-        GraphCheck.requireAll(graphFolder, graph);
-        return graph;
+        return GraphCheck.checked(graphFolder, graph);
     }
 
     private static RoadGraph read(Path graphFolder, String fingerprint) {

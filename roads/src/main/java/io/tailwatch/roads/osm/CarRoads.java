@@ -1,5 +1,7 @@
 package io.tailwatch.roads.osm;
 
+import io.tailwatch.roads.OneWay;
+import io.tailwatch.roads.RoadGraph;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,6 +44,16 @@ final class CarRoads {
                 ? forTaxis || isOpen(tags, CAR_KEYS).orElse(true)
                 : forTaxis && KINDS_FOR_TAXIS.contains(kind);
         return open && !"yes".equals(tags.get("area"));
+    }
+
+    /** As {@link RoadGraph#oneWay}, in the order of the way's nodes. A lane for taxis against the flow makes it two-way. */
+    static int oneWay(Map<String, String> tags) {
+        if (TAXI_KEYS.stream().anyMatch(key -> "no".equals(tags.get("oneway:" + key)))) {
+            return RoadGraph.TWO_WAY;
+        }
+        boolean implied = "motorway".equals(tags.get("highway"))
+                || Set.of("roundabout", "circular").contains(tags.getOrDefault("junction", ""));
+        return OneWay.parse(tags.getOrDefault("oneway", implied ? "yes" : "no"));
     }
 
     /** What the narrowest key that the way has says. Open at some hours, or in one direction, is open. */

@@ -3,19 +3,22 @@ package io.tailwatch.roads.osm;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.roads.Components;
 import io.tailwatch.roads.Earth;
+import io.tailwatch.roads.Fix;
 import io.tailwatch.roads.GraphBuilder;
 import io.tailwatch.roads.RoadGraph;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The largest connected part of an extract's car roads, and what was left out. Nodes keep their OpenStreetMap ids,
- * and every bend is a node, so that the straight line between an edge's nodes follows the road. {@link EdgeIds} gives
+ * and every bend is a node, so that the straight line between an edge's nodes follows the road. {@code EdgeIds} gives
  * the edges their lasting ids.
  *
  * @param otherWays paths, tracks, closed roads and other ways with a highway tag that cars do not use
@@ -30,14 +33,20 @@ public record OsmImport(
     private static final double SEAM_METRES = 1;
 
     public static OsmImport read(Path file) {
+        return read(file, null);
+    }
+
+    /** Given a place, keeps the part that has the nearest node instead. */
+    public static OsmImport read(Path file, @Nullable Fix around) {
         // Ways come after nodes, so two passes let all the nodes that are not on roads go by unkept.
         Ways ways = new Ways();
-        PbfFile.read(file, ways);
+        pass(file, ways);
         GraphBuilder builder = new GraphBuilder();
         Nodes nodes = new Nodes(file, ways, builder);
-        PbfFile.read(file, nodes);
+        pass(file, nodes);
         int cutSegments = 0;
-        for (long[] way : ways.roads) {
+        for (Way road : ways.roads) {
+            long[] way = road.nodeIds();
             for (int i = 1; i < way.length; i++) {
                 int from = nodes.added.get(way[i - 1]);
                 int to = nodes.added.get(way[i]);
@@ -45,7 +54,11 @@ public record OsmImport(
                     cutSegments++;
                 } else if (from != to) {
                     builder.addEdge(
-                            builder.edgeCount(), from, to, (int) Math.round(10 * builder.straightMetres(from, to)));
+                            builder.edgeCount(),
+                            from,
+                            to,
+                            (int) Math.round(10 * builder.straightMetres(from, to)),
+                            road.oneWay());
                 }
             }
         }
@@ -55,7 +68,7 @@ public record OsmImport(
         nodes.joinAcrossAntimeridian();
         RoadGraph all = builder.build();
         Components parts = new Components(all);
-        RoadGraph kept = GraphBuilder.subgraph(all, parts::inLargest);
+        RoadGraph kept = GraphBuilder.subgraph(all, parts.keep(around));
         return new OsmImport(
                 kept,
                 ways.others,
@@ -65,33 +78,50 @@ public record OsmImport(
                 all.edgeCount() - kept.edgeCount());
     }
 
+    private static void pass(Path file, OsmVisitor visitor) {
+        String name = file.toString().toLowerCase(Locale.ROOT);
+        if (!Files.isRegularFile(file)) {
+            throw new BadInputException(file + ": no such file");
+        } else if (name.matches(".*\\.(osm|xml)(\\.gz|\\.bz2)?")) {
+            XmlFile.read(file, visitor);
+        } else if (name.matches(".*\\.(o5m|opl|osc|osh|gz|bz2|zip|shp|gpkg|graphml|json|geojson)")) {
+            throw new BadInputException("%s: %s files are not read as maps; give NAME.osm.pbf or NAME.osm"
+                    .formatted(file, name.substring(name.lastIndexOf('.'))));
+        } else {
+            PbfFile.read(file, visitor);
+        }
+    }
+
     /** A sentence for the user. */
     public String leftOut() {
         return String.format(
                 Locale.ROOT,
-                "Left out %,d ways that cars do not use, %,d road segments that leave the extract, and %,d unconnected parts with %,d nodes and %,d edges.",
+                "Left out %,d ways that cars do not use, %,d road segments that leave the extract, and %,d unconnected parts with %,d nodes and %,d edges.%s",
                 otherWays,
                 cutSegments,
                 islands,
                 islandNodes,
-                islandEdges);
+                islandEdges,
+                islands == 0 ? "" : " To keep one of those parts instead, add --around LAT,LON.");
     }
 
-    private static final class Ways implements PbfFile.Visitor {
-        final List<long[]> roads = new ArrayList<>();
+    private record Way(long[] nodeIds, int oneWay) {}
+
+    private static final class Ways implements OsmVisitor {
+        final List<Way> roads = new ArrayList<>();
         int others;
 
         @Override
         public void way(Map<String, String> tags, long[] nodeIds) {
             if (CarRoads.includes(tags)) {
-                roads.add(nodeIds);
+                roads.add(new Way(nodeIds, CarRoads.oneWay(tags)));
             } else if (tags.containsKey("highway")) {
                 others++;
             }
         }
     }
 
-    private static final class Nodes implements PbfFile.Visitor {
+    private static final class Nodes implements OsmVisitor {
         /** For each node on a road, its number in the builder, or {@link #MISSING}. */
         final Long2IntOpenHashMap added = new Long2IntOpenHashMap();
 
@@ -102,7 +132,7 @@ public record OsmImport(
         Nodes(Path file, Ways ways, GraphBuilder builder) {
             this.file = file;
             this.builder = builder;
-            ways.roads.stream().flatMapToLong(Arrays::stream).forEach(id -> added.put(id, MISSING));
+            ways.roads.stream().map(Way::nodeIds).flatMapToLong(Arrays::stream).forEach(id -> added.put(id, MISSING));
         }
 
         @Override
@@ -110,13 +140,11 @@ public record OsmImport(
             if (added.getOrDefault(id, 0) != MISSING) {
                 return;
             }
-            if (id < 0) {
-                throw new BadInputException(file + ": node " + id + " has a negative id; renumber the file first");
-            }
-            if (Math.abs(lat) > 90 || Math.abs(lon) > 180) {
+            if (!(Math.abs(lat) <= 90 && Math.abs(lon) <= 180)) {
                 throw new BadInputException(file + ": node " + id + " is off the globe, at " + lat + ", " + lon);
             }
-            int node = builder.addNode(id, Earth.roundDegrees(lat), Earth.roundDegrees(lon));
+            // Editors give nodes that were never uploaded negative ids.
+            int node = builder.addNode(id & Long.MAX_VALUE, Earth.roundDegrees(lat), Earth.roundDegrees(lon));
             added.put(id, node);
             if (Math.abs(lon) > 180 - SEAM_METRES / Earth.METRES_PER_DEGREE) {
                 onAntimeridian.add(node);

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -21,31 +20,18 @@ import java.util.Set;
 final class PbfFile extends BinaryParser {
     private static final Set<String> KNOWN_FEATURES = Set.of("OsmSchema-V0.6", "DenseNodes", "LocationsOnWays");
 
-    interface Visitor {
-        default void node(long id, double lat, double lon) {}
-
-        default void way(Map<String, String> tags, long[] nodeIds) {}
-    }
-
     private final Path file;
     private final FileChannel channel;
-    private final Visitor visitor;
+    private final OsmVisitor visitor;
     private long wholeBytes;
 
-    private PbfFile(Path file, FileChannel channel, Visitor visitor) {
+    private PbfFile(Path file, FileChannel channel, OsmVisitor visitor) {
         this.file = file;
         this.channel = channel;
         this.visitor = visitor;
     }
 
-    static void read(Path file, Visitor visitor) {
-        if (!Files.isRegularFile(file)) {
-            throw new BadInputException(file + ": no such file");
-        }
-        if (file.toString().matches("(?i).*\\.(osm|xml)(\\.gz|\\.bz2)?")) {
-            throw new BadInputException(
-                    file + ": OSM XML is not read; convert it with: osmium cat FILE -o roads.osm.pbf");
-        }
+    static void read(Path file, OsmVisitor visitor) {
         try (FileChannel channel = FileChannel.open(file)) {
             PbfFile pass = new PbfFile(file, channel, visitor);
             new BlockInputStream(Channels.newInputStream(channel), pass).process();
@@ -57,6 +43,12 @@ final class PbfFile extends BinaryParser {
             }
         } catch (BadInputException e) {
             throw e;
+        } catch (NullPointerException e) {
+            // The library leaves a block empty if it does not know its compression.
+            throw new BadInputException(
+                    file
+                            + ": only zlib blocks are read, not LZ4 or Zstandard; convert it with: osmium cat FILE -o roads.osm.pbf",
+                    e);
         } catch (IOException | RuntimeException e) {
             throw new BadInputException(file + ": cannot be read as an OpenStreetMap PBF file: " + e.getMessage(), e);
         }

@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import crosby.binary.Fileformat;
 import crosby.binary.Osmformat;
 import crosby.binary.file.BlockOutputStream;
 import crosby.binary.file.FileBlock;
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.roads.EdgeIds;
+import io.tailwatch.roads.Fix;
+import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -172,5 +177,53 @@ class OsmImportTest {
             out.write(FileBlock.newInstance("OSMHeader", header.build().toByteString(), null));
             out.write(FileBlock.newInstance("OSMData", block.build().toByteString(), null));
         }
+    }
+
+    @Test
+    void readsXmlAsEditorsSaveItAndKeepsTheIslandThatIsAskedFor() throws IOException {
+        Path xml = Files.writeString(file.resolveSibling("town.osm"), """
+                <osm version='0.6'>
+                  <node id='-1' lat='10' lon='20'/><node id='2' lat='10.001' lon='20'><tag k='area' v='yes'/></node>
+                  <node id='3' lat='10.002' lon='20'/><node id='4' lat='11' lon='20'/><node id='5' lat='11.002' lon='20'/>
+                  <way id='1'><nd ref='2'/><nd ref='-1'/><tag k='highway' v='road'/><tag k='oneway' v='-1'/></way>
+                  <way id='2'><nd ref='2'/><nd ref='3'/><tag k='highway' v='road'/></way>
+                  <way id='3'><nd ref='5'/><nd ref='4'/><tag k='highway' v='motorway'/></way>
+                  <way id='4' action='delete'><nd ref='3'/><nd ref='4'/><tag k='highway' v='road'/></way>
+                </osm>""");
+        assertThat(roads(OsmImport.read(xml))).containsExactlyInAnyOrder("10.0 > 10.001: 1", "10.001 > 10.002: 0");
+        assertThat(roads(OsmImport.read(xml, new Fix(11, 20.01, Double.NaN)))).containsExactly("11.0 > 11.002: -1");
+        Files.writeString(xml, Files.readString(xml).replace("</osm>", ""));
+        assertThatThrownBy(() -> OsmImport.read(xml)).hasMessageContaining("town.osm, line 8");
+    }
+
+    /** As written to a folder and read back, each with its direction. */
+    private List<String> roads(OsmImport imported) throws IOException {
+        new EdgeIds(imported.graph(), null).write(file.getParent());
+        RoadGraph graph = GraphFolder.read(file.getParent());
+        return IntStream.range(0, graph.edgeCount())
+                .mapToObj(e -> graph.lat(graph.from(e)) + " > " + graph.lat(graph.to(e)) + ": " + graph.oneWay(e))
+                .toList();
+    }
+
+    @Test
+    void namesACompressionThatItLacks() throws IOException {
+        byte[] blob = Fileformat.Blob.newBuilder()
+                .setRawSize(1)
+                .setLz4Data(ByteString.copyFromUtf8("x"))
+                .build()
+                .toByteArray();
+        byte[] header = Fileformat.BlobHeader.newBuilder()
+                .setType("OSMHeader")
+                .setDatasize(blob.length)
+                .build()
+                .toByteArray();
+        Files.write(
+                file,
+                ByteBuffer.allocate(4 + header.length + blob.length)
+                        .putInt(header.length)
+                        .put(header)
+                        .put(blob)
+                        .array());
+        assertRefused("LZ4");
     }
 }

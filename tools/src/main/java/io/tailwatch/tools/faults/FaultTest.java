@@ -2,9 +2,9 @@ package io.tailwatch.tools.faults;
 
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.model.BadInputException;
-import io.tailwatch.model.csv.CsvTable;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.roads.csv.CsvTable;
 import io.tailwatch.tools.ClusterSettings;
 import io.tailwatch.tools.Progress;
 import io.tailwatch.tools.faults.check.Checker;

@@ -2,130 +2,110 @@ package io.tailwatch.tools.recording;
 
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.PositionBatch;
-import io.tailwatch.model.csv.CsvTable;
-import io.tailwatch.roads.Point;
+import io.tailwatch.roads.PositionFields;
+import io.tailwatch.roads.PositionFields.Field;
 import io.tailwatch.roads.RoadGraph;
-import io.tailwatch.roads.Snapper;
+import io.tailwatch.roads.csv.BadRowException;
+import io.tailwatch.roads.csv.CsvTable;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
 
-/** Reads {@code positions.csv}. Its rows may come in any order, so all are held in memory, 16 to 32 bytes each. */
+/** Reads {@code positions.csv}. Its rows may come in any order, so all are held in memory. */
 final class CsvPositions implements Positions {
     /** Stands for a place that is on no road. A server refuses it as invalid. */
     private static final int NOWHERE = -1;
 
-    private static final int ROWS_SNAPPED_TOGETHER = 1 << 16;
+    private final Long2ObjectMap<PositionBatch> byTick = new Long2ObjectOpenHashMap<>();
+    private final long[] ticks;
+    private final String whyOffRoad;
+    private String firstFault = "";
+    private long count;
+    private long unreadable;
+    private long anonymous;
 
-    /** A row's place is on an edge if {@code lat} is NaN. */
-    private record Row(long tick, long vehicle, int edge, int offsetDm, double lat, double lon) {}
-
-    /** A form that the file lacks has the columns -1. */
-    private record Columns(int tick, int vehicle, int edge, int offset, int lat, int lon) {
-        static Columns of(CsvTable table) {
-            boolean coordinates = table.has("lat") && table.has("lon");
-            boolean edges = table.has("edge") && table.has("offset_m");
-            if (!coordinates && !edges) {
-                // Complains of the form that the file comes nearer to.
-                coordinates = table.has("lat") || table.has("lon");
-                edges = !coordinates;
-            }
-            return new Columns(
-                    table.column("tick"),
-                    table.column("vehicle"),
-                    edges ? table.column("edge") : -1,
-                    edges ? table.column("offset_m") : -1,
-                    coordinates ? table.column("lat") : -1,
-                    coordinates ? table.column("lon") : -1);
-        }
+    /** What is gathered until the last row is in. */
+    private static final class Rows {
+        final Long2ObjectMap<PositionBatch.Builder> byTick = new Long2ObjectOpenHashMap<>();
+        final Fixes fixes = new Fixes();
+        final PositionFields fields = new PositionFields();
     }
 
-    private final RoadGraph graph;
-    private final Long2ObjectMap<PositionBatch.Builder> byTick = new Long2ObjectOpenHashMap<>();
-    private final long[] ticks;
-    private final long count;
-    private @Nullable Snapper snapper;
-    private String firstFault = "";
-    private long unreadable;
-    private long offRoad;
-    private long swapped;
-
-    CsvPositions(Path file, RoadGraph graph) {
-        this.graph = graph;
+    CsvPositions(Path file, RoadGraph graph, Snapping snapping) {
+        Rows rows = new Rows();
         try (CsvTable table = CsvTable.open(file)) {
-            Columns columns = Columns.of(table);
-            List<Row> rows = new ArrayList<>();
-            while (table.next()) {
-                rows.add(row(table, columns));
-                if (rows.size() == ROWS_SNAPPED_TOGETHER) {
-                    add(rows);
-                    rows.clear();
+            int tick = table.column("tick");
+            Map<Field, Integer> columns = columns(table);
+            while (table.advance()) {
+                count++;
+                try {
+                    table.requireAllFields();
+                    add(table, table.tick(tick, 0, MAX_TICK), columns, rows);
+                } catch (BadRowException fault) {
+                    anonymous++;
+                    note(fault);
                 }
             }
-            add(rows);
         }
-        ticks = byTick.keySet().longStream().sorted().toArray();
-        count = byTick.values().stream().mapToLong(PositionBatch.Builder::size).sum();
         if (unreadable > 0 && unreadable == count) {
             throw new BadInputException(firstFault);
         }
-    }
-
-    private PositionBatch.Builder batchOf(long tick) {
-        return byTick.computeIfAbsent(tick, PositionBatch.Builder::new);
-    }
-
-    /** As over HTTP, a bad place makes only its own row invalid. */
-    private Row row(CsvTable table, Columns at) {
-        long tick = table.tick(at.tick(), 0, MAX_TICK);
-        long vehicle = table.integer(at.vehicle(), 0, Long.MAX_VALUE);
-        try {
-            if (at.lat() >= 0
-                    && (at.edge() < 0
-                            || table.text(at.edge()).isEmpty()
-                            || table.text(at.offset()).isEmpty())) {
-                return new Row(
-                        tick, vehicle, NOWHERE, NOWHERE, table.latitude(at.lat()), table.decimal(at.lon(), -180, 180));
-            }
-            int edge = orNowhere(table.integer(at.edge(), Long.MIN_VALUE, Long.MAX_VALUE));
-            return new Row(tick, vehicle, edge, orNowhere(table.decimetres(at.offset())), Double.NaN, Double.NaN);
-        } catch (BadInputException fault) {
-            firstFault = unreadable++ == 0 ? String.valueOf(fault.getMessage()) : firstFault;
-            return new Row(tick, vehicle, NOWHERE, NOWHERE, Double.NaN, Double.NaN);
+        ticks = rows.byTick.keySet().longStream().sorted().toArray();
+        for (long tick : ticks) {
+            byTick.put(tick, rows.byTick.remove(tick).build());
         }
+        whyOffRoad = rows.fixes.snapInto(byTick, graph, snapping, count);
+    }
+
+    private static Map<Field, Integer> columns(CsvTable table) {
+        boolean coordinates = table.has("lat") && table.has("lon");
+        boolean edges = table.has("edge") && table.has("offset_m");
+        // Complains of the form that the file comes nearer to.
+        boolean needsCoordinates = coordinates || (!edges && (table.has("lat") || table.has("lon")));
+        List<Field> needed = needsCoordinates
+                ? List.of(Field.VEHICLE, Field.LAT, Field.LON)
+                : List.of(Field.VEHICLE, Field.EDGE, Field.OFFSET_M);
+        Map<Field, Integer> columns = new EnumMap<>(Field.class);
+        for (Field field : Field.values()) {
+            if (needed.contains(field) || table.has(field.word())) {
+                columns.put(field, table.column(field.word()));
+            }
+        }
+        return columns;
+    }
+
+    /** As over HTTP, a fault makes only its own position invalid. */
+    private void add(CsvTable table, long tick, Map<Field, Integer> columns, Rows rows) {
+        PositionFields fields = rows.fields;
+        fields.clear();
+        columns.forEach((field, column) -> fields.set(field, table.number(column)));
+        String fault = fields.fault();
+        if (fault != null && !fields.hasVehicle()) {
+            throw table.error(fault);
+        }
+        PositionBatch.Builder batch = rows.byTick.computeIfAbsent(tick, PositionBatch.Builder::new);
+        if (fault == null && fields.isOnEdge()) {
+            batch.add(fields.vehicle(), orNowhere(fields.edgeId()), orNowhere(fields.offsetDm()));
+            return;
+        }
+        if (fault == null) {
+            rows.fixes.add(fields.vehicle(), tick, batch.size(), fields.fix());
+        } else {
+            note(table.error(fault));
+        }
+        batch.add(fields.vehicle(), NOWHERE, NOWHERE);
+    }
+
+    private void note(BadRowException fault) {
+        firstFault = unreadable++ == 0 ? String.valueOf(fault.getMessage()) : firstFault;
     }
 
     private static int orNowhere(long value) {
         return value < 0 || value > Integer.MAX_VALUE ? NOWHERE : (int) value;
-    }
-
-    /** Snapping a row takes longer than parsing it, so rows are gathered and snapped on all cores. */
-    private void add(List<Row> rows) {
-        if (snapper == null && rows.stream().anyMatch(row -> !Double.isNaN(row.lat()))) {
-            snapper = new Snapper(graph);
-        }
-        long[] points = rows.parallelStream()
-                .mapToLong(row -> snap(row.lat(), row.lon()))
-                .toArray();
-        for (int i = 0; i < points.length; i++) {
-            Row row = rows.get(i);
-            if (points[i] != Point.NONE) {
-                batchOf(row.tick()).add(row.vehicle(), graph.edgeId(Point.edge(points[i])), Point.offset(points[i]));
-            } else {
-                batchOf(row.tick()).add(row.vehicle(), row.edge(), row.offsetDm());
-                offRoad += Double.isNaN(row.lat()) ? 0 : 1;
-                swapped += snap(row.lon(), row.lat()) == Point.NONE ? 0 : 1;
-            }
-        }
-    }
-
-    private long snap(double lat, double lon) {
-        return snapper == null || Double.isNaN(lat) ? Point.NONE : snapper.snap(lat, lon);
     }
 
     @Override
@@ -139,9 +119,14 @@ final class CsvPositions implements Positions {
     }
 
     @Override
+    public long inNoTick() {
+        return anonymous;
+    }
+
+    @Override
     public PositionBatch read(long tick) {
-        return Objects.requireNonNullElseGet(byTick.get(tick), () -> new PositionBatch.Builder(tick))
-                .build();
+        PositionBatch batch = byTick.get(tick);
+        return batch == null ? new PositionBatch.Builder(tick).build() : batch;
     }
 
     @Override
@@ -150,31 +135,16 @@ final class CsvPositions implements Positions {
     @Override
     public String whyInvalid() {
         if (unreadable == 0) {
-            return offRoad == 0 ? Positions.super.whyInvalid() : whyOffRoad();
+            return whyOffRoad.isEmpty() ? Positions.super.whyInvalid() : whyOffRoad;
         }
         return String.format(
                         Locale.ROOT,
-                        "%,d of %,d rows have no readable place; the first is %s.",
+                        "%,d of %,d rows cannot be read; the first is %s. %s",
                         unreadable,
                         count,
-                        firstFault)
-                + (offRoad == 0 ? "" : " " + whyOffRoad());
-    }
-
-    private String whyOffRoad() {
-        String swap = swapped == 0
-                ? "."
-                : String.format(
-                        Locale.ROOT,
-                        "; %,d of them would be on one if lat and lon were swapped, here or in nodes.csv.",
-                        swapped);
-        return String.format(
-                Locale.ROOT,
-                "%,d of %,d rows are over %.0f m from every road%s",
-                offRoad,
-                count,
-                Snapper.REACH_METRES,
-                swap);
+                        firstFault,
+                        whyOffRoad)
+                .strip();
     }
 
     @Override

@@ -12,15 +12,21 @@ public interface Positions extends AutoCloseable {
     /** Leaves room to add a window to any tick, or to turn it into milliseconds. */
     long MAX_TICK = 1L << 50;
 
-    /** Opens a file, as CSV if its name ends in {@code .csv} or {@code .csv.gz}, and checks its form from end to end. */
     static Positions open(Path file, RoadGraph graph) throws IOException {
+        return open(file, graph, Snapping.TRACKS);
+    }
+
+    /** Opens a file, as CSV if its name says so, and checks its form from end to end. */
+    static Positions open(Path file, RoadGraph graph, Snapping snapping) throws IOException {
         String name = file.toString().toLowerCase(Locale.ROOT);
-        boolean csv = name.endsWith(".csv") || name.endsWith(".csv.gz");
-        if (!csv && name.endsWith(".gz")) {
-            throw new BadInputException(
-                    file + ": only a CSV file may be gzipped, as NAME.csv.gz; unpack this one with gunzip");
+        if (name.matches(".*\\.(csv|tsv|txt)(\\.gz|\\.bz2)?")) {
+            return new CsvPositions(file, graph, snapping);
         }
-        return csv ? new CsvPositions(file, graph) : new BinaryPositions(file);
+        if (name.matches(".*\\.(gz|bz2|xz|zst|lz4|zip|parquet|xlsx?|json|jsonl|geojson|gpx|xml)")) {
+            throw new BadInputException("%s: %s files are not read as positions; give NAME.csv, NAME.csv.gz or NAME.bin"
+                    .formatted(file, name.substring(name.lastIndexOf('.'))));
+        }
+        return new BinaryPositions(file);
     }
 
     /** Every tick that the file names, in order. */
@@ -28,6 +34,11 @@ public interface Positions extends AutoCloseable {
 
     /** How many positions the file holds. */
     long count();
+
+    /** How many of those lack a readable tick or vehicle, and so are invalid without being sent. */
+    default long inNoTick() {
+        return 0;
+    }
 
     /** The positions of a tick, perhaps none. Ask for rising ticks, and skip none of {@link #ticks}. */
     PositionBatch read(long tick) throws IOException;

@@ -1,7 +1,8 @@
 package io.tailwatch.tools.recording;
 
 import io.tailwatch.model.Query;
-import io.tailwatch.model.csv.CsvTable;
+import io.tailwatch.model.WholeNumbers;
+import io.tailwatch.roads.csv.CsvTable;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -10,8 +11,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
-/** {@code queries.csv}: {@code query,rider,k,from_tick,until_tick}. */
+/** {@code queries.csv}: {@code query,rider,k,from_tick,until_tick}, and optionally {@code exclude}. */
 public final class QueriesFile {
     private QueriesFile() {}
 
@@ -24,6 +27,7 @@ public final class QueriesFile {
             int k = table.column("k");
             int from = table.column("from_tick");
             int until = table.column("until_tick");
+            int exclude = table.has("exclude") ? table.column("exclude") : -1;
             while (table.next()) {
                 long fromTick = table.tick(from, 0, Positions.MAX_TICK);
                 Query query = new Query(
@@ -31,7 +35,7 @@ public final class QueriesFile {
                         table.integer(rider, 0, Long.MAX_VALUE),
                         (int) table.integer(k, 1, Query.MAX_K),
                         Query.DEFAULT_FEED,
-                        List.of(),
+                        exclude < 0 ? List.of() : excluded(table, exclude),
                         fromTick,
                         table.tick(until, fromTick, Positions.MAX_TICK));
                 Query earlier = byId.putIfAbsent(query.id(), query);
@@ -45,12 +49,31 @@ public final class QueriesFile {
                 .toList();
     }
 
+    private static List<Long> excluded(CsvTable table, int column) {
+        try {
+            List<Long> ids = Pattern.compile("\\s+")
+                    .splitAsStream(table.text(column))
+                    .filter(id -> !id.isEmpty())
+                    .map(WholeNumbers::parse)
+                    .toList();
+            if (ids.size() <= Query.MAX_EXCLUDED && ids.stream().allMatch(id -> id >= 0)) {
+                return ids;
+            }
+        } catch (NumberFormatException _) {
+            // Reported below, like too many.
+        }
+        throw table.badField(column, "at most " + Query.MAX_EXCLUDED + " vehicle ids with spaces between them");
+    }
+
     public static void write(List<Query> queries, Path file) throws IOException {
         try (Writer out = Files.newBufferedWriter(file)) {
-            out.write("query,rider,k,from_tick,until_tick\n");
+            boolean excludes =
+                    queries.stream().anyMatch(query -> !query.exclude().isEmpty());
+            out.write("query,rider,k,from_tick,until_tick" + (excludes ? ",exclude\n" : "\n"));
             for (Query query : queries) {
                 out.write(query.id() + "," + query.rider() + "," + query.k() + "," + query.fromTick() + ","
-                        + query.untilTick() + "\n");
+                        + query.untilTick() + (excludes ? "," : ""));
+                out.write(query.exclude().stream().map(String::valueOf).collect(Collectors.joining(" ", "", "\n")));
             }
         }
     }

@@ -5,24 +5,32 @@ import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.RoadGraph;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 
 /** Looks for signs that a well-formed recording does not mean what it says. It reads a sound one for a few ticks only. */
 public final class RecordingCheck {
+    /** What a user may insist on. */
+    public enum Doubt {
+        TICKS,
+        OFFSETS,
+        INVALID
+    }
+
     /** As Unix seconds this is the year 5138, and as milliseconds 1973. */
     private static final long FIRST_MILLIS = 100_000_000_000L;
 
     private static final long DAY_SECONDS = 86_400;
-    private static final int SAMPLE_VEHICLES = 1000;
-    private static final int ENOUGH_GAPS = 10 * SAMPLE_VEHICLES;
+    private static final int FEWEST_OFFSETS = 10;
+    private static final int LONG_EDGE_DM = 100;
 
     private final Positions positions;
     private final List<Query> queries;
@@ -30,11 +38,9 @@ public final class RecordingCheck {
     private final int window;
     private final long[] ticks;
     private final Long2ObjectMap<List<Query>> byRider = new Long2ObjectOpenHashMap<>();
-    private final Long2LongOpenHashMap lastTicks = new Long2LongOpenHashMap();
-    /** Ticks from one report of a sampled vehicle to its next. */
-    private final LongArrayList gaps = new LongArrayList();
-
-    private int shortGaps;
+    private final Pace pace;
+    private final IntSummaryStatistics offsetsOnLongEdges = new IntSummaryStatistics();
+    private boolean offsetsSpanEdges;
     private boolean riderSeen;
     private boolean riderOnRoad;
     private boolean riderLive;
@@ -46,12 +52,15 @@ public final class RecordingCheck {
         this.graph = graph;
         this.window = window;
         ticks = positions.ticks();
+        pace = new Pace(graph);
         queries.forEach(query ->
                 byRider.computeIfAbsent(query.rider(), _ -> new ArrayList<>()).add(query));
-        for (int i = 0; i < ticks.length && (wantsGaps() || !(riderLive || queries.isEmpty())); i++) {
+        for (int i = 0; i < ticks.length && (pace.wantsMore() || !(riderLive || queries.isEmpty())); i++) {
             PositionBatch batch = positions.read(ticks[i]);
             for (int row = 0; row < batch.size(); row++) {
-                noteGap(batch.vehicles()[row], batch.tick());
+                if (pace.wantsMore() && pace.samples(batch.vehicles()[row])) {
+                    sample(batch, row);
+                }
                 if (!riderLive) {
                     noteRider(batch, row);
                 }
@@ -60,18 +69,17 @@ public final class RecordingCheck {
         positions.rewind();
     }
 
-    private boolean wantsGaps() {
-        return gaps.size() < ENOUGH_GAPS && shortGaps < SAMPLE_VEHICLES;
-    }
-
-    private void noteGap(long vehicle, long tick) {
-        if (wantsGaps() && (lastTicks.size() < SAMPLE_VEHICLES || lastTicks.containsKey(vehicle))) {
-            long gap = tick - lastTicks.getOrDefault(vehicle, tick);
-            lastTicks.put(vehicle, tick);
-            if (gap > 0) {
-                gaps.add(gap);
-                shortGaps += gap <= window ? 1 : 0;
-            }
+    private void sample(PositionBatch batch, int row) {
+        long point = graph.point(batch.edgeIds()[row], batch.offsetsDm()[row]);
+        if (point == Point.NONE) {
+            return;
+        }
+        pace.add(batch.vehicles()[row], batch.tick(), point);
+        int lengthDm = graph.lengthDm(Point.edge(point));
+        // A share of an edge is at most 1, and kilometres are at most a thousandth of its metres.
+        offsetsSpanEdges |= Point.offset(point) > Math.max(10, Math.ceilDiv(lengthDm, 1000));
+        if (lengthDm >= LONG_EDGE_DM) {
+            offsetsOnLongEdges.accept(Point.offset(point));
         }
     }
 
@@ -85,43 +93,87 @@ public final class RecordingCheck {
         }
     }
 
-    /** Refuses ticks that look like a finer unit than the recording's, in either file. */
-    public void requireWholeTicks() {
-        positionsInMillis().or(this::queryInMillis).ifPresent(cause -> {
-            throw new BadInputException(cause + ". To replay the ticks as they are, add --accept ticks");
-        });
+    /** Refuses times and offsets that cannot be ticks and metres. */
+    public void requireUnits(Set<Doubt> accepted) {
+        refuse(Doubt.OFFSETS, offsetsInAnotherUnit(), accepted);
+        refuse(Doubt.TICKS, ticksTooFine().or(this::clockDigits).or(this::queryInMillis), accepted);
     }
 
-    /** Any tick is valid, and so is any one gap. It is the usual gap that tells. */
-    private Optional<String> positionsInMillis() {
-        if (gaps.isEmpty()) {
+    /** Refuses a recording of which the results would rest on the lesser part. */
+    public void requireMostValid(long invalid, Set<Doubt> accepted) {
+        if (2 * invalid > positions.count()) {
+            String cause = String.format(
+                    Locale.ROOT,
+                    "%,d of the %,d positions are invalid. %s",
+                    invalid,
+                    positions.count(),
+                    positions.whyInvalid().replaceFirst("\\.$", ""));
+            refuse(Doubt.INVALID, Optional.of(cause), accepted);
+        }
+    }
+
+    private static void refuse(Doubt doubt, Optional<String> cause, Set<Doubt> accepted) {
+        if (cause.isPresent() && !accepted.contains(doubt)) {
+            throw new BadInputException("%s. To replay the recording as it is, add --accept %s"
+                    .formatted(cause.get(), doubt.name().toLowerCase(Locale.ROOT)));
+        }
+    }
+
+    private Optional<String> offsetsInAnotherUnit() {
+        return !offsetsSpanEdges
+                        && offsetsOnLongEdges.getCount() >= FEWEST_OFFSETS
+                        && offsetsOnLongEdges.getMin() < offsetsOnLongEdges.getMax()
+                ? Optional.of(
+                        "no offset is over 1 m, or a thousandth of a longer edge: they look like shares of an edge "
+                                + "or kilometres, but must be metres")
+                : Optional.empty();
+    }
+
+    private Optional<String> ticksTooFine() {
+        return pace.isImpossible()
+                ? Optional.of(
+                        ("the ticks look like milliseconds or finer: the vehicles that travel make under %s m a tick. "
+                                        + "Turn them into seconds in both files")
+                                .formatted(Pace.LEAST_METRES_A_TICK))
+                : Optional.empty();
+    }
+
+    /** Speeds miss these, as only one step in sixty is wrong. Read as a clock, that step is like the others. */
+    private Optional<String> clockDigits() {
+        if (ticks.length == 0
+                || ticks[0] < 10_000
+                || Arrays.stream(ticks).anyMatch(t -> t % 100 > 59 || t / 100 % 100 > 59 || t / 10_000 % 100 > 23)) {
             return Optional.empty();
         }
-        long usual = gaps.longStream().sorted().toArray()[(gaps.size() - 1) / 2];
-        boolean unixMillis = ticks[0] >= FIRST_MILLIS && usual >= 90;
-        boolean countedMillis = usual >= 450 && usual <= 120_000 && gaps.size() >= 4L * lastTicks.size();
-        return usual > window && (unixMillis || countedMillis)
-                ? Optional.of(
-                        ("the positions' ticks look like milliseconds or finer: a vehicle usually reports every %d ticks, so no "
-                                        + "path of %d ticks would hold two positions. Turn them into seconds in both files")
-                                .formatted(usual, window))
+        long longestWithinMinute = 0;
+        long shortestAcrossMinutes = Long.MAX_VALUE;
+        for (int i = 1; i < ticks.length; i++) {
+            long seconds = Math.floorMod(secondOfDay(ticks[i]) - secondOfDay(ticks[i - 1]), DAY_SECONDS);
+            if (ticks[i] / 100 == ticks[i - 1] / 100) {
+                longestWithinMinute = Math.max(longestWithinMinute, seconds);
+            } else if (seconds > 0) {
+                shortestAcrossMinutes = Math.min(shortestAcrossMinutes, seconds);
+            }
+        }
+        return shortestAcrossMinutes <= longestWithinMinute
+                ? Optional.of(("the ticks, such as %d, look like the digits of a clock, as in yyyymmddhhmmss. "
+                                + "Write them as Unix seconds or ISO 8601 times in both files")
+                        .formatted(ticks[0]))
                 : Optional.empty();
+    }
+
+    private static long secondOfDay(long digits) {
+        return digits / 10_000 % 100 * 3600 + digits / 100 % 100 * 60 + digits % 100;
     }
 
     private Optional<String> queryInMillis() {
         return queries.stream()
-                .filter(query -> isMillisOfRecording(query.fromTick()) || isMillisOfRecording(query.untilTick()))
+                .filter(query -> ticks.length > 0
+                        && query.untilTick() >= Math.max(FIRST_MILLIS, 100 * ticks[ticks.length - 1])
+                        && query.untilTick() <= 10_000 * (double) ticks[ticks.length - 1])
                 .findFirst()
                 .map(query -> "query %d's ticks, %d to %d, look like milliseconds: %s"
                         .formatted(query.id(), query.fromTick(), query.untilTick(), span()));
-    }
-
-    private boolean isMillisOfRecording(long tick) {
-        return tick >= FIRST_MILLIS
-                && ticks.length > 0
-                && tick > 100 * ticks[ticks.length - 1]
-                && Math.abs(tick / 1000 - Math.clamp(tick / 1000, ticks[0], ticks[ticks.length - 1]))
-                        <= 365 * DAY_SECONDS;
     }
 
     /** A warning if some positions lie over a year from every query, as those of a receiver with a wrong date do. */

@@ -1,6 +1,7 @@
 package io.tailwatch.tools.replay;
 
 import io.tailwatch.client.TailwatchClient;
+import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
@@ -75,6 +76,7 @@ public final class Replay {
         this.positions = positions;
         timeline = new Timeline(positions.ticks(), queries);
         waitingQueries = new ArrayDeque<>(queries);
+        outcomes.add(Outcome.INVALID, positions.inNoTick());
         sender = new TickSender(client, outcomes);
         writer = new ResultWriter(out, this::done);
         costs = new TickCosts(client);

@@ -13,12 +13,16 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordingTest {
     /** One straight road of 100 m, with the id 9. */
@@ -57,7 +61,7 @@ class RecordingTest {
             PositionBatch batch = positions.read(8);
             assertThat(batch.vehicles()).containsExactly(2, 3);
             assertThat(batch.edgeIds()).containsExactly(9, -1);
-            assertThat(positions.whyInvalid()).contains("1 of 2 rows", "line 3: lat is empty");
+            assertThat(positions.whyInvalid()).contains("1 of 2 rows", "line 3: a position needs");
         }
     }
 
@@ -123,6 +127,71 @@ class RecordingTest {
                 .hasMessageContaining("line 2: until_tick");
         assertThatThrownBy(() -> QueriesFile.read(text("q.csv", header + "1,1,1,4,5\n1,2,1,4,5\n")))
                 .hasMessageContaining("line 3: query 1");
+    }
+
+    @Test
+    void aQueryLeavesOutTheVehiclesOfItsExcludeColumn() throws IOException {
+        String header = "query,rider,k,from_tick,until_tick,exclude\n";
+        List<Query> queries = QueriesFile.read(text("q.csv", header + "1,1,1,4,5,9  8\n2,1,1,4,5,\n3,1,1,4,5,7.0\n"));
+        assertThat(queries).extracting(Query::exclude).containsExactly(List.of(9L, 8L), List.of(), List.of(7L));
+        QueriesFile.write(queries, folder.resolve("again.csv"));
+        assertThat(QueriesFile.read(folder.resolve("again.csv"))).isEqualTo(queries);
+        for (String bad : List.of("taxi", "-4", "5 ".repeat(17))) {
+            assertThatThrownBy(() -> QueriesFile.read(text("q.csv", header + "1,1,1,4,5," + bad)))
+                    .hasMessageContaining("line 2: exclude");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, '', cut off", "30, '', cut off", "0, '9,3,9,1', bytes follow"})
+    void aGzipFileMustEndWhereItsDataDoes(int bytesCut, String appended, String cause) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (var out = new GZIPOutputStream(bytes)) {
+            out.write("tick,vehicle,edge,offset_m\n8,2,9,1\n".getBytes(StandardCharsets.UTF_8));
+        }
+        Path file =
+                Files.write(folder.resolve("p.csv.gz"), Arrays.copyOf(bytes.toByteArray(), bytes.size() - bytesCut));
+        Files.writeString(file, appended, StandardOpenOption.APPEND);
+        assertThatThrownBy(() -> Positions.open(file, ROAD)).hasMessageContaining(cause);
+    }
+
+    @Test
+    void twoDecimalMarksRefuseTheFile() {
+        assertThatThrownBy(() -> Positions.open(
+                        text("p.csv", "tick;vehicle;edge;offset_m\n0;1;9;1,5\n1;1;9;2,5\n0;2;9;1.234"), ROAD))
+                .hasMessageContainingAll("line 4", "decimal mark");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"8;3;9;n.a.", ";3;9;1", "8;;;", "8;3", "soon;3;9;1", "8;taxi;9;1"})
+    void oneBadRowIsCountedAndTheOthersAreRead(String row) throws IOException {
+        Path file = text("p.csv", "tick;vehicle;edge;offset_m\n" + row + "\n8;1;9;1,5\n8;2;9;2,5\n");
+        try (Positions positions = Positions.open(file, ROAD)) {
+            assertThat(positions.read(8).offsetsDm()).endsWith(15, 25);
+            assertThat(positions.whyInvalid()).contains("1 of 3 rows", "line 2");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "1800000000.75",
+                "1800000000.000",
+                "1.80000000025e9",
+                "2027-01-15T08:00:00.750+0000",
+                "2027-01-15 09:00:00+01",
+                "2027-01-15T03:00-05:00",
+                "2027-01-15 08:00:00 UTC",
+                "2027-01-15 08:00:00 +0000",
+                "20270115T080000Z",
+                "2027-01-15t08:00:00z",
+                "2027-01-15T09:00:00+01:00[Europe/Paris]"
+            })
+    void aTimeIsInTheTickThatHoldsIt(String time) throws IOException {
+        try (Positions positions =
+                Positions.open(text("p.csv", "tick,vehicle,edge,offset_m\n" + time + ",1,9,1"), ROAD)) {
+            assertThat(positions.ticks()).containsExactly(1_800_000_000);
+        }
     }
 
     @Test

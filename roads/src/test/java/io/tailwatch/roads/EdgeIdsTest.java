@@ -1,10 +1,7 @@
-package io.tailwatch.roads.osm;
+package io.tailwatch.roads;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tailwatch.roads.GraphBuilder;
-import io.tailwatch.roads.GraphFolder;
-import io.tailwatch.roads.RoadGraph;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -18,6 +15,8 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EdgeIdsTest {
     private final Path folder;
@@ -29,6 +28,8 @@ class EdgeIdsTest {
     @Test
     void theHashNeverChanges() {
         assertThat(EdgeIds.hash(25_345_350, 11_000_000_001L, 0)).isEqualTo(2_106_333_579);
+        assertThat(Places.of(-90, -179.9999999)).isOne();
+        assertThat(Places.of(-89.9999999, -180)).isEqualTo(1L << 32);
     }
 
     @Test
@@ -50,7 +51,7 @@ class EdgeIdsTest {
     @Test
     void anIdThatTwoRoadsWantPassesToNeither() throws IOException {
         long[] rivals = rivals();
-        int wanted = EdgeIds.hash(0, rivals[0], 0);
+        int wanted = idOf(rivals[0]);
         assertThat(numbered(star(false, rivals), null)).hasSize(2).doesNotContainKey(wanted);
     }
 
@@ -75,14 +76,18 @@ class EdgeIdsTest {
         assertThat(GraphFolder.fingerprint(folder)).isEqualTo(fingerprint);
 
         assertThat(numbered(star(false, 6, 8, 9), folder))
-                .containsOnly(Map.entry(1, "6>0"), Map.entry(3, "8>0"), Map.entry(EdgeIds.hash(0, 9, 0), "0>9"));
+                .containsOnly(Map.entry(1, "6>0"), Map.entry(3, "8>0"), Map.entry(idOf(9), "0>9"));
+    }
+
+    private static int idOf(long spoke) {
+        return EdgeIds.hash(Places.of(50, 8), Places.of(50.001, 8 + spoke * 1e-7), 0);
     }
 
     /** Two spokes whose roads hash alike. */
     private static long[] rivals() {
         Map<Integer, Long> seen = new HashMap<>();
         for (long spoke = 2; ; spoke++) {
-            Long rival = seen.put(EdgeIds.hash(0, spoke, 0), spoke);
+            Long rival = seen.put(idOf(spoke), spoke);
             if (rival != null) {
                 return new long[] {rival, spoke};
             }
@@ -108,5 +113,55 @@ class EdgeIdsTest {
                 .boxed()
                 .collect(Collectors.toMap(
                         graph::edgeId, edge -> graph.nodeId(graph.from(edge)) + ">" + graph.nodeId(graph.to(edge))));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void renumberedNodesChangeNoIdsMeaning(boolean keepsIds) throws IOException {
+        Map<Integer, String> before = stretches(street(1, 0), null);
+        assertThat(stretches(street(0, 0), keepsIds ? folder : null)).isEqualTo(before);
+    }
+
+    @Test
+    void aNodeThatIsNudgedKeepsItsRoadsIdsButOneThatMovesFarDoesNot() throws IOException {
+        Set<Integer> ids = stretches(street(1, 0), null).keySet();
+        assertThat(stretches(street(1, 0.00002), folder).keySet()).isEqualTo(ids);
+        assertThat(stretches(street(1, 0.001), folder).keySet())
+                .filteredOn(ids::contains)
+                .hasSize(ids.size() - 2);
+    }
+
+    @Test
+    void roadsAboveEachOtherGetIdsOfTheirOwn() throws IOException {
+        GraphBuilder decks = new GraphBuilder();
+        for (int node = 0; node < 4; node++) {
+            decks.addNode(node, 50, 8 + node % 2 * 0.001);
+        }
+        for (int node = 0; node < 3; node++) {
+            decks.addEdge(node, node, node + 1, 715);
+        }
+        Map<Integer, String> first = numbered(decks.build(), null);
+        assertThat(first).hasSize(3);
+        assertThat(numbered(decks.build(), folder)).isEqualTo(first);
+    }
+
+    /** Twenty nodes 7 m apart, counted from {@code firstId}. The sixth is moved north. */
+    private static RoadGraph street(long firstId, double movedDegrees) {
+        GraphBuilder builder = new GraphBuilder();
+        for (int i = 0; i < 20; i++) {
+            builder.addNode(firstId + i, 50 + (i == 5 ? movedDegrees : 0), 8 + i * 0.0001);
+            if (i > 0) {
+                builder.addEdge(i, i - 1, i, 71);
+            }
+        }
+        return builder.build();
+    }
+
+    private Map<Integer, String> stretches(RoadGraph roads, @Nullable Path earlier) throws IOException {
+        RoadGraph graph = new EdgeIds(roads, earlier).write(folder);
+        return IntStream.range(0, graph.edgeCount())
+                .boxed()
+                .collect(Collectors.toMap(
+                        graph::edgeId, edge -> graph.lon(graph.from(edge)) + ">" + graph.lon(graph.to(edge))));
     }
 }

@@ -1,5 +1,5 @@
 /** Reading the CSV files that users supply. */
 @NullMarked
-package io.tailwatch.model.csv;
+package io.tailwatch.roads.csv;
 
 import org.jspecify.annotations.NullMarked;

@@ -1,4 +1,4 @@
-package io.tailwatch.model.csv;
+package io.tailwatch.roads.csv;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,36 +1,29 @@
-package io.tailwatch.roads.osm;
+package io.tailwatch.roads;
 
-import io.tailwatch.model.csv.CsvTable;
-import io.tailwatch.roads.Earth;
-import io.tailwatch.roads.GraphBuilder;
-import io.tailwatch.roads.GraphFolder;
-import io.tailwatch.roads.RoadGraph;
-import io.tailwatch.roads.Snapper;
+import io.tailwatch.roads.csv.CsvTable;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.Arrays;
 import java.util.Locale;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives an import's edges ids that outlast the extract. A road is the pair of OpenStreetMap nodes at its ends, and its id
- * is a hash of theirs, so separate imports agree without knowing each other. An earlier import makes that certain: its
- * roads keep their ids, and no id that it or its forerunners issued goes to another road.
+ * Gives an import's edges ids that outlast the extract. A road is the two places at its ends, and its id is a hash of
+ * them, so separate imports agree however their nodes are numbered. An earlier import makes that certain: its roads keep
+ * their ids, and no id that it or its forerunners issued goes to another road.
  */
 public final class EdgeIds {
     private static final String ISSUED = "issued-ids.csv";
 
-    /** Other graphs, and those of release 0.1.0, count their edges from 0. Such ids must be unknown here. */
+    /** Other graphs count their edges from 0. Such ids must be unknown here. */
     private static final int FIRST_ID = 1 << 27;
 
     private final RoadGraph roads;
@@ -39,7 +32,7 @@ public final class EdgeIds {
     private final int kept;
     private final int retired;
 
-    /** Ignores the ids in {@code roads}. Of its edges between the same two nodes, one stands for all. */
+    /** Ignores the ids in {@code roads}. Of its edges between the same two nodes, the shortest stands for all. */
     public EdgeIds(RoadGraph roads, @Nullable Path earlierFolder) {
         this.roads = roads;
         for (int node = 0; node < roads.nodeCount(); node++) {
@@ -50,7 +43,7 @@ public final class EdgeIds {
         kept = numbered.edgeCount();
         retired = earlierEdges - kept;
         issue(IntStream.range(0, roads.edgeCount())
-                .filter(edge -> !named[edge] && edge == firstBetween(roads.from(edge), roads.to(edge)))
+                .filter(edge -> !named[edge] && edge == shortestBetween(roads.from(edge), roads.to(edge)))
                 .toArray());
     }
 
@@ -58,24 +51,15 @@ public final class EdgeIds {
     private int keepFrom(Path folder, boolean[] named) {
         RoadGraph earlier = GraphFolder.read(folder);
         readIssued(folder.resolve(ISSUED));
-        Long2IntOpenHashMap nodeById = new Long2IntOpenHashMap(roads.nodeCount());
-        IntStream.range(0, roads.nodeCount()).forEach(node -> nodeById.put(roads.nodeId(node), node));
-        int[] now = new int[earlier.nodeCount()];
-        Arrays.setAll(now, old -> {
-            int node = nodeById.getOrDefault(earlier.nodeId(old), -1);
-            boolean samePlace = node >= 0
-                    && Earth.metres(earlier.lat(old), earlier.lon(old), roads.lat(node), roads.lon(node))
-                            <= Snapper.REACH_METRES;
-            return samePlace ? node : -1;
-        });
+        int[] now = Places.successors(earlier, roads);
         for (int old = 0; old < earlier.edgeCount(); old++) {
             issued.add(earlier.edgeId(old));
             int from = now[earlier.from(old)];
             int to = now[earlier.to(old)];
-            int edge = from < 0 || to < 0 ? -1 : firstBetween(from, to);
+            int edge = from < 0 || to < 0 ? -1 : shortestBetween(from, to);
             if (edge >= 0) {
                 named[edge] = true;
-                numbered.addEdge(earlier.edgeId(old), from, to, roads.lengthDm(edge));
+                add(earlier.edgeId(old), edge, from);
             }
         }
         return earlier.edgeCount();
@@ -92,14 +76,27 @@ public final class EdgeIds {
         }
     }
 
-    /** The lowest edge between two nodes, or -1. A node's arcs are in the order of their edges. */
-    private int firstBetween(int node, int other) {
-        for (int arc = roads.firstArc(node); arc < roads.firstArc(node + 1); arc++) {
-            if (roads.arcHead(arc) == other) {
-                return roads.arcEdge(arc);
-            }
-        }
-        return -1;
+    private IntStream between(int node, int other) {
+        return IntStream.range(roads.firstArc(node), roads.firstArc(node + 1))
+                .filter(arc -> roads.arcHead(arc) == other)
+                .map(roads::arcEdge);
+    }
+
+    /** The shortest edge between two nodes, with ties to the lowest, or -1. */
+    private int shortestBetween(int node, int other) {
+        return between(node, other)
+                .reduce((best, edge) -> roads.lengthDm(edge) < roads.lengthDm(best) ? edge : best)
+                .orElse(-1);
+    }
+
+    /** The edge is one-way if all that it stands for run the same way. */
+    private void add(int id, int edge, int start) {
+        int end = roads.from(edge) + roads.to(edge) - start;
+        int oneWay = between(start, end)
+                .map(other -> roads.from(other) == start ? roads.oneWay(other) : -roads.oneWay(other))
+                .reduce((one, other) -> one == other ? one : RoadGraph.TWO_WAY)
+                .orElseThrow();
+        numbered.addEdge(id, start, end, roads.lengthDm(edge), oneWay);
     }
 
     /** An id that two roads want goes to neither: a winner's id would pass to the loser when the winner was demolished. */
@@ -114,8 +111,7 @@ public final class EdgeIds {
             for (int edge : waiting) {
                 int id = hash(edge, round);
                 if (issued.add(id) && claims.get(id) == 1) {
-                    int start = start(edge);
-                    numbered.addEdge(id, start, roads.from(edge) + roads.to(edge) - start, roads.lengthDm(edge));
+                    add(id, edge, start(edge));
                 } else {
                     losers.add(edge);
                 }
@@ -124,21 +120,29 @@ public final class EdgeIds {
         }
     }
 
-    /** The end with the lower id, since mappers reverse ways freely. */
+    /** The southern end, or else the western, since mappers reverse ways freely. */
     private int start(int edge) {
-        return roads.nodeId(roads.from(edge)) < roads.nodeId(roads.to(edge)) ? roads.from(edge) : roads.to(edge);
+        return Places.of(roads, roads.from(edge)) <= Places.of(roads, roads.to(edge))
+                ? roads.from(edge)
+                : roads.to(edge);
     }
 
+    /** Only their nodes' ids tell the decks of a car park apart, so those come in once two rounds have failed. */
     private int hash(int edge, int round) {
-        long from = roads.nodeId(roads.from(edge));
-        long to = roads.nodeId(roads.to(edge));
-        return hash(Math.min(from, to), Math.max(from, to), round);
+        int start = start(edge);
+        int end = roads.from(edge) + roads.to(edge) - start;
+        long nodes = round < 2 ? 0 : HashCommon.murmurHash3(roads.nodeId(start)) + roads.nodeId(end);
+        return hash(Places.of(roads, start), Places.of(roads, end), round + nodes);
     }
 
     /** Senders hold these ids, so the function must never change. */
-    static int hash(long lowNode, long highNode, int round) {
-        long mixed = HashCommon.murmurHash3(HashCommon.murmurHash3(HashCommon.murmurHash3(lowNode) + highNode) + round);
+    static int hash(long start, long end, long salt) {
+        long mixed = HashCommon.murmurHash3(HashCommon.murmurHash3(HashCommon.murmurHash3(start) + end) + salt);
         return FIRST_ID + Math.floorMod(mixed, Integer.MAX_VALUE - FIRST_ID);
+    }
+
+    RoadGraph graph() {
+        return numbered.build();
     }
 
     /** Writes the graph folder and returns its graph. The list of ids goes first, so that a crash forgets none. */
@@ -151,7 +155,7 @@ public final class EdgeIds {
             }
         }
         Files.move(partial, folder.resolve(ISSUED), StandardCopyOption.ATOMIC_MOVE);
-        RoadGraph graph = numbered.build();
+        RoadGraph graph = graph();
         GraphFolder.write(graph, folder);
         return graph;
     }

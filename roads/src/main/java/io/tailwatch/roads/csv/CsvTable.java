@@ -1,27 +1,24 @@
-package io.tailwatch.model.csv;
+package io.tailwatch.roads.csv;
 
-import com.fasterxml.jackson.core.io.NumberInput;
+import static io.tailwatch.model.BadInputException.quote;
+
 import de.siegmar.fastcsv.reader.CloseableIterator;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Decimals;
 import io.tailwatch.model.Metres;
+import io.tailwatch.model.Ticks;
 import io.tailwatch.model.WholeNumbers;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CsvTable implements AutoCloseable {
     private static final char[] SEPARATORS = {',', ';', '\t'};
-    private static final int MAX_QUOTED_CHARS = 60;
 
     private final Path file;
     private final char separator;
@@ -53,12 +49,12 @@ public final class CsvTable implements AutoCloseable {
                     .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
                     .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                     .allowUnclosedQuote(false)
-                    .ofCsvRecord(bytesOf(file))
+                    .ofCsvRecord(PackedFiles.open(file))
                     .iterator();
         } catch (NoSuchFileException e) {
             throw new BadInputException(file + ": no such file", e);
         } catch (IOException e) {
-            throw new BadInputException(file + ": cannot be read: " + e, e);
+            throw new BadInputException(file + ": cannot be read: " + PackedFiles.cause(e), e);
         }
         try {
             if (!advance()) {
@@ -73,18 +69,6 @@ public final class CsvTable implements AutoCloseable {
                 .toList();
         headerLine = line;
         decimalMarks = new char[names.size()];
-    }
-
-    private static InputStream bytesOf(Path file) throws IOException {
-        InputStream bytes = Files.newInputStream(file);
-        try {
-            return file.toString().toLowerCase(Locale.ROOT).endsWith(".gz")
-                    ? new GZIPInputStream(bytes, 1 << 16)
-                    : bytes;
-        } catch (IOException e) {
-            bytes.close();
-            throw e;
-        }
     }
 
     /** Opens the file before its first row, with the separator that splits its header into the most names. */
@@ -127,19 +111,24 @@ public final class CsvTable implements AutoCloseable {
         return column;
     }
 
-    /** Moves to the next row that holds anything, or returns false at the end. */
+    /** Moves to the next row, which must be whole, or returns false at the end. */
     public boolean next() {
         if (!advance()) {
             return false;
         }
+        requireAllFields();
+        return true;
+    }
+
+    public void requireAllFields() {
         CsvRecord fields = Objects.requireNonNull(row);
         if (fields.getFieldCount() < names.size() || !isBlankFrom(fields, names.size())) {
             throw error("%d fields, but the header has %d".formatted(fields.getFieldCount(), names.size()));
         }
-        return true;
     }
 
-    private boolean advance() {
+    /** Moves to the next row that holds anything, or returns false at the end. */
+    public boolean advance() {
         try {
             while (rows.hasNext()) {
                 CsvRecord next = rows.next();
@@ -152,7 +141,7 @@ public final class CsvTable implements AutoCloseable {
             return false;
         } catch (CsvParseException | UncheckedIOException e) {
             Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
-            throw errorAt(line + 1, "cannot be read as CSV: " + cause.getMessage());
+            throw errorAt(line + 1, "cannot be read as CSV: " + PackedFiles.cause(cause));
         }
     }
 
@@ -177,7 +166,7 @@ public final class CsvTable implements AutoCloseable {
 
     /** A whole number from min to max. */
     public long integer(int column, long min, long max) {
-        String text = text(column);
+        String text = number(column);
         try {
             long value = WholeNumbers.parse(text);
             if (value >= min && value <= max) {
@@ -189,35 +178,25 @@ public final class CsvTable implements AutoCloseable {
         throw badField(column, "a whole number from " + min + " to " + max);
     }
 
-    /** A tick up to max, as a number or as an ISO 8601 time with its zone, which gives its Unix second. */
+    /** The tick that holds a time, as {@link Ticks} reads it. */
     public long tick(int column, long min, long max) {
-        String text = text(column);
-        if (text.indexOf(':') < 0) {
-            return integer(column, min, max);
-        }
+        String text = number(column);
         try {
-            long second = OffsetDateTime.parse(text.replace(' ', 'T')).toEpochSecond();
-            if (second >= min && second <= max) {
-                return second;
+            long tick = Ticks.parse(text);
+            if (tick >= min && tick <= max) {
+                return tick;
             }
-        } catch (DateTimeParseException _) {
-            throw badField(column, "an ISO 8601 time with its zone, such as 2027-01-05T12:00:00Z");
+        } catch (NumberFormatException _) {
+            throw badField(column, "a number of ticks, or an ISO 8601 time with its zone such as 2027-01-05T12:00:00Z");
         }
-        throw badField(column, "no earlier than " + Instant.ofEpochSecond(min));
+        throw badField(column, "in a tick from " + min + " to " + max);
     }
 
     /** A number from min to max. */
     public double decimal(int column, double min, double max) {
-        String text = withDecimalPoint(column);
-        try {
-            double value = NumberInput.parseDouble(text, true);
-            // Java also parses 12d, 12f and 0x1p3, which no CSV writer means as numbers.
-            boolean plain = text.charAt(text.length() - 1) <= '9' && text.indexOf('x') < 0 && text.indexOf('X') < 0;
-            if (plain && value >= min && value <= max) {
-                return value;
-            }
-        } catch (NumberFormatException _) {
-            // Reported below, like a value out of range.
+        double value = Decimals.parse(number(column));
+        if (value >= min && value <= max) {
+            return value;
         }
         throw badField(column, Double.isInfinite(max) ? "a number" : "a number from " + min + " to " + max);
     }
@@ -234,45 +213,46 @@ public final class CsvTable implements AutoCloseable {
     /** Decimal metres as decimetres, rounded half up. The value may be negative. */
     public long decimetres(int column) {
         try {
-            return Metres.toDecimetres(withDecimalPoint(column));
+            return Metres.toDecimetres(number(column));
         } catch (NumberFormatException _) {
             throw badField(column, "a number of metres");
         }
     }
 
-    /** Where commas do not part the fields they may be decimal marks, unless the column also uses points. */
-    private String withDecimalPoint(int column) {
+    /**
+     * The field, with a point for its decimal mark if it is a number. Where commas do not part the fields they may be
+     * decimal marks. A column that has both kinds leaves every row in doubt, as one kind may part thousands.
+     */
+    public String number(int column) {
         String text = text(column);
-        if (separator == ',') {
+        char mark = text.indexOf(',') >= 0 ? ',' : '.';
+        if (separator == ',' || text.indexOf(mark) < 0 || Double.isNaN(Decimals.parse(text.replace(',', '.')))) {
             return text;
         }
-        char mark = text.indexOf(',') >= 0 ? ',' : text.indexOf('.') >= 0 ? '.' : decimalMarks[column];
         if (decimalMarks[column] != 0 && decimalMarks[column] != mark) {
-            throw badField(column, "a number with the decimal mark '" + decimalMarks[column] + "' of earlier lines");
+            throw errorAt(
+                    line,
+                    "%s is %s, but must have the decimal mark '%c' of earlier lines"
+                            .formatted(names.get(column), quote(text), decimalMarks[column]));
         }
         decimalMarks[column] = mark;
         return text.replace(',', '.');
     }
 
     /** A complaint that this field of the current row is not what was expected, for the caller to throw. */
-    public BadInputException badField(int column, String expected) {
+    public BadRowException badField(int column, String expected) {
         String text = text(column);
         return error(
                 names.get(column) + " is " + (text.isEmpty() ? "empty" : quote(text)) + ", but must be " + expected);
     }
 
     /** A complaint about the current row, for the caller to throw. */
-    public BadInputException error(String cause) {
-        return errorAt(line, cause);
+    public BadRowException error(String cause) {
+        return new BadRowException(file + ", line " + line + ": " + cause);
     }
 
     private BadInputException errorAt(long lineNumber, String cause) {
         return new BadInputException(file + ", line " + lineNumber + ": " + cause);
-    }
-
-    private static String quote(String text) {
-        String start = text.length() > MAX_QUOTED_CHARS ? text.substring(0, MAX_QUOTED_CHARS) + "..." : text;
-        return '"' + start.replaceAll("\\p{Cntrl}", "?") + '"';
     }
 
     @Override

@@ -1,0 +1,51 @@
+package io.tailwatch.model;
+
+import java.math.BigDecimal;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** Times as recordings state them. */
+public final class Ticks {
+    private static final DateTimeFormatter ISO_8601 =
+            DateTimeFormatter.ofPattern("[uuuu-MM-dd][uuuuMMdd]['T'][ ]HH[:]mm[[:]ss][ ][XXX][X]", Locale.ROOT);
+
+    /** Fractions of a second change no tick, and a zone's name adds nothing to its offset. */
+    private static final Pattern NEEDLESS = Pattern.compile("[.,]\\d+|\\[.*\\]$");
+
+    /** A number, unless it could be a whole one with a thousands separator. */
+    private static final Pattern FRACTION =
+            Pattern.compile("(?![1-9]\\d{0,2}\\.\\d{3}$)\\d+\\.\\d+([eE]\\+?\\d{1,2})?");
+
+    private Ticks() {}
+
+    /**
+     * The tick that holds a time, which is a number of ticks or an ISO 8601 time with its zone. The latter gives its Unix
+     * second.
+     *
+     * @throws NumberFormatException for anything else
+     */
+    public static long parse(String text) {
+        if (text.indexOf(':') >= 0 || text.indexOf('T') >= 0) {
+            return unixSecond(text);
+        }
+        if (text.indexOf('.') >= 0 && FRACTION.matcher(text).matches()) {
+            BigDecimal time = new BigDecimal(text);
+            if (time.scale() > 0) {
+                return Long.parseLong(time.toBigInteger().toString());
+            }
+        }
+        return WholeNumbers.parse(text);
+    }
+
+    private static long unixSecond(String text) {
+        String plain = NEEDLESS.matcher(text.toUpperCase(Locale.ROOT)).replaceAll("");
+        try {
+            return OffsetDateTime.parse(plain.replace("UTC", "Z"), ISO_8601).toEpochSecond();
+        } catch (DateTimeParseException e) {
+            throw new NumberFormatException(e.getMessage());
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package io.tailwatch.roads;
+
+import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Decimals;
+import io.tailwatch.model.Metres;
+import io.tailwatch.model.WholeNumbers;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one position after another from the text of its fields, so that a row of a file and an object in a request mean
+ * the same. A position that has both forms is read by its edge, and the other form may then hold anything.
+ */
+public final class PositionFields {
+    public enum Field {
+        VEHICLE("a whole number from 0 to 2^63-1; give text ids numbers first"),
+        EDGE("a whole number from 0 to 2^31-1"),
+        OFFSET_M("a number of metres"),
+        LAT("a number from -90 to 90"),
+        LON("a number from -180 to 180"),
+        BEARING("degrees clockwise from north");
+
+        private final String expected;
+
+        Field(String expected) {
+            this.expected = expected;
+        }
+
+        public String word() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    private final Set<Field> given = EnumSet.noneOf(Field.class);
+    private final Map<Field, String> faults = new EnumMap<>(Field.class);
+    private long vehicle;
+    private long edgeId;
+    private long offsetDm;
+    private double lat;
+    private double lon;
+    private double bearing = Double.NaN;
+
+    public void clear() {
+        faults.clear();
+        given.clear();
+        bearing = Double.NaN;
+    }
+
+    /** An empty text is a field that is absent. */
+    public void set(Field field, String text) {
+        if (text.isEmpty()) {
+            return;
+        }
+        given.add(field);
+        if (!read(field, text)) {
+            boolean swapped = field == Field.LAT && Math.abs(lat) <= 180;
+            faults.put(
+                    field,
+                    "%s is %s, but must be %s%s"
+                            .formatted(
+                                    field.word(),
+                                    BadInputException.quote(text),
+                                    field.expected,
+                                    swapped ? "; lat and lon may be swapped" : ""));
+        }
+    }
+
+    private boolean read(Field field, String text) {
+        try {
+            switch (field) {
+                case VEHICLE -> vehicle = WholeNumbers.parse(text);
+                case EDGE -> edgeId = WholeNumbers.parse(text);
+                case OFFSET_M -> offsetDm = Metres.toDecimetres(text);
+                case LAT -> lat = Decimals.parse(text);
+                case LON -> lon = Decimals.parse(text);
+                case BEARING -> bearing = Decimals.parse(text);
+            }
+        } catch (NumberFormatException _) {
+            return false;
+        }
+        return switch (field) {
+            case VEHICLE -> vehicle >= 0;
+            case EDGE -> edgeId >= 0;
+            case LAT -> Math.abs(lat) <= 90;
+            case LON -> Math.abs(lon) <= 180;
+            case OFFSET_M, BEARING -> true;
+        };
+    }
+
+    /** Why the fields are no position, or null if they are one. */
+    public @Nullable String fault() {
+        if (!hasVehicle()) {
+            return fault(Field.VEHICLE);
+        }
+        boolean byEdge = isOnEdge() || !(has(Field.LAT) || has(Field.LON));
+        if (byEdge && !has(Field.EDGE) && !has(Field.OFFSET_M)) {
+            return "a position needs edge and offset_m, or lat and lon";
+        }
+        String first = fault(byEdge ? Field.EDGE : Field.LAT);
+        return first != null ? first : fault(byEdge ? Field.OFFSET_M : Field.LON);
+    }
+
+    private @Nullable String fault(Field field) {
+        return has(field) ? faults.get(field) : field.word() + " is missing";
+    }
+
+    private boolean has(Field field) {
+        return given.contains(field);
+    }
+
+    public boolean hasVehicle() {
+        return fault(Field.VEHICLE) == null;
+    }
+
+    /** Otherwise it has coordinates. */
+    public boolean isOnEdge() {
+        return has(Field.EDGE) && has(Field.OFFSET_M);
+    }
+
+    public long vehicle() {
+        return vehicle;
+    }
+
+    public long edgeId() {
+        return edgeId;
+    }
+
+    public long offsetDm() {
+        return offsetDm;
+    }
+
+    public Fix fix() {
+        // Phones give -1 for a bearing that they do not know.
+        return new Fix(lat, lon, bearing >= 0 && bearing <= 360 ? bearing : Double.NaN);
+    }
+}

@@ -1,0 +1,43 @@
+package io.tailwatch.roads.csv;
+
+import java.io.BufferedInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+
+/** Opens text files that may be compressed. Unlike the JDK's gzip reader, this does not drop bytes after the data. */
+public final class PackedFiles {
+    private PackedFiles() {}
+
+    /** Unpacks the file if its name ends in {@code .gz} or {@code .bz2}. */
+    public static InputStream open(Path file) throws IOException {
+        String name = file.toString().toLowerCase(Locale.ROOT);
+        InputStream bytes = new BufferedInputStream(Files.newInputStream(file), 1 << 16);
+        try {
+            if (name.endsWith(".gz")) {
+                return GzipCompressorInputStream.builder()
+                        .setInputStream(bytes)
+                        .setDecompressConcatenated(true)
+                        .get();
+            }
+            return name.endsWith(".bz2") ? new BZip2CompressorInputStream(bytes, true) : bytes;
+        } catch (IOException e) {
+            bytes.close();
+            throw e;
+        }
+    }
+
+    /** The cause of a failure to read, in the user's terms. */
+    public static String cause(Throwable failure) {
+        if (failure instanceof EOFException) {
+            return "the gzip file is cut off";
+        }
+        String message = String.valueOf(failure.getMessage());
+        return message.contains("after a valid") ? "other bytes follow the compressed data" : message;
+    }
+}

@@ -1,0 +1,10 @@
+package io.tailwatch.roads.osm;
+
+import java.util.Map;
+
+/** Receives an OpenStreetMap file's nodes and ways. A node may come more than once. */
+interface OsmVisitor {
+    default void node(long id, double lat, double lon) {}
+
+    default void way(Map<String, String> tags, long[] nodeIds) {}
+}
