@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tailwatch</groupId>
     <artifactId>tailwatch</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>tailwatch-cli</artifactId>
   <description>The tailwatch command</description>
@@ -38,14 +38,6 @@
   <build>
     <finalName>tailwatch-cli</finalName>
     <plugins>
-      <plugin>
-        <artifactId>maven-jar-plugin</artifactId>
-        <configuration>
-          <archive>
-            <manifest><addDefaultImplementationEntries>true</addDefaultImplementationEntries></manifest>
-          </archive>
-        </configuration>
-      </plugin>
       <!-- The launcher takes its class path from here. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

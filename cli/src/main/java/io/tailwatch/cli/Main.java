@@ -1,5 +1,6 @@
 package io.tailwatch.cli;
 
+import io.tailwatch.runtime.Build;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -43,7 +44,7 @@ public final class Main {
     static final class Version implements CommandLine.IVersionProvider {
         @Override
         public String[] getVersion() {
-            return new String[] {"tailwatch " + Main.class.getPackage().getImplementationVersion()};
+            return new String[] {"tailwatch %s, commit %s".formatted(Build.VERSION, Build.COMMIT)};
         }
     }
 
