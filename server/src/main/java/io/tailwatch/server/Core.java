@@ -85,7 +85,7 @@ public final class Core implements Admin, AutoCloseable {
                 groups,
                 view::layout,
                 control::submit));
-        results = new ResultStore(platform, peers, resultSpace);
+        results = new ResultStore(platform, peers, liveness, resultSpace);
         ticks = new TickDriver(
                 new TickParts(platform, config, roads, peers, liveness, log, view, results), this::report);
         queries = new ReplicatedQueryBook(platform, config.schedule(), liveness, control, memory::queryLimit);
@@ -97,7 +97,7 @@ public final class Core implements Admin, AutoCloseable {
                 .register(registry);
         Loop delivery = platform.newLoop("streams");
         ResultCollector collector = new ResultCollector(
-                delivery, config.schedule(), peers, liveness, steering::newestTick, steering::requestBackfill);
+                delivery, config.schedule(), peers, liveness, view::published, steering::requestBackfill);
         streams = new Streams(platform, delivery, config.schedule(), liveness, queries, collector, registry);
     }
 

@@ -69,7 +69,17 @@ class PlantedBugsTest {
     }
 
     @Test
-    void lostResultsThatAreNeverComputedAgain() {
+    void resultsThatAreKeptOnOneServer() {
+        Seams bug = plant(
+                Peers.class,
+                "call",
+                (_, _, arguments, real) -> arguments[1] == Topic.RESULT_COPY ? new CompletableFuture<>() : real.get());
+        assertCaught(
+                bug, outcome -> !outcome.scenario().manual() && outcome.broken().contains(Rule.INCOMPLETE_RESUME));
+    }
+
+    @Test
+    void lostResultsThatTheManualClockNeverComputesAgain() {
         Seams bug = plant(
                 Peers.class,
                 "call",

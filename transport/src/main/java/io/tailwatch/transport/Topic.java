@@ -21,6 +21,7 @@ public enum Topic {
     ECHO(false),
     DETOUR(false),
     BULK_DETOUR(true),
+    RESULT_COPY(true),
     CONTROL_SNAPSHOT(true);
 
     private final boolean bulk;

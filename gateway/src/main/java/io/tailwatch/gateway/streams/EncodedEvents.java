@@ -18,7 +18,7 @@ final class EncodedEvents {
     record Encoding(byte[] bytes, long trueUntilMillis, int[] results, List<Long> deadlines) {}
 
     private final List<Supplier<FeedEvent>> events;
-    private final Format format;
+    final Format format;
     private @Nullable Encoding encoding;
 
     /** The streams that are to write it, and how many of them still hold it. On the loop only. */
@@ -36,10 +36,6 @@ final class EncodedEvents {
 
     int ticks() {
         return events.size();
-    }
-
-    Format format() {
-        return format;
     }
 
     /** On any thread. */

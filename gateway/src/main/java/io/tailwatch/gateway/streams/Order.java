@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What the streams of a round want.
+ * What the streams of a batch want.
  *
  * @param queries rising ids, each once though several subjects may want it
  */
@@ -20,8 +20,8 @@ record Order(int ticks, long[] queries, List<Share> shares) {
     /** A stream that is behind gets as many events in one write as weigh this, about 500 kB of JSON. */
     static final int WRITE_WEIGHT = 8 << 10;
 
-    /** A round for streams that are behind weighs this much, or is one event. It is all that they have at a time. */
-    static final int ROUND_WEIGHT = 64 << 10;
+    /** A batch for streams that are behind weighs this much, or is one event. It is all that they have at a time. */
+    static final int BATCH_WEIGHT = 64 << 10;
 
     private static final int EVENT_WEIGHT = 4;
 
@@ -33,7 +33,7 @@ record Order(int ticks, long[] queries, List<Share> shares) {
      */
     record Line(int[] places, List<Long> started, int weight) {}
 
-    /** One subject's streams, and its events from the round's first tick on. A query's may end early. */
+    /** One subject's streams, and its events from the batch's first tick on. A query's may end early. */
     record Share(List<Subscriber> streams, List<Line> lines) {}
 
     /** About the number of matches. */
@@ -45,12 +45,12 @@ record Order(int ticks, long[] queries, List<Share> shares) {
     static Order of(QueryBook book, List<Subscriber> streams, long fromTick, int mostTicks) {
         Map<Subject, List<Subscriber>> bySubject = LinkedHashMap.newLinkedHashMap(streams.size());
         streams.forEach(stream -> bySubject
-                .computeIfAbsent(stream.subject(), _ -> new ArrayList<>(1))
+                .computeIfAbsent(stream.subject, _ -> new ArrayList<>(1))
                 .add(stream));
         List<List<StandingQuery>> events = new ArrayList<>();
         LongArrayList ids = new LongArrayList();
         int ticks = 0;
-        for (; ticks < mostTicks && ids.size() < ROUND_WEIGHT / Query.DEFAULT_K; ticks++) {
+        for (; ticks < mostTicks && ids.size() < BATCH_WEIGHT / Query.DEFAULT_K; ticks++) {
             for (Subject subject : bySubject.keySet()) {
                 List<StandingQuery> queries = subject.queries(book, fromTick + ticks);
                 events.add(queries);

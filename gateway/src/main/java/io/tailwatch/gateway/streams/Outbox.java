@@ -1,7 +1,6 @@
 package io.tailwatch.gateway.streams;
 
 import io.tailwatch.gateway.streams.StreamMeters.Ending;
-import io.tailwatch.gateway.streams.Subscriber.State;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -21,8 +20,11 @@ final class Outbox {
     /** With more writes than this under way, their ends are picked up together rather than each waking the loop. */
     private static final int FEW_WRITES = 64;
 
-    private final Delivery delivery;
-    private final Delivery.Parts parts;
+    /** How long a subscriber may take nothing. */
+    private static final long STALL_MILLIS = 30_000;
+
+    private final Streams.Parts parts;
+    private final Streams streams;
 
     /** Oldest first. */
     private final Map<Subscriber, Write> writes = new LinkedHashMap<>();
@@ -31,13 +33,13 @@ final class Outbox {
     private final AtomicBoolean pickUpDue = new AtomicBoolean();
     private volatile long bytes;
 
-    Outbox(Delivery delivery, Delivery.Parts parts) {
-        this.delivery = delivery;
+    Outbox(Streams.Parts parts, Streams streams) {
         this.parts = parts;
+        this.streams = streams;
     }
 
-    /** Hands the parcels to their streams' sinks, and says when all of those have begun to write. */
-    void write(List<EncodedEvents> parcels, Runnable onBegun) {
+    /** Hands the events to their streams' sinks, and says when all of those have begun to write. */
+    void write(List<EncodedEvents> group, Runnable onBegun) {
         long now = parts.liveness().nowMillis();
         AtomicInteger unbegun = new AtomicInteger(1);
         Runnable begun = () -> {
@@ -45,13 +47,14 @@ final class Outbox {
                 parts.loop().execute(onBegun);
             }
         };
-        for (EncodedEvents parcel : parcels) {
-            for (Subscriber stream : parcel.streams) {
-                if (stream.is(State.COLLECTING)) {
-                    stream.become(State.WRITING);
-                    Write write = new Write(stream, parcel, begun, now, writes.size() > FEW_WRITES);
+        for (EncodedEvents events : group) {
+            for (Subscriber stream : events.streams) {
+                if (events.ticks() == 0) {
+                    streams.end(stream, Ending.FINISHED);
+                } else if (!stream.ended) {
+                    Write write = new Write(stream, events, begun, now, writes.size() > FEW_WRITES);
                     writes.put(stream, write);
-                    count(parcel, 1, parcel.holders++ == 0);
+                    count(events, 1, events.holders++ == 0);
                     unbegun.incrementAndGet();
                     stream.sink.write(write);
                 }
@@ -60,17 +63,23 @@ final class Outbox {
         begun.run();
     }
 
-    void forget(Subscriber stream) {
-        Write write = writes.remove(stream);
-        if (write != null) {
-            count(write.parcel, -1, --write.parcel.holders == 0);
-        }
+    boolean isWriting(Subscriber stream) {
+        return writes.containsKey(stream);
     }
 
-    /** A parcel's bytes count once, and each sink's copy of a slice besides. */
+    /** Says whether it was writing. */
+    boolean forget(Subscriber stream) {
+        Write write = writes.remove(stream);
+        if (write != null) {
+            count(write.events, -1, --write.events.holders == 0);
+        }
+        return write != null;
+    }
+
+    /** The events' bytes count once, and each sink's copy of a slice besides. */
     @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes.
-    private void count(EncodedEvents parcel, long sign, boolean onlyHolder) {
-        bytes += sign * (Math.min(parcel.size, Sink.SLICE_BYTES) + (onlyHolder ? parcel.size : 0L));
+    private void count(EncodedEvents events, long sign, boolean onlyHolder) {
+        bytes += sign * (Math.min(events.size, Sink.SLICE_BYTES) + (onlyHolder ? events.size : 0L));
     }
 
     long bytes() {
@@ -81,42 +90,44 @@ final class Outbox {
         return bytes > MAX_BYTES;
     }
 
+    /** When memory is short, a write keeps it for half a tick without progress, and ten times as long in all. */
     void closeStalled(long nowMillis) {
         boolean pressed = isFull();
-        long patience = parts.durations().stallUnderPressureMillis();
+        long patience = parts.schedule().tickMillis() / 2;
         List<Subscriber> stalled = new ArrayList<>();
         for (Write write : writes.values()) {
             long idle = write.hasBegun ? nowMillis - write.progressMillis : 0;
-            if (idle > Durations.STALL_MILLIS
+            if (idle > STALL_MILLIS
                     || (pressed && (idle > patience || nowMillis - write.startMillis > 10 * patience))) {
                 stalled.add(write.stream);
             }
         }
-        stalled.forEach(stream -> delivery.end(stream, Ending.TOO_SLOW));
+        stalled.forEach(stream -> streams.end(stream, Ending.TOO_SLOW));
     }
 
     private void pickUp() {
         pickUpDue.set(false);
         for (Write write = finished.poll(); write != null; write = finished.poll()) {
-            if (write.stream.is(State.WRITING)) {
-                forget(write.stream);
-                delivery.written(write.stream, write.parcel.ticks(), write.progressMillis);
+            if (forget(write.stream)) {
+                write.stream.nextTick += write.events.ticks();
+                write.stream.lastWriteMillis = write.progressMillis;
+                streams.written(write.stream);
             }
         }
     }
 
     private final class Write implements Sink.Write {
         final Subscriber stream;
-        final EncodedEvents parcel;
+        final EncodedEvents events;
         final Runnable begun;
         final long startMillis;
         final boolean amongMany;
         volatile long progressMillis;
         volatile boolean hasBegun;
 
-        Write(Subscriber stream, EncodedEvents parcel, Runnable begun, long startMillis, boolean amongMany) {
+        Write(Subscriber stream, EncodedEvents events, Runnable begun, long startMillis, boolean amongMany) {
             this.stream = stream;
-            this.parcel = parcel;
+            this.events = events;
             this.begun = begun;
             this.startMillis = startMillis;
             this.amongMany = amongMany;
@@ -129,16 +140,16 @@ final class Outbox {
             EncodedEvents.Encoding encoding;
             long now = parts.liveness().nowMillis();
             do {
-                encoding = parcel.at(now);
+                encoding = events.at(now);
                 now = parts.liveness().nowMillis();
             } while (now > encoding.trueUntilMillis());
             if (!parts.liveness().hasMajority()) {
-                parts.loop().execute(() -> delivery.end(stream, Ending.NO_MAJORITY));
+                parts.loop().execute(() -> streams.end(stream, Ending.NO_MAJORITY));
                 return null;
             }
             progressMillis = now;
             hasBegun = true;
-            parts.meters().delivered(encoding, now);
+            parts.meters().delivered(stream.sink, encoding, now);
             return encoding.bytes();
         }
 

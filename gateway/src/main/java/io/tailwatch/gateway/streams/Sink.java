@@ -22,6 +22,11 @@ public interface Sink {
     /** The most that a sink copies of a write's bytes at a time. The rest stay shared with other streams. */
     int SLICE_BYTES = 64 << 10;
 
+    /** Whether its stream counts in the meters. One that the server opens for its own use does not. */
+    default boolean isSubscriber() {
+        return true;
+    }
+
     /** Never called while an earlier write is unfinished. */
     void write(Write write);
 

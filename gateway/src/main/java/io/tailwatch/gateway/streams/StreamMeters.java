@@ -22,8 +22,7 @@ final class StreamMeters {
         FINISHED,
         LEFT,
         TOO_SLOW,
-        NO_MAJORITY,
-        FAILED
+        NO_MAJORITY
     }
 
     private final Schedule schedule;
@@ -64,13 +63,17 @@ final class StreamMeters {
                 .register(registry);
     }
 
-    void ended(Ending ending) {
-        open.decrementAndGet();
-        Objects.requireNonNull(endings.get(ending)).increment();
+    void opened(Sink sink) {
+        if (sink.isSubscriber()) {
+            open.incrementAndGet();
+        }
     }
 
-    void opened() {
-        open.incrementAndGet();
+    void ended(Sink sink, Ending ending) {
+        if (sink.isSubscriber()) {
+            open.decrementAndGet();
+            Objects.requireNonNull(endings.get(ending)).increment();
+        }
     }
 
     int openCount() {
@@ -78,7 +81,10 @@ final class StreamMeters {
     }
 
     @SuppressWarnings("EnumOrdinal")
-    void delivered(EncodedEvents.Encoding encoding, long nowMillis) {
+    void delivered(Sink sink, EncodedEvents.Encoding encoding, long nowMillis) {
+        if (!sink.isSubscriber()) {
+            return;
+        }
         results.forEach((status, counter) -> {
             if (encoding.results()[status.ordinal()] > 0) {
                 counter.increment(encoding.results()[status.ordinal()]);

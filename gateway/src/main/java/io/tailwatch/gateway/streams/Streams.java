@@ -9,10 +9,14 @@ import io.tailwatch.region.results.ResultSource;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.transport.Liveness;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
-/** All the result streams of one server. Any thread may call. */
+/** All the result streams of one server, from their opening to their end. Any thread may call. */
 public final class Streams {
     /** An open stream. */
     public interface Handle {
@@ -20,8 +24,26 @@ public final class Streams {
         void left();
     }
 
-    private final Delivery.Parts parts;
-    private final Delivery delivery;
+    record Parts(
+            Platform platform,
+            Loop loop,
+            Schedule schedule,
+            Liveness liveness,
+            QueryBook book,
+            ResultSource source,
+            StreamMeters meters) {}
+
+    private static final Duration SWEEP = Duration.ofMillis(100);
+
+    /** A server that stood still for so long was without a majority, though it may have one again when it looks. */
+    private static final Duration LONGEST_PAUSE = Duration.ofSeconds(2);
+
+    private final Parts parts;
+    private final Outbox outbox;
+    private final Dispatcher dispatcher;
+    private final List<Subscriber> all = new ArrayList<>();
+    private Loop.@Nullable Timer sweeps;
+    private long sweptNanos;
 
     /** @param loop the one that the source works on */
     public Streams(
@@ -33,37 +55,27 @@ public final class Streams {
             ResultSource source,
             MeterRegistry registry) {
         StreamMeters meters = new StreamMeters(registry, schedule, this::unsentBytes);
-        parts = new Delivery.Parts(
-                platform,
-                loop,
-                Timetable.of(schedule, liveness, book),
-                new Durations(schedule.tickMillis()),
-                liveness,
-                book,
-                source,
-                meters);
-        delivery = new Delivery(parts);
+        parts = new Parts(platform, loop, schedule, liveness, book, source, meters);
+        outbox = new Outbox(parts, this);
+        dispatcher = new Dispatcher(parts, outbox);
     }
 
     /** Empty if no tick is left to send. The sink is then not used. */
     public Optional<Handle> open(Subscription subscription, Sink sink) {
-        Subject subject = subscription.subject();
-        OptionalLong wanted = subscription.fromTick().isPresent()
-                ? subscription.fromTick()
-                : parts.timetable().nextTick();
-        long firstTick = Math.max(wanted.orElse(0), subject.firstTick());
-        if (firstTick > subject.lastTick(parts.book())) {
+        long now = parts.liveness().nowMillis();
+        OptionalLong next = parts.schedule().manual()
+                ? parts.book().currentTick()
+                : OptionalLong.of(parts.schedule().lastClosedAt(now) + 1);
+        OptionalLong wanted = subscription.fromTick().isPresent() ? subscription.fromTick() : next;
+        long firstTick = Math.max(wanted.orElse(0), subscription.subject().firstTick());
+        if (firstTick > subscription.subject().lastTick(parts.book())) {
             return Optional.empty();
         }
-        Subscriber stream = new Subscriber(
-                subscription,
-                sink,
-                wanted.isPresent() ? firstTick : Subscriber.BEFORE_ANY_TICK,
-                parts.timetable().newestClosed(),
-                parts.liveness().nowMillis());
-        parts.meters().opened();
-        parts.loop().execute(() -> delivery.add(stream));
-        return Optional.of(() -> parts.loop().execute(() -> delivery.end(stream, Ending.LEFT)));
+        var stream =
+                new Subscriber(subscription, sink, wanted.isPresent() ? firstTick : Subscriber.BEFORE_ANY_TICK, now);
+        parts.meters().opened(sink);
+        parts.loop().execute(() -> add(stream));
+        return Optional.of(() -> parts.loop().execute(() -> end(stream, Ending.LEFT)));
     }
 
     public int openCount() {
@@ -72,11 +84,78 @@ public final class Streams {
 
     /** The memory held by events that subscribers have not taken yet. */
     public long unsentBytes() {
-        return delivery.outbox().bytes();
+        return outbox.bytes();
     }
 
     /** How many results with this status have been written since the start. */
     public long delivered(Status status) {
         return parts.meters().total(status);
+    }
+
+    private void add(Subscriber stream) {
+        all.add(stream);
+        if (sweeps == null) {
+            sweptNanos = parts.platform().nanos();
+            sweeps = parts.loop().every(SWEEP, this::sweep);
+        }
+        dispatcher.add(stream);
+    }
+
+    void written(Subscriber stream) {
+        if (!isFinished(stream)) {
+            dispatcher.add(stream);
+            return;
+        }
+        // Closing a connection costs more than an event, so it waits while other streams need theirs by the deadline.
+        Schedule schedule = parts.schedule();
+        boolean onTime = !schedule.manual() && stream.lastWriteMillis <= schedule.deadlineMillis(stream.nextTick - 1);
+        parts.loop()
+                .after(Duration.ofMillis(onTime ? schedule.tickMillis() / 4 : 0), () -> end(stream, Ending.FINISHED));
+    }
+
+    void end(Subscriber stream, Ending ending) {
+        if (stream.ended) {
+            return;
+        }
+        stream.ended = true;
+        dispatcher.remove(stream);
+        parts.meters().ended(stream.sink, ending);
+        if (outbox.forget(stream)) {
+            stream.sink.abort();
+        } else {
+            stream.sink.end();
+        }
+    }
+
+    private boolean isFinished(Subscriber stream) {
+        return stream.nextTick > stream.subject.lastTick(parts.book());
+    }
+
+    /** Does what no event prompts. It also dispatches, since the cluster's clock may have been corrected. */
+    private void sweep() {
+        long nanos = parts.platform().nanos();
+        boolean majority = parts.liveness().hasMajority() && nanos - sweptNanos < LONGEST_PAUSE.toNanos();
+        sweptNanos = nanos;
+        long now = parts.liveness().nowMillis();
+        long fixed = parts.book().fixedThrough();
+        outbox.closeStalled(now);
+        for (Subscriber stream : all) {
+            if (!majority) {
+                end(stream, Ending.NO_MAJORITY);
+            } else if (stream.nextTick > fixed && isFinished(stream) && dispatcher.remove(stream)) {
+                end(stream, Ending.FINISHED);
+            } else if (now - stream.lastWriteMillis + SWEEP.toMillis() / 2 >= stream.subscription.keepAliveMillis()
+                    && !stream.ended
+                    && !outbox.isWriting(stream)) {
+                stream.lastWriteMillis = now;
+                stream.sink.keepAlive(stream.subscription.format().keepAlive());
+            }
+        }
+        all.removeIf(stream -> stream.ended);
+        if (all.isEmpty() && sweeps != null) {
+            sweeps.cancel();
+            sweeps = null;
+        }
+        dispatcher.dispatch();
     }
 }

@@ -31,7 +31,7 @@ import java.util.stream.LongStream;
 
 /** Everything behind a gateway, in memory, with a clock that only the test moves. */
 public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
-    record Collect(long tick, int queries, long cutoffMillis) {}
+    record Collect(long tick, int queries) {}
 
     final Schedule schedule;
     public final FakeBook book;
@@ -116,46 +116,32 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
     }
 
     @Override
-    public synchronized void follow(TickResults gathering, long cutoffMillis, Runnable onNews) {
-        long tick = gathering.tick();
+    public synchronized void collect(List<TickResults> ticks, Runnable onNews) {
+        long tick = ticks.getFirst().tick();
         CompletableFuture<Boolean> done = tick <= computedThrough || schedule.manual()
                 ? CompletableFuture.completedFuture(true)
                 : computed.computeIfAbsent(tick, _ -> new CompletableFuture<>());
-        collects.add(new Collect(tick, gathering.queries().length, cutoffMillis));
+        ticks.forEach(each -> collects.add(new Collect(each.tick(), each.queries().length)));
         var _ = done.thenRunAsync(
                 () -> {
-                    fill(gathering);
+                    ticks.forEach(this::fill);
                     onNews.run();
                 },
                 loop);
-    }
-
-    @Override
-    public void fetch(List<TickResults> gatherings, Runnable onEnd) {
-        for (TickResults gathering : gatherings) {
-            collects.add(new Collect(gathering.tick(), gathering.queries().length, NEVER));
-            fill(gathering);
-        }
-        onEnd.run();
-    }
-
-    @Override
-    public void recompute(long tick) {
-        throw new AssertionError("nothing is ever lost here");
     }
 
     private void fill(TickResults gathering) {
         long tick = gathering.tick();
         for (long id : gathering.queries()) {
             for (StandingQuery life : book.lives(id)) {
-                if (life.covers(tick)) {
+                if (life.covers(tick) && (schedule.manual() || tick >= computedThrough - Schedule.RESUMABLE_TICKS)) {
                     ByteWriter record = new ByteWriter(0);
                     ResultCodec.write(answers.answer(life.query(), tick), record);
                     gathering.add(record.toArray());
                 }
             }
         }
-        gathering.end(TickResults.Prospect.NONE);
+        gathering.end();
     }
 
     @Override

@@ -33,7 +33,7 @@ class LiveStreamsTest {
     }
 
     @Test
-    void allLiveStreamsShareOneCollectThatStartsBeforeTheClose() throws IOException {
+    void allLiveStreamsShareOneCollect() throws IOException {
         cluster.book.addNow(
                 LongStream.range(100, 200).mapToObj(id -> Query.of(id, id, 1)).toList());
         List<EventStream> singles = LongStream.range(100, 200)
@@ -43,7 +43,7 @@ class LiveStreamsTest {
         EventStream binary = api.stream("/v1/feeds/default/results?from=1002", "Accept", FeedCodec.MEDIA_TYPE);
 
         cluster.publish(1001);
-        cluster.now = WALL.closeMillis(1002) - 40;
+        cluster.now = WALL.closeMillis(1002);
         await("the tick is asked for", () -> !cluster.collectsOf(1002).isEmpty());
         cluster.publish(1002);
 
@@ -56,10 +56,7 @@ class LiveStreamsTest {
         FeedEvent event = feed.next();
         assertThat(event.results()).hasSize(101);
         assertThat(binary.next()).hasToString(event.toString());
-        assertThat(cluster.collectsOf(1002)).singleElement().satisfies(collect -> {
-            assertThat(collect.queries()).isEqualTo(101);
-            assertThat(collect.cutoffMillis()).isEqualTo(WALL.cutoffMillis(1002));
-        });
+        assertThat(cluster.collectsOf(1002)).containsExactly(new FakeCluster.Collect(1002, 101));
     }
 
     @Test
@@ -85,10 +82,9 @@ class LiveStreamsTest {
     void aReconnectGetsRealResultsForSixtyTicksAndIncompleteOnesBefore() throws IOException {
         EventStream stream = api.stream("/v1/queries/7/results?from=0");
         for (long tick = 900; tick <= 1000; tick++) {
-            String status = tick < 935 ? "INCOMPLETE" : tick < 1000 ? "LATE" : "EXACT";
+            String status = tick < 940 ? "INCOMPLETE" : tick < 1000 ? "LATE" : "EXACT";
             assertThat(stream.nextSummary()).isEqualTo(tick + " [" + status + "]");
         }
-        assertThat(cluster.collectsOf(934)).isEmpty();
     }
 
     @Test
@@ -146,8 +142,8 @@ class LiveStreamsTest {
 
     @Test
     void losingTheMajorityEndsStreams() throws IOException {
-        cluster.now = WALL.closeMillis(1001) - 40;
-        EventStream stream = api.stream("/v1/queries/7/results");
+        cluster.now = WALL.closeMillis(1001);
+        EventStream stream = api.stream("/v1/queries/7/results?from=1001");
         await("the tick is asked for", () -> !cluster.collectsOf(1001).isEmpty());
         cluster.majority = false;
         assertThat(stream.next()).isNull();

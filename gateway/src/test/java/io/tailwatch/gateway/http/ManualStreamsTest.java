@@ -7,7 +7,6 @@ import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.FeedCodec;
-import io.tailwatch.region.results.ResultSource;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +43,7 @@ class ManualStreamsTest {
             Result result = FakeCluster.usualResult(Query.of(7, 5, 1), tick);
             assertThat(feed.next()).hasToString(new FeedEvent(tick, FeedEvent.NO_DEADLINE, List.of(result)).toString());
         }
-        assertThat(api.cluster.collects).hasSize(501).allMatch(collect -> collect.cutoffMillis() == ResultSource.NEVER);
+        assertThat(api.cluster.collects).hasSize(501);
     }
 
     @Test

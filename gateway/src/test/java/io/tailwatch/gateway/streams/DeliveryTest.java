@@ -10,12 +10,16 @@ import io.tailwatch.gateway.streams.SteppedGateway.Client;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.RegionView;
+import io.tailwatch.region.results.ResultSpace;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeliveryTest {
-    private final SteppedGateway gateway = new SteppedGateway();
+    private final SteppedGateway gateway = new SteppedGateway(ResultSpace.HEAP_ONLY);
 
     /** One query in each region, in the feed "a". */
     private void begin(int pastTicks) {
@@ -53,19 +57,20 @@ class DeliveryTest {
             assertThat(feed.receivedMillis.get(i) - WALL.cutoffMillis(START + 1 + i))
                     .isBetween(-20L, 20L);
         }
-        assertThat(gateway.recomputeAsked).isEmpty();
     }
 
     @Test
-    void aBackfillDoesNotHideWhatTheLiveRunHasReady() {
+    void whatAnUnfinishedSearchHasReadyIsDeliveredAndKept() {
         begin(1);
         Client client = gateway.single(2, START + 1);
         gateway.tick(START + 1, 0, 1);
         gateway.stores.get(2).inProgress(START + 1, () -> gateway.results(2, START + 1));
-        gateway.stores.get(2).inProgress(START - 30, List::of);
-        gateway.stores.get(2).inProgress(START - 29, List::of);
         gateway.pass(1000);
         assertThat(client.statuses()).isEqualTo("e");
+        gateway.restart(200, 2);
+        Client resumed = gateway.single(2, START + 1);
+        gateway.pass(10);
+        assertThat(resumed.statuses()).isEqualTo("l");
     }
 
     @Test
@@ -74,6 +79,8 @@ class DeliveryTest {
         Client feed = gateway.feed("a", START + 1);
         gateway.tick(START + 1, 0, 1);
         gateway.pass(400);
+        gateway.down.add(2);
+        gateway.pass(40);
         gateway.stores.get(1).add(new RegionView(START + 1, 0, MAP.renumbered(2)), gateway.results(2, START + 1), true);
         gateway.pass(5);
         assertThat(feed.statuses()).isEqualTo("eee");
@@ -113,41 +120,83 @@ class DeliveryTest {
         assertThat(slow.statuses()).isEqualTo("l");
     }
 
-    @Test
-    void aResumeWaitsForLostResultsThoughTheirTickAgesAndNoOtherStreamWaitsWithIt() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aResumeGetsAllThatWasComputedThoughAServerHasJustFallenSilent(int server) {
         begin(70);
-        gateway.lose(2);
-        Client resumed = gateway.single(2, START - Schedule.RESUMABLE_TICKS);
-        Client unharmed = gateway.single(1, START - Schedule.RESUMABLE_TICKS);
-        Client live = gateway.single(2, START + 1);
-        gateway.run(START + 1, START + 35);
-        assertThat(resumed.events).isEmpty();
-        assertThat(gateway.recomputeAsked).containsExactly(START - Schedule.RESUMABLE_TICKS);
-        assertThat(unharmed.statuses()).isEqualTo("l".repeat(60) + "e".repeat(36));
-        assertThat(live.statuses()).isEqualTo("e".repeat(35));
-
-        LongStream.rangeClosed(START - Schedule.RESUMABLE_TICKS, START).forEach(tick -> gateway.publish(tick, 2));
-        gateway.run(START + 36, START + 36);
-        assertThat(resumed.statuses()).isEqualTo("l".repeat(95) + "ee");
+        gateway.silent.add(server);
+        Client resumed = gateway.feed("a", START - Schedule.RESUMABLE_TICKS);
+        gateway.pass(20);
+        assertThat(resumed.statuses()).startsWith("lll ".repeat(59) + "lll");
     }
 
     @Test
-    void aReconnectGetsTheWholeWaitThoughAnotherStreamHasLongWaitedForItsTick() {
-        begin(5);
-        gateway.lose(2);
-        Client first = gateway.single(2, START - 2);
-        gateway.run(START + 1, START + 43);
-        Client second = gateway.single(2, START - 2);
-        gateway.run(START + 44, START + 60);
-        assertThat(first.statuses())
-                .as("it waited in vain once, and then caught up")
-                .matches("iiil+e+")
-                .hasSize(63);
-        assertThat(second.events).isEmpty();
+    void serversThatRestartOneAfterAnotherLoseNothing() {
+        begin(40);
+        for (int server : List.of(1, 2, 0, 1)) {
+            gateway.restart(1000, server);
+            gateway.pass(4000);
+        }
+        Client resumed = gateway.feed("a", START - 39);
+        gateway.pass(20);
+        assertThat(resumed.statuses()).startsWith("lll ".repeat(40));
+    }
 
-        LongStream.rangeClosed(START - 2, START).forEach(tick -> gateway.publish(tick, 2));
-        gateway.pass(500);
-        assertThat(second.statuses()).isEqualTo("l".repeat(62) + "e");
+    @Test
+    void whatNoStoreHasIsIncompleteAtOnceAndIsNotComputedAgain() {
+        begin(5);
+        gateway.restart(1100, 1, 2);
+        Client resumed = gateway.feed("a", START - 2);
+        gateway.pass(20);
+        assertThat(resumed.statuses()).isEqualTo("lil lil lil");
+        gateway.run(START + 2, START + 2);
+        assertThat(resumed.statuses()).isEqualTo("lil lil lil iii eee");
+        assertThat(gateway.rewound).isEmpty();
+    }
+
+    @Test
+    void aSilentServerIsAwaitedForAMissingResultOnlyUntilItIsFoundDown() {
+        begin(1);
+        gateway.tick(START + 1, 0, 1);
+        gateway.run(START + 2, START + 2);
+        gateway.silent.add(2);
+        Client resumed = gateway.feed("a", START + 1);
+        gateway.pass(300);
+        assertThat(resumed.events).isEmpty();
+        gateway.down.add(2);
+        gateway.pass(80);
+        assertThat(resumed.statuses()).isEqualTo("lli eee");
+    }
+
+    @Test
+    void onTheManualClockALostResultIsAwaitedAndAskedForOnceItsTickIsPublished() {
+        var manual = new SteppedGateway(Schedule.MANUAL, ResultSpace.HEAP_ONLY);
+        manual.add("a", 2, LongStream.range(0, REGIONS));
+        manual.begin(3);
+        manual.restart(200, 1, 2);
+        Client resumed = manual.feed("a", START);
+        manual.pass(5000);
+        assertThat(manual.rewound).isEmpty();
+        manual.published = START;
+        manual.pass(100_000);
+        assertThat(resumed.events).isEmpty();
+        assertThat(manual.rewound).containsExactly(START);
+        manual.publish(START, 1);
+        manual.pass(300);
+        assertThat(resumed.statuses()).isEqualTo("eee");
+    }
+
+    @Test
+    void aServerThatStoodStillEndsItsStreamsThoughItHasAMajorityAgain() {
+        begin(1);
+        Client client = gateway.feed("a", START + 1);
+        gateway.run(START + 1, START + 1);
+        gateway.pausedNanos = Duration.ofSeconds(1).toNanos();
+        gateway.pass(100);
+        assertThat(client.ended).isFalse();
+        gateway.pausedNanos += Duration.ofSeconds(2).toNanos();
+        gateway.pass(100);
+        assertThat(client.ended).isTrue();
     }
 
     @Test
@@ -162,58 +211,40 @@ class DeliveryTest {
         }
         gateway.run(START + 5, START + 7);
         assertThat(client.statuses()).isEqualTo("liiieee");
-        assertThat(gateway.recomputeAsked).isEmpty();
     }
 
     @Test
-    void aStreamThatHasJustMovedDoesNotQueueBehindABackfillsWork() {
-        begin(10);
-        gateway.catchingUpDelayMillis = 5000;
-        Client moved = gateway.feed("a", START - 2);
-        gateway.run(START + 1, START + 1);
-        assertThat(moved.statuses()).isEqualTo("lll lll eee eee");
-    }
-
-    @Test
-    void aResumeHasAGivenUpQueryComputedAgain() {
+    void aResumePrefersAnySearchsResultToOneThatWasGivenUp() {
         begin(1);
-        giveUp(START + 1, START + 2);
-        gateway.run(START + 3, START + 3);
-        Client resumed = gateway.single(2, START + 2);
-        gateway.pass(600);
-        assertThat(gateway.recomputeAsked).containsExactly(START + 2);
-        gateway.publish(START + 2, 2);
-        gateway.pass(300);
+        giveUp(START + 1, START + 1);
+        gateway.stores.get(0).add(new RegionView(START + 1, 0, MAP.renumbered(2)), gateway.results(2, START + 1), true);
+        gateway.run(START + 2, START + 2);
+        Client resumed = gateway.single(2, START + 1);
+        gateway.pass(30);
         assertThat(resumed.statuses()).isEqualTo("le");
     }
 
     @Test
-    void underLastingOverloadLiveStreamsStayOnTimeAndAResumeStillGetsRealResults() {
+    void underLastingOverloadLiveStreamsStayOnTimeAndAResumeIsAtThePresentAtOnce() {
         begin(1);
         Client steady = gateway.feed("a", START + 1);
         giveUp(START + 1, START + 12);
-        Client resumed = gateway.single(2, START + 10);
-        giveUp(START + 13, START + 13);
-        assertThat(steady.statuses()).isEqualTo("eei ".repeat(13).strip());
-        assertThat(resumed.events).isEmpty();
-        assertThat(gateway.recomputeAsked).containsExactly(START + 10);
-
-        LongStream.rangeClosed(START + 10, START + 12).forEach(tick -> gateway.publish(tick, 2));
-        gateway.pass(300);
-        assertThat(resumed.statuses()).isEqualTo("llli");
+        Client resumed = gateway.feed("a", START + 10);
+        gateway.pass(30);
+        assertThat(steady.statuses()).isEqualTo("eei ".repeat(12).strip());
+        assertThat(resumed.statuses()).isEqualTo("lli lli eei");
     }
 
     private void giveUp(long from, long to) {
         for (long tick = from; tick <= to; tick++) {
             gateway.tick(tick, 0, 1);
             gateway.stores.get(2).add(new RegionView(tick, 0, MAP), List.of(Result.incomplete(2, tick)), true);
-            gateway.stores.get(2).liveRunAt(tick + 1);
             gateway.pass(5);
         }
     }
 
     @Test
-    void manyResumesShareOneSmallRoundAndTheNearestGoesFirst() {
+    void manyResumesShareOneSmallBatchAndTheNearestGoesFirst() {
         gateway.add("b", 10, LongStream.range(10, 3010));
         begin(60);
         List<Client> crowd = LongStream.range(10, 3010)
@@ -224,7 +255,7 @@ class DeliveryTest {
         gateway.pass(50);
         assertThat(crowd.stream().filter(client -> client.writes > 0).count()).isBetween(50L, 100L);
         Client near = gateway.feed("a", START - 1);
-        gateway.pass(60);
+        gateway.pass(80);
         assertThat(near.statuses()).isEqualTo("lll eee");
 
         gateway.run(START + 1, START + 20);

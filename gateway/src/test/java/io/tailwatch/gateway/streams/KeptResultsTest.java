@@ -9,6 +9,7 @@ import io.tailwatch.log.ScratchFiles;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.HeapBytes;
+import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.Scratch;
 import io.tailwatch.region.results.ResultSpace;
 import io.tailwatch.region.results.ResultStore;
@@ -20,12 +21,15 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The first region's results are about 110 kB a tick. */
+/** Each region's results are about 110 kB a tick, and each store holds two regions'. */
 class KeptResultsTest {
     private static final long HEAP = 1 << 20;
 
     @TempDir
     Path folder;
+
+    private final AtomicInteger copies = new AtomicInteger();
+    private boolean damaged;
 
     private SteppedGateway begin(ResultSpace space) {
         SteppedGateway gateway = new SteppedGateway(space);
@@ -57,73 +61,88 @@ class KeptResultsTest {
                             .late()
                             .toString());
         }
-        assertThat(gateway.recomputeAsked).isEmpty();
 
         gateway.pass(31_000);
-        store.liveRunAt(START + Schedule.KEPT_TICKS + 1);
+        addNothing(store, START + Schedule.KEPT_TICKS + 1);
         gateway.pass(0);
-        assertThat(store.heapBytes() + store.fileBytes()).isZero();
+        assertThat(store.heapBytes() + store.fileBytes()).isLessThan(1000);
     }
 
     @Test
-    void whatFitsNowhereIsComputedAgain() {
-        SteppedGateway gateway = begin(new ResultSpace(HEAP, new ScratchFiles(folder.resolve("results")), HEAP));
-        ResultStore store = gateway.stores.getFirst();
-        Client client = gateway.feed("a", START - 60);
+    void whatFitsNowhereIsIncompleteAtOnceAndTheNewestIsKept() {
+        SteppedGateway gateway = begin(new ResultSpace(HEAP, Scratch.NONE, 0));
+        Client client = gateway.single(0, START - 60);
         for (long tick = START + 1; tick <= START + 12; tick++) {
             gateway.run(tick, tick);
-            Long wanted = gateway.recomputeAsked.pollLast();
-            for (int i = 0; wanted != null && i < 10; i++) {
-                gateway.publish(wanted + i, 0);
-                gateway.pass(0);
-            }
-            assertThat(store.heapBytes()).isLessThanOrEqualTo(HEAP);
-            assertThat(store.fileBytes()).isLessThanOrEqualTo(HEAP);
+            assertThat(client.ticks()).endsWith(tick);
+            assertThat(gateway.stores).allMatch(store -> store.heapBytes() <= HEAP);
         }
-        assertThat(client.events).hasSize(73);
-        assertThat(client.statuses()).matches("[le ]+");
+        assertThat(client.statuses()).hasSize(73).matches("i+lll+e{13}");
     }
 
     @Test
-    void roomInAFileIsNotGivenBackWhileAWorkerIsToReadIt() {
-        AtomicInteger copies = new AtomicInteger();
-        Scratch counted = bytes -> {
-            copies.incrementAndGet();
-            var heap = new HeapBytes(bytes);
-            return new Scratch.Copy() {
-                @Override
-                public int length() {
-                    return bytes.length;
-                }
+    void filesStayWithinTheirShare() {
+        ResultStore store = begin(new ResultSpace(HEAP, new ScratchFiles(folder.resolve("results")), HEAP))
+                .stores
+                .getFirst();
+        assertThat(store.fileBytes()).isBetween(HEAP / 2, HEAP);
+    }
 
-                @Override
-                public long longAt(int at) {
-                    return heap.longAt(at);
-                }
+    private static void addNothing(ResultStore store, long tick) {
+        store.add(new RegionView(tick, 0, SteppedGateway.MAP), List.of(), false);
+    }
 
-                @Override
-                public void read(int from, byte[] into, int at, int length) {
-                    heap.read(from, into, at, length);
-                }
+    private Scratch.Copy copyOf(byte[] bytes) {
+        copies.incrementAndGet();
+        var heap = new HeapBytes(bytes);
+        return new Scratch.Copy() {
+            @Override
+            public int length() {
+                return bytes.length;
+            }
 
-                @Override
-                public void release() {
-                    copies.decrementAndGet();
+            @Override
+            public long longAt(int at) {
+                return heap.longAt(at);
+            }
+
+            @Override
+            public void read(int from, byte[] into, int at, int length) {
+                if (damaged) {
+                    throw new Scratch.DamagedException("a hole");
                 }
-            };
+                heap.read(from, into, at, length);
+            }
+
+            @Override
+            public void release() {
+                copies.decrementAndGet();
+            }
         };
-        SteppedGateway gateway = begin(new ResultSpace(HEAP, counted, 1 << 30));
+    }
+
+    @Test
+    void aDamagedFileIsNeverTakenForAnAbsentRider() {
+        SteppedGateway gateway = begin(new ResultSpace(HEAP, this::copyOf, 1 << 30));
+        damaged = true;
+        Client client = gateway.single(gateway.queries.getFirst().id(), START - 20);
+        gateway.pass(50);
+        assertThat(client.statuses()).hasSize(21).matches("i+l*e");
+    }
+
+    @Test
+    void roomInAFileIsNotGivenBackBeforeAReadOfItHasEnded() {
+        SteppedGateway gateway = begin(new ResultSpace(HEAP, this::copyOf, 1 << 30));
         gateway.pass(31_000);
-        gateway.catchingUpDelayMillis = 100;
+        gateway.fileDelayMillis = 100;
         Client client = gateway.single(0, START - 20);
-        gateway.pass(110);
-        gateway.catchingUpDelayMillis = 0;
-        gateway.stores.getFirst().liveRunAt(START + 1000);
         gateway.pass(10);
+        gateway.stores.forEach(store -> addNothing(store, START + 1000));
+        gateway.pass(80);
         assertThat(copies).hasPositiveValue();
         gateway.pass(100);
         assertThat(copies).hasValue(0);
-        assertThat(client.statuses()).isEqualTo("l".repeat(21));
+        assertThat(client.statuses()).startsWith("l".repeat(21));
     }
 
     @Test

@@ -15,7 +15,6 @@ import io.tailwatch.region.results.ResultSpace;
 import io.tailwatch.region.results.ResultStore;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
-import io.tailwatch.runtime.Priority;
 import io.tailwatch.testkit.SimulatedTime;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Peers;
@@ -27,12 +26,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -48,28 +48,47 @@ final class SteppedGateway {
     final SimulatedTime time = new SimulatedTime(1, Instant.ofEpochMilli(WALL.closeMillis(START)));
     final List<Query> queries = new ArrayList<>();
     final List<ResultStore> stores = new ArrayList<>();
-    final TreeSet<Long> recomputeAsked = new TreeSet<>();
+    final Set<Long> rewound = new TreeSet<>();
+
+    /** Servers that answer nothing, and those of them that the failure detector has found. */
+    final Set<Integer> silent = new HashSet<>();
+
+    final Set<Integer> down = new HashSet<>();
     final FakeCluster cluster;
     final Streams streams;
     int requests;
 
+    private final Map<Integer, Object> runs = new HashMap<>();
+    private final ResultSpace space;
     private final Loop network = time.newLoop("network");
 
-    /** Stands for a backfill that occupies the workers of its priority. */
-    long catchingUpDelayMillis;
+    /** Stands for a slow disk. */
+    long fileDelayMillis;
+
+    /** How much longer than the simulation's the monotonic clock has run, as after a pause. */
+    long pausedNanos;
+
+    long published = -1;
 
     private final Platform platform = (Platform) Proxy.newProxyInstance(
-            Platform.class.getClassLoader(),
-            new Class<?>[] {Platform.class},
-            (_, method, arguments) -> method.getName().equals("workers") && arguments[0] == Priority.CATCHING_UP
-                    ? (Executor) task -> network.after(Duration.ofMillis(catchingUpDelayMillis), task)
-                    : method.invoke(time, arguments));
-    private final Map<Integer, Peers.Handler> handlers = new HashMap<>();
+            Platform.class.getClassLoader(), new Class<?>[] {Platform.class}, (_, method, arguments) -> {
+                Object real = method.invoke(time, arguments);
+                if (real instanceof Loop loop && arguments[0].equals("result-files")) {
+                    return delayed(loop);
+                }
+                return method.getName().equals("nanos") ? (Long) real + pausedNanos : real;
+            });
+    private final Map<List<Object>, Peers.Handler> handlers = new HashMap<>();
 
-    SteppedGateway(ResultSpace... spaces) {
+    SteppedGateway(ResultSpace space) {
+        this(WALL, space);
+    }
+
+    SteppedGateway(Schedule schedule, ResultSpace space) {
+        this.space = space;
         cluster =
                 new FakeCluster(
-                        WALL,
+                        schedule,
                         IntStream.range(0, REGIONS)
                                 .mapToObj(id -> new Member(id, "a", 1, 2))
                                 .toArray(Member[]::new)) {
@@ -77,16 +96,28 @@ final class SteppedGateway {
                     public long nowMillis() {
                         return time.wall().millis();
                     }
+
+                    @Override
+                    public boolean isUp(int server) {
+                        return server >= 0 && !down.contains(server);
+                    }
                 };
+        Peers gateway = peers(0);
         for (int region = 0; region < REGIONS; region++) {
-            stores.add(new ResultStore(
-                    platform, peers(region), spaces.length > region ? spaces[region] : ResultSpace.HEAP_ONLY));
+            stores.add(new ResultStore(platform, peers(region), cluster, space));
         }
         Loop loop = time.newLoop("streams");
         ResultCollector collector =
-                new ResultCollector(loop, WALL, peers(0), cluster, () -> WALL.lastClosedAt(now()), recomputeAsked::add);
-        streams = new Streams(platform, loop, WALL, cluster, cluster.book, collector, new SimpleMeterRegistry());
+                new ResultCollector(loop, schedule, gateway, cluster, () -> published, rewound::add);
+        streams = new Streams(platform, loop, schedule, cluster, cluster.book, collector, new SimpleMeterRegistry());
         cluster.book.fix(START - 200);
+    }
+
+    private Loop delayed(Loop loop) {
+        return (Loop) Proxy.newProxyInstance(
+                Loop.class.getClassLoader(),
+                new Class<?>[] {Loop.class},
+                (_, _, task) -> loop.after(Duration.ofMillis(fileDelayMillis), (Runnable) task[0]));
     }
 
     long now() {
@@ -128,7 +159,6 @@ final class SteppedGateway {
     void publish(long tick, int... regions) {
         for (int region : regions) {
             stores.get(region).add(new RegionView(tick, 0, MAP), results(region, tick), true);
-            stores.get(region).liveRunAt(Math.max(tick, WALL.lastClosedAt(now())) + 1);
         }
     }
 
@@ -139,10 +169,16 @@ final class SteppedGateway {
                 .toList();
     }
 
-    /** The region's process starts again, with nothing. */
-    void lose(int region) {
-        stores.set(region, new ResultStore(platform, peers(region), ResultSpace.HEAP_ONLY));
-        stores.get(region).liveRunAt(WALL.lastClosedAt(now()) + 1);
+    /** The servers' processes end together, and start again with nothing after so long. */
+    void restart(long millis, Integer... servers) {
+        silent.addAll(List.of(servers));
+        down.addAll(List.of(servers));
+        pass(millis);
+        for (int server : servers) {
+            stores.set(server, new ResultStore(platform, peers(server), cluster, space));
+        }
+        silent.clear();
+        down.clear();
     }
 
     Client single(long id, long from) {
@@ -167,6 +203,7 @@ final class SteppedGateway {
         boolean reads = true;
         long delayMillis;
         int writes;
+        boolean ended;
         boolean aborted;
 
         @Override
@@ -190,7 +227,9 @@ final class SteppedGateway {
         public void keepAlive(byte[] bytes) {}
 
         @Override
-        public void end() {}
+        public void end() {
+            ended = true;
+        }
 
         @Override
         public void abort() {
@@ -216,6 +255,8 @@ final class SteppedGateway {
     }
 
     private Peers peers(int self) {
+        Object run = new Object();
+        runs.put(self, run);
         return new Peers() {
             @Override
             public int self() {
@@ -224,13 +265,18 @@ final class SteppedGateway {
 
             @Override
             public void serve(Topic topic, Handler handler) {
-                handlers.put(self, handler);
+                handlers.put(List.of(self, topic), handler);
             }
 
             @Override
             public CompletableFuture<byte[]> call(int server, Topic topic, byte[] request, Duration timeout) {
-                requests++;
-                return handlers.get(server)
+                requests += topic == Topic.RESULTS ? 1 : 0;
+                if (silent.contains(server)
+                        || silent.contains(self)
+                        || (topic != Topic.RESULTS && !run.equals(runs.get(self)))) {
+                    return new CompletableFuture<>();
+                }
+                return handlers.get(List.of(server, topic))
                         .handle(self, request)
                         .thenApplyAsync(reply -> reply, task -> network.after(Duration.ofMillis(1), task));
             }

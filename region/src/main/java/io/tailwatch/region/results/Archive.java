@@ -4,67 +4,42 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.Scratch;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
-import io.tailwatch.runtime.Priority;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SequencedSet;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A region's results within its {@link ResultSpace}. The oldest go from the heap to scratch files, and are dropped if
- * those are full or cannot keep up: any of them can be computed again. Used on the store's loop.
+ * The parts that a server holds, within its {@link ResultSpace}. The oldest go from the heap to scratch files, and are
+ * dropped if those are full or cannot keep up. Used on the store's loop.
  */
 final class Archive {
     /** Without deadlines ticks can pass faster than a subscriber reads them, so any stays this long if it fits. */
     private static final Duration YOUTH = Duration.ofSeconds(30);
 
-    /** So many stay whatever their size: the tick that is being delivered, and the next or one that is computed again. */
-    private static final int ALWAYS_KEPT = 2;
-
     /** Each costs a little heap. */
     private static final int MOST_IN_FILES = 4096;
 
-    /** The results of one search. */
-    static final class Part {
-        final long tick;
-        final long serial;
-        final ResultReply.@Nullable Coverage complete;
-        final long storedNanos;
-        PackedResults results;
-        private Scratch.@Nullable Copy copy;
-        private int holders = 1;
-
-        private Part(
-                long tick,
-                long serial,
-                ResultReply.@Nullable Coverage complete,
-                long storedNanos,
-                PackedResults results) {
-            this.tick = tick;
-            this.serial = serial;
-            this.complete = complete;
-            this.storedNanos = storedNanos;
-            this.results = results;
-        }
-    }
-
     private final Platform platform;
     private final Loop loop;
-    private final ResultSpace space;
-    private final Map<Long, List<Part>> byTick = new HashMap<>();
 
-    // Each oldest first.
+    /** It may wait for the disk. Its tasks run in order, so no room is given back before a read of it has ended. */
+    private final Loop files;
+
+    private final ResultSpace space;
+    private final NavigableMap<Long, List<Part>> byTick = new TreeMap<>();
+
+    // Each in order of arrival.
     private final SequencedSet<Part> onHeap = new LinkedHashSet<>();
     private final SequencedSet<Part> inFiles = new LinkedHashSet<>();
-
     private final SequencedSet<Part> unmoved = new LinkedHashSet<>();
 
-    private long serial;
     private boolean moving;
     private volatile long heapBytes;
     private volatile long fileBytes;
@@ -73,31 +48,46 @@ final class Archive {
         this.platform = platform;
         this.loop = loop;
         this.space = space;
+        files = platform.newLoop("result-files");
     }
 
-    /** Oldest first. */
     List<Part> at(long tick) {
         return byTick.getOrDefault(tick, List.of());
     }
 
-    void add(long tick, PackedResults results, ResultReply.@Nullable Coverage complete) {
-        Part part = new Part(tick, ++serial, complete, platform.nanos(), results);
-        byTick.computeIfAbsent(tick, _ -> new ArrayList<>(1)).add(part);
+    /** Those that a reconnect is promised, newest first. */
+    List<Part> resumable() {
+        long oldest = byTick.isEmpty() ? 0 : byTick.lastKey() - Schedule.RESUMABLE_TICKS;
+        return byTick.tailMap(oldest, true).reversed().values().stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    void add(Part part) {
+        part.storedNanos = platform.nanos();
+        byTick.computeIfAbsent(part.tick, _ -> new ArrayList<>(2)).add(part);
         enter(part);
         unmoved.add(part);
-        while (heapBytes > space.heapBytes() && onHeap.size() > ALWAYS_KEPT) {
+        for (SequencedSet<Part> parts : List.of(inFiles, onHeap)) {
+            while (!parts.isEmpty()
+                    && parts.getFirst().tick < part.tick - Schedule.KEPT_TICKS
+                    && part.storedNanos - parts.getFirst().storedNanos > YOUTH.toNanos()) {
+                drop(parts.getFirst());
+            }
+        }
+        while (heapBytes > space.heapBytes() && onHeap.size() > ResultSpace.ALWAYS_KEPT) {
             drop(onHeap.getFirst());
         }
         moveOldest();
     }
 
-    void expire(long liveTick) {
-        for (SequencedSet<Part> parts : List.of(inFiles, onHeap)) {
-            while (!parts.isEmpty()
-                    && parts.getFirst().tick < liveTick - Schedule.KEPT_TICKS
-                    && platform.nanos() - parts.getFirst().storedNanos > YOUTH.toNanos()) {
-                drop(parts.getFirst());
-            }
+    /** Gives the reader the parts' results: at once if they are few and on the heap, or else on another thread. */
+    void read(List<Part> parts, Consumer<List<PackedResults>> reader) {
+        List<PackedResults> results = parts.stream().map(part -> part.results).toList();
+        if (results.size() <= ResultSpace.ALWAYS_KEPT && results.stream().allMatch(PackedResults::isOnHeap)) {
+            reader.accept(results);
+        } else {
+            files.execute(() -> reader.accept(results));
         }
     }
 
@@ -108,13 +98,13 @@ final class Archive {
 
     /** Starts at a quarter of the heap's share, so that the rest can absorb a slow disk. */
     private void moveOldest() {
-        if (moving || heapBytes <= space.heapBytes() / 4 || unmoved.size() < 2) {
+        if (moving || heapBytes <= space.heapBytes() / 4 || unmoved.size() <= 2) {
             return;
         }
         moving = true;
         Part part = unmoved.removeFirst();
         byte[] records = part.results.heapRecords();
-        platform.workers(Priority.CATCHING_UP).execute(() -> {
+        files.execute(() -> {
             Scratch.Copy copy = copyOf(records);
             loop.execute(() -> {
                 moving = false;
@@ -137,12 +127,11 @@ final class Archive {
 
     private void moved(Part part, Scratch.Copy copy) {
         if (!onHeap.contains(part)) {
-            platform.workers(Priority.CATCHING_UP).execute(copy::release);
+            files.execute(copy::release);
             return;
         }
         leave(part);
         part.results = new PackedResults(part.results.firstIds(), part.results.starts(), copy);
-        part.copy = copy;
         enter(part);
         while (fileBytes > space.fileBytes() || inFiles.size() > MOST_IN_FILES) {
             drop(inFiles.getFirst());
@@ -169,17 +158,8 @@ final class Archive {
         leave(part);
         unmoved.remove(part);
         byTick.computeIfPresent(part.tick, (_, parts) -> parts.remove(part) && parts.isEmpty() ? null : parts);
-        letGo(part);
-    }
-
-    /** Keeps a part's room in a file from being used again, while a worker reads it. */
-    void hold(Part part) {
-        part.holders++;
-    }
-
-    void letGo(Part part) {
-        if (--part.holders == 0 && part.copy != null) {
-            platform.workers(Priority.CATCHING_UP).execute(part.copy::release);
+        if (!part.results.isOnHeap()) {
+            files.execute(part.results.records()::release);
         }
     }
 

@@ -55,6 +55,37 @@ record PackedResults(long[] firstIds, int[] starts, Scratch.Copy records) {
         return new PackedResults(firstIds.toLongArray(), starts.toIntArray(), new HeapBytes(out.toArray()));
     }
 
+    void write(ByteWriter out) {
+        out.unsigned(firstIds.length).unsigned(records.length());
+        for (int page = 0; page < firstIds.length; page++) {
+            out.unsigned(firstIds[page]).unsigned(starts[page]);
+        }
+        out.raw(read(0, records.length()), 0, records.length());
+    }
+
+    static PackedResults read(ByteReader in) {
+        long[] firstIds = new long[in.unsignedInt()];
+        int[] starts = new int[firstIds.length + 1];
+        int size = in.unsignedInt();
+        for (int page = 0; page < firstIds.length; page++) {
+            firstIds[page] = in.unsigned();
+            starts[page] = in.unsignedInt();
+        }
+        starts[firstIds.length] = size;
+        int from = in.skip(size);
+        return new PackedResults(firstIds, starts, new HeapBytes(Arrays.copyOfRange(in.array(), from, from + size)));
+    }
+
+    /** The whole array if it is on the heap, and otherwise just these bytes. */
+    private byte[] read(int from, int length) {
+        if (isOnHeap()) {
+            return heapRecords();
+        }
+        byte[] bytes = new byte[length];
+        records.read(from, bytes, 0, length);
+        return bytes;
+    }
+
     /** Copies out the records of the wanted queries, whose ids rise. */
     void select(long[] wanted, ByteWriter out) {
         for (int next = 0; next < wanted.length; ) {
@@ -73,10 +104,7 @@ record PackedResults(long[] firstIds, int[] starts, Scratch.Copy records) {
 
     private void select(int page, long[] wanted, int from, int to, ByteWriter out) {
         int length = starts[page + 1] - starts[page];
-        byte[] bytes = isOnHeap() ? heapRecords() : new byte[length];
-        if (!isOnHeap()) {
-            records.read(starts[page], bytes, 0, length);
-        }
+        byte[] bytes = read(starts[page], length);
         int next = from;
         int first = isOnHeap() ? starts[page] : 0;
         for (int at = first; at < first + length && next < to; ) {

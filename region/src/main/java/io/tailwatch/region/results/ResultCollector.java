@@ -2,7 +2,6 @@ package io.tailwatch.region.results;
 
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.ByteReader;
-import io.tailwatch.region.results.TickResults.Prospect;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
@@ -16,137 +15,117 @@ import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Gathers results from every region. In a healthy tick that takes one request and one reply for each. */
+/** Gathers results from every server that is up. In a healthy tick that takes one request and one reply for each. */
 public final class ResultCollector implements ResultSource {
-    /** Bounds what a request holds at its region after its asker has gone. */
-    private static final long LONGEST_WAIT_MILLIS = 10_000;
+    private static final long REVIEW_MILLIS = 30;
 
-    /** How often silent regions are looked at, and how long before the cutoff they are told to send what they have. */
-    private static final Duration REVIEW = Duration.ofMillis(30);
+    /** The last request leaves in time for its reply to be back by the cutoff. */
+    private static final long LAST_CALL_MILLIS = REVIEW_MILLIS * 3 / 2;
 
-    /** The exchange with one region. Only a recovery adds to a tick that a region has finished. */
-    private enum Stage {
-        UNASKED,
-        ASKED,
-        UNFINISHED,
-        FINISHED
-    }
+    /** For a server that answers heartbeats and no requests. The failure detector finds any other sooner. */
+    private static final long PATIENCE_MILLIS = 2000;
 
+    /** Manual clock: how long a request waits for a search, and the pause between two calls for a lost tick. */
+    private static final long MANUAL_WAIT_MILLIS = 1000;
+
+    private static final long REWIND_PAUSE_MILLIS = 250;
+
+    /** The exchange with one server. */
     private static final class Poll {
-        Stage stage = Stage.UNASKED;
-        long seen;
-        long repliedMillis;
-        boolean complete;
+        boolean asked;
+        boolean replied;
+        int seenParts;
+
+        /** It has said all that it has, at a time when nothing more was to come. */
+        boolean exhausted;
     }
 
     private final Loop loop;
+    private final Schedule schedule;
     private final Peers peers;
     private final Liveness liveness;
-    private final LongSupplier newestTick;
-    private final LongConsumer requestBackfill;
+    private final LongSupplier published;
+    private final LongConsumer rewind;
 
-    /** How long a region that is a little behind the others is given, before anything more is asked or done. */
-    private final long graceMillis;
-
-    /** The newest tick is the last whose results could have been published. */
+    /**
+     * @param published manual clock: the newest tick that every region has finished
+     * @param rewind manual clock: is told, again and again, of a published tick that is wanted and that no store has
+     */
     public ResultCollector(
-            Loop loop,
-            Schedule schedule,
-            Peers peers,
-            Liveness liveness,
-            LongSupplier newestTick,
-            LongConsumer requestBackfill) {
+            Loop loop, Schedule schedule, Peers peers, Liveness liveness, LongSupplier published, LongConsumer rewind) {
         this.loop = loop;
+        this.schedule = schedule;
         this.peers = peers;
         this.liveness = liveness;
-        this.newestTick = newestTick;
-        this.requestBackfill = requestBackfill;
-        graceMillis = schedule.tickMillis() / 4;
+        this.published = published;
+        this.rewind = rewind;
     }
 
     @Override
-    public void follow(TickResults gathering, long cutoffMillis, Runnable onNews) {
-        // A stream that comes just before the cutoff still needs time for a round trip.
-        long giveUp = Math.max(cutoffMillis, liveness.nowMillis() + graceMillis);
-        new ResultFetch(List.of(gathering), giveUp, LONGEST_WAIT_MILLIS, onNews).review();
+    public void collect(List<TickResults> ticks, Runnable onNews) {
+        new ResultFetch(ticks, onNews).review();
     }
 
-    @Override
-    public void fetch(List<TickResults> gatherings, Runnable onEnd) {
-        new ResultFetch(gatherings, NEVER, graceMillis, onEnd).review();
-    }
-
-    @Override
-    public void recompute(long tick) {
-        requestBackfill.accept(tick);
-    }
-
-    /** With a cutoff it goes on asking until then, and reports all news. Without, it asks each region once. */
     private final class ResultFetch {
-        private final List<TickResults> gatherings;
+        private final List<TickResults> ticks;
         private final TickResults first;
+        private final Runnable onNews;
         private final long cutoffMillis;
-        private final boolean asksOnce;
-        private final long longestWaitMillis;
-        private final Runnable listener;
+        private final boolean live;
+        private final long giveUpMillis;
         private final Map<Integer, Poll> polls = new TreeMap<>();
-        private final Loop.Timer reviews = loop.every(REVIEW, this::review);
-        private final boolean[] unfinishedSomewhere;
-        private int unanswered;
+        private final Loop.Timer reviews = loop.every(Duration.ofMillis(REVIEW_MILLIS), this::review);
+        private long restsUntilMillis = Long.MIN_VALUE;
         private boolean heardSinceReview = true;
 
-        ResultFetch(List<TickResults> gatherings, long cutoffMillis, long longestWaitMillis, Runnable listener) {
-            this.gatherings = gatherings;
-            this.cutoffMillis = cutoffMillis;
-            this.longestWaitMillis = longestWaitMillis;
-            this.listener = listener;
-            first = gatherings.getFirst();
-            asksOnce = cutoffMillis == NEVER;
-            unfinishedSomewhere = new boolean[gatherings.size()];
+        ResultFetch(List<TickResults> ticks, Runnable onNews) {
+            this.ticks = ticks;
+            this.onNews = onNews;
+            first = ticks.getFirst();
+            long now = liveness.nowMillis();
+            // To the nearest review.
+            cutoffMillis = schedule.cutoffMillis(first.tick()) - REVIEW_MILLIS / 2;
+            live = !schedule.manual() && now <= schedule.deadlineMillis(first.tick());
+            // A stream that comes just before the cutoff still needs time for a round trip.
+            giveUpMillis = Math.max(cutoffMillis, now + (live ? schedule.tickMillis() / 4 : PATIENCE_MILLIS));
         }
 
         void review() {
             long now = liveness.nowMillis();
-            long waitMillis = Math.min(longestWaitMillis, cutoffMillis - now - REVIEW.toMillis() * 3 / 2);
-            boolean anyDown = liveness.members().stream().anyMatch(member -> !liveness.isUp(member.id()));
-            boolean awaitsAny = false;
+            long waitMillis = schedule.manual()
+                    ? (published.getAsLong() < first.tick() ? MANUAL_WAIT_MILLIS : 0)
+                    : Math.max(0, schedule.cutoffMillis(first.tick()) - LAST_CALL_MILLIS - now);
+            // Only a recovery adds to a tick that a region has finished.
+            boolean asksAgain = waitMillis == 0 || !liveness.members().stream().allMatch(this::isUp);
             byte[] queries = null;
             for (Member member : liveness.members()) {
                 Poll poll = polls.computeIfAbsent(member.id(), _ -> new Poll());
-                if (liveness.isUp(member.id())) {
-                    if (waitMillis >= 0 && isDue(poll, anyDown, now)) {
-                        queries = queries == null
-                                ? ResultRequest.encodeQueries(asksOnce ? first.queries() : first.missingQueries())
-                                : queries;
-                        ask(
-                                member.id(),
-                                poll,
-                                new ResultRequest(first.tick(), gatherings.size(), poll.seen, waitMillis, queries));
-                    }
-                    awaitsAny |= poll.stage == Stage.ASKED;
+                boolean due = !poll.asked && !poll.exhausted && (poll.seenParts == 0 || asksAgain || schedule.manual());
+                if (due && isUp(member) && now >= restsUntilMillis) {
+                    queries = queries != null
+                            ? queries
+                            : ResultRequest.encodeQueries(ticks.size() == 1 ? first.openQueries() : first.queries());
+                    ask(
+                            member.id(),
+                            poll,
+                            new ResultRequest(first.tick(), ticks.size(), poll.seenParts, waitMillis, queries));
                 }
             }
-            if (asksOnce ? !awaitsAny : now + REVIEW.toMillis() / 2 >= cutoffMillis) {
-                end();
-            } else if (!heardSinceReview) {
+            if (!heardSinceReview) {
                 suspectLast();
             }
             heardSinceReview = false;
+            endIfDone();
         }
 
-        private boolean isDue(Poll poll, boolean anyDown, long now) {
-            return switch (poll.stage) {
-                case UNASKED -> true;
-                case ASKED -> false;
-                case UNFINISHED -> !asksOnce;
-                case FINISHED -> !asksOnce && now - poll.repliedMillis >= (anyDown || !poll.complete ? 0 : graceMillis);
-            };
+        private boolean isUp(Member member) {
+            return liveness.isUp(member.id());
         }
 
         /** All regions finish at about the same time, so the last few are overdue. */
         private void suspectLast() {
             List<Integer> silent = polls.entrySet().stream()
-                    .filter(poll -> poll.getValue().stage == Stage.ASKED && poll.getValue().seen == 0)
+                    .filter(poll -> poll.getValue().asked && !poll.getValue().replied)
                     .map(Map.Entry::getKey)
                     .toList();
             if (silent.size() <= Math.ceilDiv(polls.size(), 4)) {
@@ -155,50 +134,55 @@ public final class ResultCollector implements ResultSource {
         }
 
         private void ask(int server, Poll poll, ResultRequest request) {
-            poll.stage = Stage.ASKED;
-            unanswered++;
-            Duration timeout = Duration.ofMillis(request.waitMillis() + LONGEST_WAIT_MILLIS);
-            var _ = peers.callRepeatable(server, Topic.RESULTS, request.encode(), timeout)
-                    .whenComplete((reply, _) -> loop.execute(() -> accept(server, poll, reply)));
+            poll.asked = true;
+            Duration timeout = Duration.ofMillis(request.waitMillis() + PATIENCE_MILLIS / 2);
+            loop.when(
+                    peers.callRepeatable(server, Topic.RESULTS, request.encode(), timeout),
+                    (reply, _) -> accept(poll, request, reply));
         }
 
-        private void accept(int server, Poll poll, byte @Nullable [] reply) {
-            if (first.hasEnded()) {
+        private void accept(Poll poll, ResultRequest request, byte @Nullable [] reply) {
+            poll.asked = false;
+            // A server that broke off may come back with an empty store.
+            poll.seenParts = 0;
+            if (reply == null || first.hasEnded()) {
                 return;
             }
-            // A server that broke off may come back with an empty store, so what was seen is forgotten.
-            ByteReader in = reply == null ? null : new ByteReader(reply);
-            for (int i = 0; i < gatherings.size(); i++) {
-                ResultReply head =
-                        in == null ? ResultReply.NOTHING : gatherings.get(i).accept(server, in);
-                unfinishedSomewhere[i] |= head.revision() == 0;
-                poll.seen = head.revision();
-                poll.complete = !head.completeUnder().isEmpty();
+            for (ByteReader in = new ByteReader(reply); in.hasMore(); poll.seenParts++) {
+                ticks.get((int) (in.signed() - first.tick())).acceptPart(in);
             }
-            poll.stage = poll.seen == 0 ? Stage.UNFINISHED : Stage.FINISHED;
-            poll.repliedMillis = liveness.nowMillis();
+            poll.replied = true;
+            poll.exhausted = request.waitMillis() == 0;
             heardSinceReview = true;
-            unanswered--;
-            if (asksOnce ? unanswered == 0 : first.isSettled()) {
+            endIfDone();
+            onNews.run();
+        }
+
+        /** A result that one search gave up may be in another, but a live event has no time to look for it. */
+        private void endIfDone() {
+            long now = liveness.nowMillis();
+            boolean nobodyHasMore = liveness.hasMajority()
+                    && liveness.members().stream()
+                            .allMatch(member -> !isUp(member) || polls.getOrDefault(member.id(), new Poll()).exhausted);
+            if (ticks.stream().allMatch(tick -> tick.isFull() && (live || !tick.hasGivenUp()))) {
                 end();
-            } else if (!asksOnce) {
-                listener.run();
+            } else if (!schedule.manual()) {
+                if (now >= giveUpMillis || (nobodyHasMore && now >= cutoffMillis)) {
+                    end();
+                }
+            } else if (nobodyHasMore && first.tick() < published.getAsLong() - Schedule.RECOMPUTABLE_TICKS) {
+                end();
+            } else if (nobodyHasMore) {
+                rewind.accept(first.tick());
+                polls.values().forEach(poll -> poll.exhausted = false);
+                restsUntilMillis = now + REWIND_PAUSE_MILLIS;
             }
         }
 
         private void end() {
             reviews.cancel();
-            for (int i = 0; i < gatherings.size(); i++) {
-                TickResults gathering = gatherings.get(i);
-                boolean tooOld = gathering.tick() < newestTick.getAsLong() - Schedule.RECOMPUTABLE_TICKS;
-                gathering.end(
-                        !asksOnce
-                                ? Prospect.NONE
-                                : unfinishedSomewhere[i]
-                                        ? Prospect.ASK_AGAIN
-                                        : tooOld ? Prospect.NONE : Prospect.RECOMPUTE);
-            }
-            listener.run();
+            ticks.forEach(TickResults::end);
+            onNews.run();
         }
     }
 }

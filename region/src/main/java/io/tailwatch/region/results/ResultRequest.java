@@ -5,12 +5,12 @@ import io.tailwatch.model.wire.ByteWriter;
 import java.nio.ByteBuffer;
 
 /**
- * Asks a region for results. It answers once it has finished with the first tick, or after the wait with what it has.
+ * Asks a store for results. It answers once it has news of the first tick, or after the wait with all that it has.
  *
- * @param seen the first tick's {@link ResultReply#revision} that the asker has had, or 0
- * @param queries as {@link #encodeQueries} gives them, since one list goes to every region
+ * @param seenParts how many parts its last reply had
+ * @param queries as {@link #encodeQueries} gives them, since one list goes to every store
  */
-record ResultRequest(long fromTick, int ticks, long seen, long waitMillis, byte[] queries) {
+record ResultRequest(long fromTick, int ticks, int seenParts, long waitMillis, byte[] queries) {
     /** Plain 64-bit words, which cost next to nothing to read. Sparse ids would be no shorter in any other form. */
     static byte[] encodeQueries(long[] risingIds) {
         ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES * risingIds.length);
@@ -28,7 +28,7 @@ record ResultRequest(long fromTick, int ticks, long seen, long waitMillis, byte[
         return new ByteWriter(queries.length + 32)
                 .unsigned(fromTick)
                 .unsigned(ticks)
-                .unsigned(seen)
+                .unsigned(seenParts)
                 .unsigned(waitMillis)
                 .block(queries)
                 .toArray();
@@ -36,6 +36,6 @@ record ResultRequest(long fromTick, int ticks, long seen, long waitMillis, byte[
 
     static ResultRequest decode(byte[] bytes) {
         ByteReader in = new ByteReader(bytes);
-        return new ResultRequest(in.unsigned(), in.unsignedInt(), in.unsigned(), in.unsigned(), in.block());
+        return new ResultRequest(in.unsigned(), in.unsignedInt(), in.unsignedInt(), in.unsigned(), in.block());
     }
 }

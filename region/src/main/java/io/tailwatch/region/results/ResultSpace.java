@@ -5,11 +5,14 @@ import io.tailwatch.paths.Scratch;
 import java.nio.file.Path;
 
 /**
- * The room for a region's past results.
+ * The room for a region's past results, and for the copies of another's.
  *
- * @param heapBytes exceeded only if its two newest searches' results are larger
+ * @param heapBytes exceeded only if the parts that are always kept are larger
  */
 public record ResultSpace(long heapBytes, Scratch scratch, long fileBytes) {
+    /** So many parts stay on the heap whatever their size: two ticks of the region's own, and two of copies. */
+    public static final int ALWAYS_KEPT = 4;
+
     public static final long HEAP_BYTES = 16L << 20;
     public static final ResultSpace HEAP_ONLY = new ResultSpace(HEAP_BYTES, Scratch.NONE, 0);
 

@@ -7,53 +7,45 @@ import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.Scratch;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
-import io.tailwatch.runtime.Priority;
+import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Topic;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** The results that this server's region has computed lately, served to the gateways that ask. Any thread may call. */
+/** Recent results of this server's region, and copies of another's, for the gateways that ask. Any thread may call. */
 public final class ResultStore {
     private static final int KEPT_SILENCES = 4096;
 
-    /** A silence says of all regions together that they have no result. */
-    private static final List<ResultReply.Coverage> EVERYWHERE = List.of(new ResultReply.Coverage(0, 0, 1));
-
     private record Waiter(ResultRequest request, CompletableFuture<byte[]> reply) {}
 
-    /** All that a reply needs of one tick, safe to read on any thread. */
-    private record Known(
-            ResultReply head,
-            List<PackedResults> parts,
-            @Nullable Supplier<List<Result>> unfinished) {}
+    /** A search that is under way, and how many of its results are stored already. */
+    private record Unfinished(long tick, Supplier<List<Result>> results, int stored) {
+        static final Unfinished NONE = new Unfinished(Long.MIN_VALUE, List::of, 0);
+    }
 
-    private final Platform platform;
+    private final int self;
     private final Loop loop;
     private final Archive archive;
+    private final ResultCopies copies;
     private final Map<Waiter, Loop.Timer> waiters = new LinkedHashMap<>();
 
     /** From each silence's first tick to the one after its last. */
     private final TreeMap<Long, Long> silences = new TreeMap<>();
 
-    /** The searches under way: the live run's and a backfill's. */
-    private final TreeMap<Long, Supplier<List<Result>>> unfinished = new TreeMap<>();
+    private Unfinished unfinished = Unfinished.NONE;
 
-    private long liveTick = Long.MIN_VALUE;
-
-    public ResultStore(Platform platform, Peers peers, ResultSpace space) {
-        this.platform = platform;
+    public ResultStore(Platform platform, Peers peers, Liveness liveness, ResultSpace space) {
+        self = peers.self();
         loop = platform.newLoop("results");
         archive = new Archive(platform, loop, space);
+        copies = new ResultCopies(loop, peers, liveness, archive, this::answerWaiters);
         peers.serve(Topic.RESULTS, (_, request) -> {
             CompletableFuture<byte[]> reply = new CompletableFuture<>();
             loop.execute(() -> serve(new Waiter(ResultRequest.decode(request), reply)));
@@ -61,15 +53,9 @@ public final class ResultStore {
         });
     }
 
-    /** Lets gateways that cannot wait any longer have the results that are ready. The supplier is called on workers. */
+    /** Lets gateways that cannot wait any longer have the results that are ready. The supplier must be thread-safe. */
     public void inProgress(long tick, Supplier<List<Result>> results) {
-        loop.execute(() -> {
-            unfinished.put(tick, results);
-            if (unfinished.size() > 2) {
-                // A search that was abandoned. The live run's is the newest.
-                unfinished.remove(unfinished.firstKey() == tick ? unfinished.higherKey(tick) : unfinished.firstKey());
-            }
-        });
+        loop.execute(() -> unfinished = new Unfinished(tick, results, 0));
     }
 
     /**
@@ -78,15 +64,13 @@ public final class ResultStore {
      * @param complete whether every query whose rider the region owns is in this list, if only as incomplete
      */
     public void add(RegionView searched, List<Result> results, boolean complete) {
-        long tick = searched.tick();
         RegionMap map = searched.map();
+        Coverage coverage =
+                complete ? new Coverage(map.number(), searched.epoch(), map.servers().length) : Coverage.NONE;
         PackedResults packed = PackedResults.of(results);
-        ResultReply.Coverage coverage =
-                complete ? new ResultReply.Coverage(map.number(), searched.epoch(), map.servers().length) : null;
         loop.execute(() -> {
-            archive.add(tick, packed, coverage);
-            unfinished.remove(tick);
-            answerWaiters();
+            unfinished = unfinished.tick() == searched.tick() ? Unfinished.NONE : unfinished;
+            keep(searched.tick(), coverage, packed);
         });
     }
 
@@ -97,14 +81,6 @@ public final class ResultStore {
             if (silences.size() > KEPT_SILENCES) {
                 silences.pollFirstEntry();
             }
-        });
-    }
-
-    /** The live run will add nothing more to ticks before this one, unless a recovery takes it back. */
-    public void liveRunAt(long tick) {
-        loop.execute(() -> {
-            liveTick = tick;
-            archive.expire(tick);
             answerWaiters();
         });
     }
@@ -117,101 +93,90 @@ public final class ResultStore {
         return archive.fileBytes();
     }
 
+    /** The copy leaves after the replies, so it delays none. */
+    private void keep(long tick, Coverage coverage, PackedResults results) {
+        Part part = new Part(loop.random().nextLong(), tick, self, coverage, results);
+        archive.add(part);
+        answerWaiters();
+        copies.send(part);
+    }
+
     private void serve(Waiter waiter) {
-        if (hasNews(waiter.request())) {
-            answer(waiter);
-        } else {
+        if (waiter.request().waitMillis() == 0) {
+            answerWithAll(waiter);
+        } else if (!answerWithNews(waiter)) {
             waiters.put(waiter, loop.after(Duration.ofMillis(waiter.request().waitMillis()), () -> {
                 waiters.remove(waiter);
-                answer(waiter);
+                answerWithAll(waiter);
             }));
         }
     }
 
     private void answerWaiters() {
         waiters.entrySet().removeIf(waiter -> {
-            boolean due = hasNews(waiter.getKey().request());
-            if (due) {
+            boolean answered = answerWithNews(waiter.getKey());
+            if (answered) {
                 waiter.getValue().cancel();
-                answer(waiter.getKey());
             }
-            return due;
+            return answered;
         });
     }
 
-    private boolean hasNews(ResultRequest request) {
-        long revision = revision(request.fromTick());
-        return revision != 0 && revision != request.seen();
-    }
-
-    private long revision(long tick) {
-        List<Archive.Part> parts = archive.at(tick);
-        if (parts.isEmpty()) {
-            return liveTick > tick ? 1 : 0;
+    /** A first request gets no copies, since in a healthy tick their origins send the same results. */
+    private boolean answerWithNews(Waiter waiter) {
+        int seen = waiter.request().seenParts();
+        List<Part> parts = partsAt(waiter.request().fromTick());
+        parts.removeIf(part -> seen == 0 && part.origin != self);
+        if (parts.size() > seen) {
+            answer(waiter, parts);
         }
-        return liveTick > tick || parts.getLast().complete != null ? 1 + parts.getLast().serial : 0;
+        return parts.size() > seen;
     }
 
-    /** Copying a tick's records from the heap takes less time than waking a worker would. */
-    private void answer(Waiter waiter) {
-        ResultRequest request = waiter.request();
-        List<Known> ticks = LongStream.range(request.fromTick(), request.fromTick() + request.ticks())
-                .mapToObj(this::known)
-                .toList();
-        Known first = ticks.getFirst();
-        if (ticks.size() == 1
-                && first.unfinished() == null
-                && first.parts().stream().allMatch(PackedResults::isOnHeap)) {
-            waiter.reply().complete(encode(ticks, request.ids()));
-            return;
+    /** Unfinished results are stored before they leave, so that a reconnect finds whatever a subscriber has had. */
+    private void answerWithAll(Waiter waiter) {
+        long from = waiter.request().fromTick();
+        long until = from + waiter.request().ticks();
+        Unfinished search = unfinished;
+        List<Result> ready = from <= search.tick() && search.tick() < until
+                ? search.results().get()
+                : List.of();
+        if (ready.size() > search.stored()) {
+            unfinished = new Unfinished(search.tick(), search.results(), ready.size());
+            keep(search.tick(), Coverage.NONE, PackedResults.of(ready));
         }
-        List<Archive.Part> read = LongStream.range(request.fromTick(), request.fromTick() + request.ticks())
-                .mapToObj(archive::at)
-                .flatMap(List::stream)
-                .toList();
-        read.forEach(archive::hold);
-        boolean recent = request.fromTick() + ResultSource.RECENT_TICKS >= liveTick;
-        platform.workers(recent ? Priority.LIVE : Priority.CATCHING_UP).execute(() -> {
-            try {
-                waiter.reply().complete(encode(ticks, request.ids()));
-            } catch (Scratch.DamagedException damaged) {
-                loop.execute(() -> {
-                    archive.dropFiles();
-                    answer(waiter);
-                });
-            } finally {
-                loop.execute(() -> read.forEach(archive::letGo));
-            }
-        });
+        List<Part> parts = new ArrayList<>();
+        for (long tick = from; tick < until; tick++) {
+            parts.addAll(partsAt(tick));
+        }
+        answer(waiter, parts);
     }
 
-    private Known known(long tick) {
-        List<Archive.Part> parts = archive.at(tick);
+    private List<Part> partsAt(long tick) {
+        List<Part> parts = new ArrayList<>(archive.at(tick));
         Map.Entry<Long, Long> silence = silences.floorEntry(tick);
-        List<ResultReply.Coverage> complete = silence != null && tick < silence.getValue()
-                ? EVERYWHERE
-                : parts.stream()
-                        .flatMap(part -> Stream.ofNullable(part.complete))
-                        .toList();
-        return new Known(
-                new ResultReply(revision(tick), complete),
-                parts.stream().map(part -> part.results).toList(),
-                unfinished.get(tick));
+        if (silence != null && tick < silence.getValue()) {
+            parts.add(new Part(0, tick, self, Coverage.SILENCE, PackedResults.of(List.of())));
+        }
+        return parts;
     }
 
-    private static byte[] encode(List<Known> ticks, long[] wanted) {
-        ByteWriter out = new ByteWriter(4096);
-        for (Known tick : ticks) {
-            tick.head().write(out);
-            tick.parts().forEach(part -> part.select(wanted, out));
-            if (tick.unfinished() != null) {
-                PackedResults.of(tick.unfinished().get().stream()
-                                .filter(result -> Arrays.binarySearch(wanted, result.query()) >= 0)
-                                .toList())
-                        .select(wanted, out);
+    /** For each part: its tick, its origin, the wanted records each behind its length, a zero, and its coverage. */
+    private void answer(Waiter waiter, List<Part> parts) {
+        archive.read(parts, results -> {
+            long[] wanted = waiter.request().ids();
+            ByteWriter out = new ByteWriter(4096);
+            for (int i = 0; i < parts.size(); i++) {
+                Part part = parts.get(i);
+                Coverage coverage = part.coverage;
+                try {
+                    results.get(i).select(wanted, out.signed(part.tick).unsigned(part.origin));
+                } catch (Scratch.DamagedException lost) {
+                    coverage = Coverage.NONE;
+                }
+                coverage.write(out.unsigned(0));
             }
-            out.unsigned(0);
-        }
-        return out.toArray();
+            waiter.reply().complete(out.toArray());
+        });
     }
 }

@@ -6,39 +6,27 @@ import io.tailwatch.model.wire.ResultCodec;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** One tick's results for some queries, as the regions' replies come in. A query is known by its place in the list. */
+/** One tick's results for some queries, as the stores' replies come in. A query is known by its place in the list. */
 public final class TickResults {
-    /** What may still be done about missing results once a gathering has ended. */
-    public enum Prospect {
-        NONE,
-        /** Some region is still at work on the tick. */
-        ASK_AGAIN,
-        RECOMPUTE
-    }
-
     private final long tick;
     private final long[] queries;
     private final byte[][] records;
+    private final BitSet answered = new BitSet();
     private final BitSet givenUp = new BitSet();
-    private final Map<ResultReply.Coverage, Set<Integer>> completeRegions = new HashMap<>();
-    private int missing;
+    private final Map<Coverage, BitSet> completeRegions = new HashMap<>();
     private boolean everyRegionComplete;
     private boolean ended;
-    private Prospect prospect = Prospect.NONE;
 
     /** @param queries rising ids */
     public TickResults(long tick, long[] queries) {
         this.tick = tick;
         this.queries = queries;
         records = new byte[queries.length][];
-        missing = queries.length;
     }
 
     public long tick() {
@@ -49,59 +37,54 @@ public final class TickResults {
         return queries;
     }
 
-    ResultReply accept(int server, ByteReader in) {
-        ResultReply reply = ResultReply.read(in);
+    void acceptPart(ByteReader in) {
+        int origin = in.unsignedInt();
         for (byte[] record = in.block(); record.length > 0; record = in.block()) {
             add(record);
         }
-        for (ResultReply.Coverage coverage : reply.completeUnder()) {
-            Set<Integer> regions = completeRegions.computeIfAbsent(coverage, _ -> new HashSet<>());
-            regions.add(server);
-            everyRegionComplete |= regions.size() == coverage.regions();
-        }
-        return reply;
+        Coverage coverage = Coverage.read(in);
+        BitSet regions = completeRegions.computeIfAbsent(coverage, _ -> new BitSet());
+        regions.set(origin);
+        everyRegionComplete |= regions.cardinality() == coverage.regions();
     }
 
     /** Takes a {@link ResultCodec} record. One that a region gave up yields to any other. */
     public void add(byte[] record) {
         int place = Arrays.binarySearch(queries, ResultCodec.queryOf(record));
-        if (records[place] == null || givenUp.get(place)) {
-            missing -= records[place] == null ? 1 : 0;
+        if (!answered.get(place)) {
             records[place] = record;
             givenUp.set(place, ResultCodec.isIncomplete(record));
+            answered.set(place, !givenUp.get(place));
         }
     }
 
-    public void end(Prospect forMissing) {
+    public void end() {
         ended = true;
-        prospect = forMissing;
     }
 
-    public boolean hasEnded() {
+    boolean hasEnded() {
         return ended;
     }
 
-    boolean isSettled() {
-        return missing == 0 || everyRegionComplete;
+    /** Whether every query has been answered or given up, or is known to have no rider. */
+    boolean isFull() {
+        return everyRegionComplete || answered.cardinality() + givenUp.cardinality() == queries.length;
     }
 
-    long[] missingQueries() {
-        return missing == queries.length
-                ? queries
-                : IntStream.range(0, queries.length)
-                        .filter(place -> records[place] == null)
-                        .mapToLong(place -> queries[place])
-                        .toArray();
+    boolean hasGivenUp() {
+        return !givenUp.isEmpty();
     }
 
-    /** Whether a region has answered for the query, if only to give it up, or none is going to. */
-    public boolean isAnswered(int place) {
-        return ended || records[place] != null;
+    long[] openQueries() {
+        return IntStream.range(0, queries.length)
+                .filter(place -> !answered.get(place))
+                .mapToLong(place -> queries[place])
+                .toArray();
     }
 
-    public Prospect prospect(int place) {
-        boolean open = records[place] == null ? !everyRegionComplete : givenUp.get(place);
-        return open ? prospect : Prospect.NONE;
+    /** Whether the query's result can no longer change. */
+    public boolean isFinal(int place) {
+        return ended || answered.get(place);
     }
 
     /**

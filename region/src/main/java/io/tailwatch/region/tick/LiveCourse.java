@@ -29,7 +29,6 @@ final class LiveCourse implements Course {
     private final TickMeter meter;
     private long tick;
     private long map;
-    private long resultsFrom = Long.MIN_VALUE;
     private long loadedMs;
     private boolean hasPositions;
     private boolean overloaded;
@@ -60,9 +59,6 @@ final class LiveCourse implements Course {
         map = layout.planFor(tick).orElseThrow().map().number();
         Task task = taskAt(tick, layout);
         overloaded &= task != null && !task.rehearsal();
-        // A server without a region has nothing to add until a plan gives it one, which takes two ticks.
-        long joins = layout.latestPlan().orElseThrow().fromTick();
-        resultsFrom(task == null ? tick + 2 : task.rehearsal() ? Math.min(joins, tick + 2) : tick);
         return task;
     }
 
@@ -150,7 +146,6 @@ final class LiveCourse implements Course {
     public void finished(Task task) {
         meter.searched(new TickMeter.Timeline(loadedMs, sinceClose(task), overloaded));
         tick = task.tick() + 1;
-        resultsFrom(Math.max(resultsFrom, tick));
         boolean punctual = task.rehearsal() && parts.liveness().nowMillis() < yieldMillis(task);
         punctualRehearsals = punctual ? punctualRehearsals + 1 : 0;
         // More than an epoch, so that the planning at its end has been rehearsed too.
@@ -183,12 +178,5 @@ final class LiveCourse implements Course {
     private long sinceClose(Task task) {
         long close = source.closeMillis(task.tick());
         return close == NEVER ? 0 : parts.liveness().nowMillis() - close;
-    }
-
-    private void resultsFrom(long first) {
-        if (first != resultsFrom) {
-            resultsFrom = first;
-            parts.results().liveRunAt(first);
-        }
     }
 }

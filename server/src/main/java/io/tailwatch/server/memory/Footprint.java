@@ -1,5 +1,7 @@
 package io.tailwatch.server.memory;
 
+import io.tailwatch.region.results.ResultSpace;
+
 /**
  * The heap that a load takes on the fullest server, after another has been lost and while results are being computed
  * again. The figures are measured, and journal/memory-account.md has the method.
@@ -18,6 +20,10 @@ record Footprint(int servers, int shards, int window, int edges) {
 
     private static final int WATCH_BYTES = 3000;
     private static final int WATCH_BYTES_PER_K = 700;
+
+    /** A packed match, in each of the parts that a store keeps on the heap whatever their size. Half are copies. */
+    private static final int RESULT_BYTES_PER_K = 16 * ResultSpace.ALWAYS_KEPT;
+
     private static final int EDGE_BYTES = 100;
 
     /** Raft's buffers, recent results, request bodies and streams, each of which has a bound of its own. */
@@ -39,7 +45,7 @@ record Footprint(int servers, int shards, int window, int edges) {
     }
 
     long bytesPerK() {
-        return inRegions(WATCH_BYTES_PER_K);
+        return inRegions(WATCH_BYTES_PER_K + RESULT_BYTES_PER_K);
     }
 
     /** The part of all paths that one region may hold. */

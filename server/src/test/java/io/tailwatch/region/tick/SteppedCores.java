@@ -46,14 +46,12 @@ final class SteppedCores {
     final Core gateway;
     final ResultCollector collector;
 
-    private final Schedule schedule;
     private final Traffic traffic;
     private final Oracle oracle = new Oracle(ROADS.graph(), WINDOW);
     private final List<Query> queries;
     private long reported;
 
     SteppedCores(int servers, Schedule schedule, long seed) {
-        this.schedule = schedule;
         time = new SimulatedTime(seed, Instant.ofEpochSecond(1000));
         network = new SteppedNetwork(time, servers);
         ClusterConfig config = new ClusterConfig(1, "test", network.members, 2, WINDOW, schedule, "cost");
@@ -115,14 +113,7 @@ final class SteppedCores {
     /** Gathers a tick's results as a stream would. */
     TickResults follow(long tick) {
         TickResults gathering = gathering(tick);
-        collector.follow(gathering, schedule.manual() ? ResultCollector.NEVER : schedule.cutoffMillis(tick), () -> {});
-        return gathering;
-    }
-
-    /** Gathers what the regions have of a past tick. */
-    TickResults fetch(long tick) {
-        TickResults gathering = gathering(tick);
-        collector.fetch(List.of(gathering), () -> {});
+        collector.collect(List.of(gathering), () -> {});
         return gathering;
     }
 

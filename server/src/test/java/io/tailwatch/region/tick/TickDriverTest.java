@@ -4,8 +4,6 @@ import static io.tailwatch.region.tick.SteppedCores.QUERIES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
-import io.tailwatch.control.Backfill;
-import io.tailwatch.control.Command;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.RegionMap;
@@ -14,9 +12,6 @@ import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Priority;
 import io.tailwatch.transport.Topic;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,7 +71,7 @@ class TickDriverTest {
         }
 
         long certainNow(long past) {
-            TickResults gathering = cores.fetch(past);
+            TickResults gathering = cores.follow(past);
             cores.time.advance(Duration.ofMillis(10));
             return cores.countCertain(gathering);
         }
@@ -152,67 +147,12 @@ class TickDriverTest {
     }
 
     @Test
-    void ticksThatAnOutageMadeTooLateToSearchAreStillOwedToStreamsThatResume() {
-        Live live = new Live(3, 1);
-        long first = live.tick;
-        Map<Priority, Duration> atShards = live.cores.platforms.getFirst().jobTimes;
-        atShards.put(Priority.LIVE, Duration.ofMillis(14_750));
-        live.at(WALL.closeMillis(first) + 100, atShards::clear);
-        // The last ticks are still out of time when the reads come back, and the next has yet to be searched.
-        live.cores.advanceTo(WALL.closeMillis(first) + 14_950);
-
-        TickResults skipped = live.cores.fetch(first + 5);
-        live.cores.time.advance(Duration.ofMillis(10));
-        assertThat(IntStream.range(0, QUERIES).mapToObj(skipped::prospect))
-                .containsOnly(TickResults.Prospect.RECOMPUTE);
-    }
-
-    @ParameterizedTest
-    @ValueSource(doubles = {0.1, 0.2})
-    void aBackfillStarvesWithCatchingUpOnlyIfMatchingNeedsTheCores(double matchingShare) {
-        Live live = new Live(4, 1);
-        live.cores.platforms.forEach(platform -> platform.matchingShare = matchingShare);
-        long lost = live.tick - 2;
-        live.cores.network.down.add(2);
-        for (int i = 0; i < 5; i++) {
-            live.certainBy(500);
-        }
-
-        live.cores.platforms.forEach(platform -> platform.jobTimes.put(Priority.CATCHING_UP, Duration.ofSeconds(2)));
-        var _ = live.cores
-                .gateway
-                .control()
-                .submit(new Command.SetBackfill(new Backfill(7, lost - 1, lost, live.map())));
-        assertThat(live.certainBy(50)).isEqualTo(QUERIES);
-        assertThat(live.certainBy(50)).isEqualTo(QUERIES);
-        assertThat(live.certainNow(lost) == QUERIES).isEqualTo(matchingShare < 0.125);
-    }
-
-    @Test
-    void aBackfillRestoresLostResultsAndHoldsUpNoLiveTickHoweverSlowItIs() {
+    void aLostServersResultsAreStillThere() {
         Live live = new Live(4, 1);
         long lost = live.tick - 2;
         live.cores.network.down.add(2);
         assertThat(live.certainBy(500)).isEqualTo(QUERIES);
-        assertThat(live.certainNow(lost)).isLessThan(QUERIES);
-
-        for (Priority priority : List.of(Priority.RECOVERING, Priority.CATCHING_UP)) {
-            live.cores.platforms.forEach(platform -> platform.jobTimes.put(priority, Duration.ofSeconds(2)));
-        }
-        var _ = live.cores
-                .gateway
-                .control()
-                .submit(new Command.SetBackfill(new Backfill(7, lost - 1, lost, live.map())));
-        for (int i = 0; i < 6; i++) {
-            assertThat(live.certainBy(50)).isEqualTo(QUERIES);
-        }
-        assertThat(live.cores.gateway.control().view().layout().backfill()).isNotNull();
-        live.cores.platforms.forEach(platform -> platform.jobTimes.clear());
-        for (int i = 0; i < 3; i++) {
-            live.certainBy(50);
-        }
         assertThat(live.certainNow(lost)).isEqualTo(QUERIES);
-        assertThat(live.cores.gateway.control().view().layout().backfill()).isNull();
     }
 
     @Test

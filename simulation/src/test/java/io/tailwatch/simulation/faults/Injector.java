@@ -8,6 +8,7 @@ import io.tailwatch.simulation.world.Host;
 import io.tailwatch.simulation.world.Jvm;
 import io.tailwatch.simulation.world.Wires;
 import io.tailwatch.simulation.world.World;
+import io.tailwatch.tools.faults.history.Event;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -19,6 +20,7 @@ public final class Injector {
     /** Only one clock may be wrong, and one that has been set right counts as wrong until all have heard of that. */
     private static final long CLOCK_NEWS_MILLIS = 2000;
 
+    private final Crew crew;
     private final SimulatedCluster cluster;
     private final World world;
     private final Wires wires;
@@ -31,6 +33,7 @@ public final class Injector {
     private long otherClocksFromMillis;
 
     public Injector(Crew crew) {
+        this.crew = crew;
         cluster = crew.cluster;
         world = cluster.world;
         wires = cluster.wires;
@@ -107,20 +110,20 @@ public final class Injector {
             case PARTITION -> {
                 List<Integer> side =
                         ids(withOthers(target, world.chance(0.5) ? 1 : 1 + servers / 2 - draw(servers / 2)));
-                yield cut((from, to) -> side.contains(from) && !side.contains(to));
+                yield during(side, cut((from, to) -> side.contains(from) && !side.contains(to)));
             }
             case CUT_LINK -> {
                 int other = withOthers(target, 2).getLast().host.id;
-                yield cut((from, to) -> from == host.id && to == other);
+                yield during(List.of(host.id, other), cut((from, to) -> from == host.id && to == other));
             }
             case DELAYS -> {
                 wires.delayedShare = world.spread(0.005, 0.3);
                 wires.longestDelayMillis = world.spread(10, 1000);
-                yield () -> wires.delayedShare = 0;
+                yield during(cluster.ids(), () -> wires.delayedShare = 0);
             }
             case LOSSES -> {
                 wires.lostShare = world.spread(0.001, 0.1);
-                yield () -> wires.lostShare = 0;
+                yield during(cluster.ids(), () -> wires.lostShare = 0);
             }
             case WRONG_CLOCK -> {
                 if (host.id != wrongClock && world.millis() < otherClocksFromMillis) {
@@ -138,7 +141,9 @@ public final class Injector {
                 };
             }
             case SLOW_SERVER ->
-                set(List.of(target), h -> h.slownessMillis = world.spread(2, 60), h -> h.slownessMillis = 0);
+                during(
+                        List.of(host.id),
+                        set(List.of(target), h -> h.slownessMillis = world.spread(2, 60), h -> h.slownessMillis = 0));
             case LAGGING_REPLICAS ->
                 set(List.of(target), h -> h.applyLagMillis = world.spread(20, 2000), h -> h.applyLagMillis = 0);
             case OVERLOAD -> {
@@ -172,12 +177,22 @@ public final class Injector {
         List<SimulatedServer> stopped =
                 servers.stream().filter(server -> server.host.isRunning()).toList();
         stopped.forEach(server -> server.stop(losesPower));
+        long fromMillis = world.millis();
         return () -> stopped.forEach(server -> world.after(world.spread(1, 1000), () -> {
+            crew.record(new Event.Outage(List.of(server.host.id), fromMillis, world.millis()));
             if (cluster.ids().contains(server.host.id)) {
                 server.start();
                 witness.look();
             }
         }));
+    }
+
+    private Runnable during(List<Integer> harmed, Runnable cure) {
+        Runnable record = witness.outage(List.copyOf(harmed));
+        return () -> {
+            cure.run();
+            record.run();
+        };
     }
 
     private Runnable pause(Host host) {

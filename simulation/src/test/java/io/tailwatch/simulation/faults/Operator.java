@@ -3,6 +3,8 @@ package io.tailwatch.simulation.faults;
 import io.tailwatch.simulation.clients.Crew;
 import io.tailwatch.simulation.cluster.SimulatedCluster;
 import io.tailwatch.simulation.cluster.SimulatedServer;
+import io.tailwatch.tools.faults.history.Event;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -56,6 +58,7 @@ final class Operator {
                 && asked.core().control().view().layout().membership().retired().contains(id)) {
             crew.world.trace("server " + id + " has retired");
             cluster.remove(id);
+            crew.record(new Event.Outage(List.of(id), crew.world.millis() - 1000, crew.world.millis()));
             busy = false;
         } else {
             crew.world.after(500, () -> stopWhenRemoved(id));

@@ -33,6 +33,12 @@ final class Witness {
         return () -> crew.record(new Event.Paused(server, from, crew.world.millis()));
     }
 
+    /** Returns what to run when the outage ends. */
+    Runnable outage(List<Integer> servers) {
+        long from = crew.world.millis();
+        return () -> crew.record(new Event.Outage(servers, from, crew.world.millis()));
+    }
+
     /** Round trips take time, so servers that are reached one after another may add up to a majority. */
     void look() {
         long now = crew.world.millis();

@@ -14,6 +14,7 @@ public final class Checker {
         new QueryCheck(evidence, findings).run().values().forEach(lives::add);
         new ReuseCheck(evidence, lives, findings).run();
         new StreamCheck(evidence, lives, findings).run();
+        new ResumeCheck(evidence, findings).run();
         new ResultCheck(evidence, graph, positions, lives, findings).run();
         new MajorityCheck(evidence, findings).run();
         new RecoveryCheck(evidence, positions, findings).run();

@@ -46,6 +46,7 @@ public final class Evidence implements Consumer<Event> {
     final Map<Long, Connection> connections = new TreeMap<>();
     final Health health = new Health();
 
+    private final List<Event.Stalled> stalls = new ArrayList<>();
     private final List<Event> others = new ArrayList<>();
 
     @Override
@@ -62,6 +63,7 @@ public final class Evidence implements Consumer<Event> {
                 connection(received.stream()).deliveries.add(new Delivery(received.atMs(), received.id(), read));
             }
             case Event.Closed closed -> connection(closed.stream()).closedMs = closed.atMs();
+            case Event.Stalled stall -> stalls.add(stall);
             default -> others.add(event);
         }
     }
@@ -86,6 +88,13 @@ public final class Evidence implements Consumer<Event> {
                 .mapToLong(Delivery::id)
                 .max()
                 .orElse(-1);
+    }
+
+    /** For how much of this period the tester itself did not run. */
+    long stalledMs(long fromMs, long toMs) {
+        return stalls.stream()
+                .mapToLong(stall -> Math.max(0, Math.min(stall.toMs(), toMs) - Math.max(stall.fromMs(), fromMs)))
+                .sum();
     }
 
     Event.Setup setup() {

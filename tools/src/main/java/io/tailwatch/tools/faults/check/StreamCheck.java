@@ -3,7 +3,6 @@ package io.tailwatch.tools.faults.check;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
-import io.tailwatch.model.Status;
 import io.tailwatch.tools.faults.check.Evidence.Connection;
 import io.tailwatch.tools.faults.check.Evidence.Delivery;
 import io.tailwatch.tools.faults.check.QueryCheck.Life;
@@ -17,15 +16,11 @@ import java.util.Set;
 
 /** Promises 3 and 4, for streams: one event a tick, with the right queries in it, and honest about its time. */
 final class StreamCheck {
-    private static final int RESUME_TICKS = 60;
-
     private final Evidence evidence;
     private final Lives lives;
     private final Findings findings;
     private final Schedule schedule;
-    private final List<Event.Stalled> stalls;
     private final List<Event.Paused> pauses;
-    private final List<Event.Minority> minorities;
     private final Map<Long, List<Life>> standingByTick = new HashMap<>();
 
     StreamCheck(Evidence evidence, Lives lives, Findings findings) {
@@ -33,9 +28,7 @@ final class StreamCheck {
         this.lives = lives;
         this.findings = findings;
         schedule = evidence.schedule();
-        stalls = evidence.all(Event.Stalled.class);
         pauses = evidence.all(Event.Paused.class);
-        minorities = evidence.all(Event.Minority.class);
     }
 
     void run() {
@@ -51,7 +44,6 @@ final class StreamCheck {
                 expected = delivery.id() + 1;
                 checkQueries(connection, delivery);
                 checkTime(connection, delivery);
-                checkResume(connection, delivery);
             }
         }
         for (Event.Starved starved : evidence.all(Event.Starved.class)) {
@@ -65,7 +57,7 @@ final class StreamCheck {
         if (head.isOk()) {
             findings.count("streams opened", 1);
         } else if (head.status() == 404 && life != null) {
-            if (life.sureUntil >= schedule.tickAt(head.repliedMs()) - RESUME_TICKS) {
+            if (life.sureUntil >= schedule.tickAt(head.repliedMs()) - ResumeCheck.RESUME_TICKS) {
                 findings.breach(Rule.LOST_QUERY, "no stream for query %d: %s", life.query.id(), head);
             } else {
                 findings.count("streams refused for a query that ended over 60 ticks ago", 1);
@@ -146,10 +138,7 @@ final class StreamCheck {
         if (connection.head().sentMs() > limitMs) {
             return false;
         }
-        long stalledMs = stalls.stream()
-                .mapToLong(stall -> Math.min(stall.toMs(), delivery.atMs()) - Math.max(stall.fromMs(), closeMs))
-                .filter(overlap -> overlap > 0)
-                .sum();
+        long stalledMs = evidence.stalledMs(closeMs, delivery.atMs());
         boolean paused = pauses.stream()
                 .anyMatch(pause -> pause.server() == connection.head().server()
                         && pause.fromMs() >= closeMs - Findings.SLACK_MS
@@ -161,33 +150,5 @@ final class StreamCheck {
                                 && other.atMs() > limitMs
                                 && other.atMs() < delivery.atMs() - Findings.SLACK_MS);
         return paused || heldUp || delivery.atMs() - stalledMs <= limitMs;
-    }
-
-    private void checkResume(Connection connection, Delivery delivery) {
-        Exchange head = connection.head();
-        long age = schedule.tickAt(head.repliedMs()) - delivery.id();
-        boolean live = !schedule.manual() && schedule.deadlineMillis(delivery.id()) >= head.sentMs();
-        if (live || age > RESUME_TICKS) {
-            return;
-        }
-        findings.count("events read on a reconnect, up to 60 ticks back", 1);
-        long incomplete = delivery.event().results().stream()
-                .filter(result -> result.status() == Status.INCOMPLETE)
-                .count();
-        boolean cutOff = minorities.stream()
-                .anyMatch(minority -> minority.server() == head.server()
-                        && minority.fromMs() <= delivery.atMs()
-                        && head.sentMs() <= minority.toMs());
-        if (incomplete > 0 && !cutOff) {
-            findings.breach(
-                    Rule.INCOMPLETE_RESUME,
-                    "%s: tick %d, %d back, had %d of %d incomplete, %d ms after opening",
-                    connection,
-                    delivery.id(),
-                    age,
-                    incomplete,
-                    delivery.event().results().size(),
-                    delivery.atMs() - head.repliedMs());
-        }
     }
 }

@@ -102,6 +102,9 @@ public sealed interface Event {
 
     record Paused(int server, long fromMs, long toMs) implements Event {}
 
+    /** These servers were down in this period, or could not exchange messages promptly with the rest. */
+    record Outage(List<Integer> servers, long fromMs, long toMs) implements Event {}
+
     /** The server could not reach a majority at any time in this period. */
     record Minority(int server, long fromMs, long toMs) implements Event {}
 

@@ -118,9 +118,7 @@ public final class Injector {
 
     private void restartInTurn(List<Integer> servers) throws IOException, InterruptedException {
         for (int server : servers) {
-            bed.server(server).process().destroy();
-            bed.server(server).process().waitFor(HOLD);
-            bed.server(server).kill();
+            bed.stop(server, HOLD);
             bed.start(server);
             operator.awaitReady(server);
         }
@@ -243,9 +241,12 @@ public final class Injector {
     private void cut(List<Integer> from, List<Integer> to, boolean bothWays, List<Integer> cutOff)
             throws IOException, InterruptedException {
         Progress.note("    losing packets from %s to %s%s".formatted(from, to, bothWays ? " and back" : ""));
+        long fromMs = System.currentTimeMillis();
         bed.sandbox().drop(hosts(from), hosts(to), bothWays);
         holdMinority(cutOff, HOLD);
         bed.sandbox().heal();
+        List<Integer> harmed = cutOff.isEmpty() ? List.of(from.getFirst(), to.getFirst()) : cutOff;
+        history.accept(new Event.Outage(harmed, fromMs, System.currentTimeMillis()));
     }
 
     private List<String> hosts(List<Integer> servers) {
@@ -269,7 +270,9 @@ public final class Injector {
     }
 
     private void retire(int server, int witness) throws IOException, InterruptedException {
+        long fromMs = System.currentTimeMillis();
         operator.retire(server, witness);
+        history.accept(new Event.Outage(List.of(server), fromMs, System.currentTimeMillis()));
         wire.remove(server);
         bed.server(server).kill();
     }

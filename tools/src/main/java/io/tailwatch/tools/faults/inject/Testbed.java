@@ -12,6 +12,7 @@ import io.tailwatch.tools.faults.inject.Fault.Kind;
 import io.tailwatch.transport.Member;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,7 @@ public final class Testbed implements AutoCloseable {
     private final int firstPort = Ports.freeRun(MAX_SERVERS * PORTS_A_SERVER, 0, 0);
     private final List<ServerProcess> servers = new CopyOnWriteArrayList<>();
     private final Map<Integer, Long> pausedSinceMs = new HashMap<>();
+    private final Map<Integer, Long> downSinceMs = new HashMap<>();
     private final Map<Integer, Map<String, String>> environments = new HashMap<>();
 
     public Testbed(Path graph, Path folder, List<Fault> plan, Consumer<Event> history)
@@ -108,11 +110,24 @@ public final class Testbed implements AutoCloseable {
 
     void start(int id) throws IOException {
         server(id).start(environments.getOrDefault(id, Map.of()));
+        Long fromMs = downSinceMs.remove(id);
+        if (fromMs != null) {
+            history.accept(new Event.Outage(List.of(id), fromMs, System.currentTimeMillis()));
+        }
+    }
+
+    /** Asks it to stop, and kills it if it has not done so in time. */
+    void stop(int id, Duration patience) throws InterruptedException {
+        downSinceMs.put(id, System.currentTimeMillis());
+        server(id).process().destroy();
+        server(id).process().waitFor(patience);
+        server(id).kill();
     }
 
     /** Sends every kill before waiting for any, so that no server sees another die. */
     void kill(List<Integer> ids) {
         ids.forEach(this::reportIfEnded);
+        ids.forEach(id -> downSinceMs.put(id, System.currentTimeMillis()));
         ids.forEach(id -> server(id).process().destroyForcibly());
         ids.forEach(id -> server(id).process().onExit().join());
     }

@@ -268,10 +268,37 @@ class CheckerTest {
     }
 
     @Test
-    void findsAnIncompleteResultOnAReconnect() throws IOException {
+    void findsAComputedResultThatAReconnectDoesNotGetThoughOnlyOneServerWasLost() throws IOException {
+        resumeIncomplete();
+        assertThat(broken()).containsExactly(Rule.INCOMPLETE_RESUME);
+        events.add(new Event.Outage(List.of(1), START_MS + 2000, START_MS + 20_000));
+        assertThat(broken()).containsExactly(Rule.INCOMPLETE_RESUME);
+        events.add(new Event.Outage(List.of(2), START_MS + 30_000, START_MS + 40_000));
+        assertThat(broken()).as("one after the other").containsExactly(Rule.INCOMPLETE_RESUME);
+        events.add(new Event.Paused(3, START_MS + 31_000, START_MS + 32_000));
+        assertThat(broken()).as("two at once").isEmpty();
+    }
+
+    @Test
+    void aResultThatWasNeverComputedMayBeIncompleteOnAReconnect() throws IOException {
+        deliver(900, Result.incomplete(QUERY.id(), TICK));
+        resumeIncomplete();
+        assertThat(broken()).isEmpty();
+    }
+
+    @Test
+    void findsAStreamThatWaitsForThePastThoughOnlyAnotherServerIsLost() throws IOException {
+        events.add(new Event.Opened(2, FEED, TICK, false, reply(START_MS + 20_000, 200, "")));
+        events.add(received(2, START_MS + 22_000, answer(TICK, 2, 3).late()));
+        events.add(new Event.Outage(List.of(1), START_MS + 19_000, START_MS + 30_000));
+        assertThat(broken()).containsExactly(Rule.HELD_UP);
+        events.add(new Event.Paused(0, START_MS + 20_000, START_MS + 21_500));
+        assertThat(broken()).isEmpty();
+    }
+
+    private void resumeIncomplete() {
         events.add(new Event.Opened(2, FEED, TICK, false, reply(START_MS + 60_000, 200, "")));
         events.add(received(2, START_MS + 60_100, Result.incomplete(QUERY.id(), TICK)));
-        assertThat(broken()).containsExactly(Rule.INCOMPLETE_RESUME);
     }
 
     @Test

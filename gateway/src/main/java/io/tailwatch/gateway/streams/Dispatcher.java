@@ -1,0 +1,123 @@
+package io.tailwatch.gateway.streams;
+
+import io.tailwatch.model.Schedule;
+import io.tailwatch.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Decides which streams are served when. All that wait for a tick before its cutoff go at its close. Those that are
+ * behind share one small batch at a time, nearest to the present first, so any number of them costs the same. On the loop.
+ */
+final class Dispatcher {
+    private static final int MOST_TICKS = 64;
+
+    /** After each batch of past ticks. A stream can ask for billions. */
+    private static final Duration REST = Duration.ofMillis(10);
+
+    private final Streams.Parts parts;
+    private final Outbox outbox;
+    private final Loop loop;
+
+    /** By their next tick, in order of arrival. */
+    private final NavigableMap<Long, Set<Subscriber>> waiting = new TreeMap<>();
+
+    private Loop.Timer nextClose = () -> {};
+    private int liveBatches;
+    private boolean dispatchDue;
+    private boolean catchingUp;
+    private boolean awaitsFix;
+
+    Dispatcher(Streams.Parts parts, Outbox outbox) {
+        this.parts = parts;
+        this.outbox = outbox;
+        loop = parts.loop();
+    }
+
+    /** Each batch asks every server, so the more are under way, the longer newcomers gather for the next. */
+    void add(Subscriber stream) {
+        waiting.computeIfAbsent(stream.nextTick, _ -> new LinkedHashSet<>()).add(stream);
+        if (!dispatchDue) {
+            dispatchDue = true;
+            loop.after(
+                    Duration.ofMillis(
+                            Math.min(2L * liveBatches, parts.schedule().tickMillis() / 20)),
+                    () -> {
+                        dispatchDue = false;
+                        dispatch();
+                    });
+        }
+    }
+
+    /** Says whether it was waiting. */
+    boolean remove(Subscriber stream) {
+        Set<Subscriber> queue = waiting.get(stream.nextTick);
+        boolean waited = queue != null && queue.remove(stream);
+        waiting.remove(stream.nextTick, Set.of());
+        return waited;
+    }
+
+    void dispatch() {
+        Schedule schedule = parts.schedule();
+        long now = parts.liveness().nowMillis();
+        long fixed = parts.book().fixedThrough();
+        for (Subscriber stream : fixed < 0 ? List.<Subscriber>of() : take(Subscriber.BEFORE_ANY_TICK)) {
+            stream.nextTick = Math.max(parts.book().firstTick().orElse(0), stream.subject.firstTick());
+            add(stream);
+        }
+        long closed = schedule.manual() ? fixed : Math.min(fixed, schedule.lastClosedAt(now));
+        long past = schedule.manual() ? -1 : now > schedule.cutoffMillis(closed) ? closed : closed - 1;
+        for (Long tick = waiting.higherKey(past); tick != null && tick <= closed; tick = waiting.higherKey(tick)) {
+            liveBatches++;
+            new DeliveryBatch(parts, outbox, tick, () -> liveBatches--).start(take(tick), 1);
+        }
+        catchUp(past);
+        nextClose.cancel();
+        if (!waiting.isEmpty() && closed < fixed) {
+            nextClose = loop.after(Duration.ofMillis(schedule.closeMillis(closed + 1) - now), this::dispatch);
+        } else if (!waiting.isEmpty() && !awaitsFix) {
+            awaitsFix = true;
+            loop.when(parts.book().whenFixed(fixed + 1), (_, _) -> {
+                awaitsFix = false;
+                dispatch();
+            });
+        }
+    }
+
+    private List<Subscriber> take(long tick) {
+        Set<Subscriber> taken = waiting.remove(tick);
+        return taken == null ? List.of() : List.copyOf(taken);
+    }
+
+    private void catchUp(long past) {
+        Map.Entry<Long, Set<Subscriber>> nearest = waiting.floorEntry(past);
+        if (catchingUp || outbox.isFull() || nearest == null || nearest.getKey() == Subscriber.BEFORE_ANY_TICK) {
+            return;
+        }
+        long tick = nearest.getKey();
+        long fitting = Order.WRITE_WEIGHT / nearest.getValue().iterator().next().weight;
+        int ticks = Math.clamp(Math.min(fitting, past - tick + 1), 1, MOST_TICKS);
+        List<Subscriber> chosen = new ArrayList<>();
+        long weight = 0;
+        for (Subscriber stream : nearest.getValue()) {
+            weight += (long) stream.weight * ticks;
+            if (weight > Order.BATCH_WEIGHT && !chosen.isEmpty()) {
+                break;
+            }
+            chosen.add(stream);
+        }
+        chosen.forEach(this::remove);
+        catchingUp = true;
+        Runnable next = () -> {
+            catchingUp = false;
+            dispatch();
+        };
+        new DeliveryBatch(parts, outbox, tick, () -> loop.after(REST, next)).start(chosen, ticks);
+    }
+}

@@ -1,0 +1,146 @@
+package io.tailwatch.tools.faults.check;
+
+import io.tailwatch.model.Result;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.model.Status;
+import io.tailwatch.tools.faults.check.Evidence.Connection;
+import io.tailwatch.tools.faults.check.Evidence.Delivery;
+import io.tailwatch.tools.faults.history.Event;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Promise 3, for the past: a reconnect gets what was computed, and on the wall clock no stream waits for the rest. */
+final class ResumeCheck {
+    static final int RESUME_TICKS = 60;
+
+    /** A lost server's results are on two servers again after this. */
+    private static final long REPAIR_MS = 8000;
+
+    /** A result's copy has arrived so long after its delivery. */
+    private static final long COPY_MS = 100;
+
+    /** A server that is cut off may deliver for so long, and one that returns may need as long to take part. */
+    private static final long NOTICE_MS = 2000;
+
+    /** After its deadline, or the opening of its stream, an event has so long. It covers finding one server lost. */
+    private static final long PAST_MS = 1000 + Findings.SLACK_MS;
+
+    private record Absence(int server, long fromMs, long toMs) {
+        boolean touches(long from, long to) {
+            return fromMs <= to && from <= toMs + NOTICE_MS;
+        }
+
+        boolean coincidesWith(Absence later) {
+            return later.server != server
+                    && fromMs <= later.fromMs
+                    && later.fromMs <= Math.max(fromMs + REPAIR_MS, toMs + NOTICE_MS);
+        }
+    }
+
+    private record Answer(long query, long tick) {}
+
+    private final Evidence evidence;
+    private final Findings findings;
+    private final Schedule schedule;
+    private final List<Absence> absences = new ArrayList<>();
+    private final Map<Answer, Long> firstComputedMs = new HashMap<>();
+
+    ResumeCheck(Evidence evidence, Findings findings) {
+        this.evidence = evidence;
+        this.findings = findings;
+        schedule = evidence.schedule();
+        for (Event.Outage outage : evidence.all(Event.Outage.class)) {
+            outage.servers().forEach(server -> absences.add(new Absence(server, outage.fromMs(), outage.toMs())));
+        }
+        for (Event.Paused pause : evidence.all(Event.Paused.class)) {
+            absences.add(new Absence(pause.server(), pause.fromMs(), pause.toMs()));
+        }
+    }
+
+    void run() {
+        for (Connection connection : evidence.connections.values()) {
+            for (Delivery delivery : connection.deliveries) {
+                delivery.event().results().stream()
+                        .filter(result -> result.status() != Status.INCOMPLETE)
+                        .forEach(result -> firstComputedMs.merge(answer(result), delivery.atMs(), Math::min));
+            }
+        }
+        for (Connection connection : evidence.connections.values()) {
+            for (Delivery delivery : connection.deliveries) {
+                checkKept(connection, delivery);
+                if (!schedule.manual()) {
+                    checkPrompt(connection, delivery);
+                }
+            }
+        }
+    }
+
+    private static Answer answer(Result result) {
+        return new Answer(result.query(), result.tick());
+    }
+
+    private void checkKept(Connection connection, Delivery delivery) {
+        long openedMs = connection.head().sentMs();
+        long age = schedule.tickAt(connection.head().repliedMs()) - delivery.id();
+        if (age > RESUME_TICKS || (!schedule.manual() && schedule.deadlineMillis(delivery.id()) >= openedMs)) {
+            return;
+        }
+        findings.count("events read on a reconnect, up to 60 ticks back", 1);
+        for (Result result : delivery.event().results()) {
+            if (result.status() != Status.INCOMPLETE) {
+                continue;
+            }
+            long computedMs = firstComputedMs.getOrDefault(answer(result), Long.MAX_VALUE);
+            if (!schedule.manual() && computedMs > openedMs) {
+                findings.count("results incomplete on a reconnect, that nobody had had", 1);
+            } else if (!schedule.manual() && mayBeLost(connection.head().server(), computedMs, openedMs, delivery)) {
+                findings.count("results incomplete on a reconnect, after faults that may have cost both copies", 1);
+            } else {
+                findings.breach(
+                        Rule.INCOMPLETE_RESUME,
+                        "%s: query %d was incomplete at tick %d, %d back, %d ms after opening",
+                        connection,
+                        result.query(),
+                        delivery.id(),
+                        age,
+                        delivery.atMs() - openedMs);
+            }
+        }
+    }
+
+    private boolean mayBeLost(int gateway, long computedMs, long openedMs, Delivery delivery) {
+        boolean beforeItsCopy = absences.stream()
+                .anyMatch(
+                        absence -> absence.fromMs >= computedMs - NOTICE_MS && absence.fromMs <= computedMs + COPY_MS);
+        return beforeItsCopy || isAway(gateway, openedMs, delivery.atMs()) || twoAway(computedMs, delivery.atMs());
+    }
+
+    private void checkPrompt(Connection connection, Delivery delivery) {
+        long dueMs = Math.max(
+                schedule.deadlineMillis(delivery.id()), connection.head().repliedMs());
+        long stalledMs = evidence.stalledMs(dueMs, delivery.atMs());
+        if (delivery.atMs() - stalledMs <= dueMs + PAST_MS) {
+            return;
+        }
+        if (isAway(connection.head().server(), dueMs, delivery.atMs()) || twoAway(dueMs, delivery.atMs())) {
+            findings.count("events held up by a fault of their own server, or of several", 1);
+        } else {
+            findings.breach(
+                    Rule.HELD_UP, "%s gave tick %d %d ms late", connection, delivery.id(), delivery.atMs() - dueMs);
+        }
+    }
+
+    private boolean isAway(int server, long fromMs, long toMs) {
+        return absences.stream().anyMatch(absence -> absence.server == server && absence.touches(fromMs, toMs));
+    }
+
+    private boolean twoAway(long fromMs, long toMs) {
+        List<Absence> near = absences.stream()
+                .filter(absence -> absence.touches(fromMs, toMs))
+                .toList();
+        return !evidence.setup().faultsKnown()
+                || near.stream().anyMatch(first -> near.stream().anyMatch(first::coincidesWith));
+    }
+}
