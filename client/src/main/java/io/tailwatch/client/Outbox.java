@@ -15,8 +15,14 @@ import java.util.concurrent.atomic.AtomicLong;
  * to wait share a request. So the further a client falls behind, the less each position costs it and the servers.
  */
 final class Outbox {
-    /** About what the city keeps busy. With more, a slow moment costs TLS handshakes that make the next one slower. */
-    static final int LANES = 128;
+    /** Twice what the city keeps busy. With more, a slow moment costs TLS handshakes that make the next one slower. */
+    static final int LANES = 256;
+
+    /**
+     * A bundle waits this long for company once half of the lanes are taken. All replies wait for an election, and the
+     * lanes must last until it is over: a position that has reached a server by the close is in time.
+     */
+    private static final Duration LINGER = Duration.ofMillis(20);
 
     /** About 400 MB, or seven seconds of a city. */
     private static final int MAX_POSITIONS = 1 << 24;
@@ -99,6 +105,9 @@ final class Outbox {
             Backoff backoff = new Backoff(router.options.giveUpAfter());
             boolean hasLane;
             try {
+                if (lanes.free() <= LANES / 2) {
+                    Thread.sleep(LINGER);
+                }
                 hasLane = lanes.enter(bundle.tick(), backoff.left());
             } finally {
                 depart(bundle);

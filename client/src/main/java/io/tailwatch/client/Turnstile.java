@@ -47,6 +47,10 @@ final class Turnstile {
         }
     }
 
+    synchronized int free() {
+        return free;
+    }
+
     synchronized void leave() {
         if (waiting.isEmpty()) {
             free++;

@@ -35,6 +35,9 @@ public interface Groups {
     /** The best guess at the servers with a caught-up replica of the group, known on every server. */
     List<Integer> replicas(int group);
 
+    /** Whether more than half of the group's voters are up, as far as this server knows. */
+    boolean hasQuorum(int group);
+
     /** What an operator should know, such as a disk that nothing vouches for. Empty when all is well. */
     List<String> problems();
 }

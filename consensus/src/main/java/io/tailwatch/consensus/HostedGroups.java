@@ -11,7 +11,7 @@ public interface HostedGroups extends Groups {
     /** Moves every replica off these servers. Every server must be told. */
     void setRetiring(Set<Integer> servers);
 
-    /** Moves replicas off these servers, if three others are up to hold them. Every server must be told. */
+    /** Moves replicas off these servers, or only the lead if three servers are all there is. Every server must be told. */
     void setAvoided(Set<Integer> servers);
 
     /** These servers are not handed a lead just to even the load. They can still win an election. */
@@ -20,6 +20,9 @@ public interface HostedGroups extends Groups {
     /** False once every group's leader has said that the server is not one of its voters. */
     boolean holdsReplicas(int server);
 
-    /** Whether every group has a leader and this server's replicas have caught up, so that another server may stop. */
+    /**
+     * Whether this server's replicas have caught up since it started, so that another server may stop. Groups that are
+     * elsewhere, or that have too few voters up, do not count.
+     */
     boolean ready();
 }

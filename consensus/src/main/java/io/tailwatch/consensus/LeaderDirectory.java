@@ -1,4 +1,5 @@
 package io.tailwatch.consensus;
+import java.util.stream.IntStream;
 
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
@@ -36,6 +37,7 @@ final class LeaderDirectory {
     private final Liveness liveness;
     private final Map<Integer, Heard> groups = new ConcurrentHashMap<>();
     private final Map<Integer, ByteBuffer> lastAnnounced = new HashMap<>();
+    private final Set<Integer> caughtUp = ConcurrentHashMap.newKeySet();
     private final List<List<Integer>> founding;
     private @Nullable List<Claim> own;
 
@@ -61,13 +63,25 @@ final class LeaderDirectory {
         return heard == null ? founding.get(group) : heard.claim().ready();
     }
 
-    /** Whether the group has a leader, and the server is no voter of it that has yet to catch up. */
-    boolean isSound(int group, int server) {
+    boolean hasQuorum(int group) {
+        List<Integer> voters = voters(group);
+        return voters.stream().filter(liveness::isUp).count() > voters.size() / 2;
+    }
+
+    private List<Integer> voters(int group) {
         Heard heard = groups.get(group);
-        return heard != null
-                && leader(group).isPresent()
-                && (heard.claim().ready().contains(server)
-                        || !heard.claim().voters().contains(server));
+        return heard == null ? founding.get(group) : heard.claim().voters();
+    }
+
+    /** See {@link HostedGroups#ready}. */
+    boolean isReady(int self) {
+        for (int group = 0; group < founding.size(); group++) {
+            if (leader(group).isPresent() && replicas(group).contains(self)) {
+                caughtUp.add(group);
+            }
+        }
+        return IntStream.range(0, founding.size())
+                .noneMatch(group -> voters(group).contains(self) && !caughtUp.contains(group) && hasQuorum(group));
     }
 
     boolean isJoining(int group, int server) {

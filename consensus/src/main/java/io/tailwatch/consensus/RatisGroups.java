@@ -167,9 +167,13 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     }
 
     @Override
+    public boolean hasQuorum(int group) {
+        return directory.hasQuorum(group);
+    }
+
+    @Override
     public boolean ready() {
-        return IntStream.rangeClosed(CONTROL, local.config().shards())
-                .allMatch(group -> directory.isSound(group, local.self()));
+        return diskCheck.admitted() && directory.isReady(local.self());
     }
 
     @Override
@@ -181,6 +185,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         lost.forEach(files -> problems.add("saved data was lost: its group went on without entries that are in " + files
                 + ". Results since then may be wrong; move the folder away to end this report"));
         groups.forEach(group -> group.problem().ifPresent(problems::add));
+        
         return problems;
     }
 

@@ -66,7 +66,8 @@ final class TargetPlacement {
             }
         }
         List<Integer> unwanted = up.stream().filter(avoided::contains).toList();
-        if (up.size() - unwanted.size() >= Placement.SHARD_REPLICAS) {
+        // Among three they keep their replicas, but give up the lead. Among more, all shards would crowd onto one.
+        if (up.size() - unwanted.size() >= (up.size() > Placement.SHARD_REPLICAS ? Placement.SHARD_REPLICAS : 1)) {
             up.removeAll(unwanted);
             down.addAll(0, unwanted);
         }

@@ -46,7 +46,12 @@ public final class SoleVoter implements HostedGroups {
     }
 
     @Override
-    public List<String> problems() {
+    public boolean hasQuorum(int group) {
+ return true;
+ }
+
+ @Override
+ public List<String> problems() {
         return List.of();
     }
 

@@ -145,7 +145,12 @@ final class SimulatedControl {
         }
 
         @Override
-        public List<String> problems() {
+        public boolean hasQuorum(int group) {
+ return true;
+ }
+
+ @Override
+ public List<String> problems() {
             return List.of();
         }
 

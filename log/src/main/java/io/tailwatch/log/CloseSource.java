@@ -29,15 +29,13 @@ sealed interface CloseSource {
 
     long millisUntilCloseOf(long tick);
 
-    /** The last moment until which a position that comes at this time can safely be held. */
-    long lastCallMillis(long tick, long millis);
+    
 
     boolean isEarly(long tick);
 
     /** Only a leader's own time closes a tick, so servers tell each other nothing. */
     record ByTime(Schedule schedule, Liveness liveness) implements CloseSource {
-        /** Time to split positions and get them to their leaders. */
-        private static final long LAST_CALL_MILLIS = 25;
+        
 
         private static final int MAX_TICKS_AHEAD = 2;
 
@@ -67,12 +65,7 @@ sealed interface CloseSource {
             return schedule.closeMillis(tick) - liveness.nowMillis();
         }
 
-        /** What is late already is in no hurry. */
-        @Override
-        public long lastCallMillis(long tick, long millis) {
-            long close = schedule.closeMillis(tick);
-            return millis < close ? Math.max(millis, close - LAST_CALL_MILLIS) : Long.MAX_VALUE;
-        }
+        
 
         @Override
         public boolean isEarly(long tick) {
@@ -81,8 +74,7 @@ sealed interface CloseSource {
     }
 
     record ByClient(Schedule schedule, ManualTicks ticks, AtomicLong heard) implements CloseSource {
-        /** The client may be waiting for the reply in order to close the tick. */
-        private static final long LONGEST_HOLD_MILLIS = 4;
+        
 
         @Override
         public long closed() {
@@ -114,10 +106,7 @@ sealed interface CloseSource {
             return Long.MAX_VALUE;
         }
 
-        @Override
-        public long lastCallMillis(long tick, long millis) {
-            return millis + LONGEST_HOLD_MILLIS;
-        }
+        
 
         @Override
         public boolean isEarly(long tick) {

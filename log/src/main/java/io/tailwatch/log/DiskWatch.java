@@ -78,7 +78,7 @@ public final class DiskWatch {
         byte now = measure();
         if (now != own) {
             switch (now) {
-                case NO_DISK -> LOG.error("The disk is nearly full: its replicas move away, or else refuse positions");
+                case NO_DISK -> LOG.error("The disk is nearly full: its replicas move away if they can, and stop when it is full");
                 case NO_DISK_LATELY -> LOG.info("The disk has room again: replicas that left return in ten minutes");
                 default -> LOG.info("There is room for positions again");
             }
@@ -91,11 +91,11 @@ public final class DiskWatch {
                 .collect(Collectors.toSet());
     }
 
-    /** One short disk stops nothing while its replica can move: the other two go on even if it fills first. */
+    /** A short disk that the shard can do without is left to fill, and its replica then stops like a dead server's. */
     private boolean mustRefuse(int shard) {
         List<Byte> states = shards.replicas(shard).stream().map(this::stateOf).toList();
         int shortDisks = Collections.frequency(states, NO_DISK);
-        return shortDisks > 1 || (shortDisks == 1 && serversWithRoom() < REPLICAS);
+        return shortDisks > 0 && states.size() - shortDisks <= REPLICAS / 2;
     }
 
     private long serversWithRoom() {

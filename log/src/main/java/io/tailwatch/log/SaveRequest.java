@@ -6,35 +6,28 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A message to a relay or to a leader. Its reply is a {@link Verdict} for each item.
+ * A message to a shard's leader. Its reply is the {@link Outcomes} of each batch.
  *
  * @param toldClosed see {@link CloseSource#toldClosed}
- * @param sendByMillis until when a relay may hold it
+ * @param timely whether the positions reached their gateway before their ticks closed
  */
-record SaveRequest(long toldClosed, long sendByMillis, List<Item> items) {
-    /** The shard of an item that a relay has yet to split. */
-    static final int ANY_SHARD = -1;
-
-    record Item(int shard, PackedPositions batch) {}
-
+record SaveRequest(int shard, long toldClosed, boolean timely, List<PackedPositions> batches) {
     static SaveRequest read(byte[] bytes) {
         var in = new ByteReader(bytes);
-        long toldClosed = in.signed();
-        long sendByMillis = in.signed();
-        var items = new ArrayList<Item>();
+        var request = new SaveRequest(in.unsignedInt(), in.signed(), in.unsigned() == 1, new ArrayList<>());
         while (in.hasMore()) {
-            items.add(new Item((int) in.signed(), PackedPositions.read(in)));
+            request.batches.add(PackedPositions.read(in));
         }
-        return new SaveRequest(toldClosed, sendByMillis, items);
+        return request;
     }
 
     byte[] write() {
-        int size = ByteWriter.signedBytes(toldClosed) + ByteWriter.signedBytes(sendByMillis);
-        for (Item item : items) {
-            size += ByteWriter.signedBytes(item.shard()) + item.batch().bytes();
-        }
-        var out = ByteWriter.ofSize(size).signed(toldClosed).signed(sendByMillis);
-        items.forEach(item -> item.batch().write(out.signed(item.shard())));
+        var out = ByteWriter.ofSize(ByteWriter.unsignedBytes(shard)
+                + ByteWriter.signedBytes(toldClosed)
+                + 1
+                + batches.stream().mapToInt(PackedPositions::bytes).sum());
+        out.unsigned(shard).signed(toldClosed).unsigned(timely ? 1 : 0);
+        batches.forEach(batch -> batch.write(out));
         return out.toArray();
     }
 }

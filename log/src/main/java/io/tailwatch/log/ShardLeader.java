@@ -1,4 +1,5 @@
 package io.tailwatch.log;
+import java.util.function.LongSupplier;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.log.Outcomes.Refusal;
@@ -18,22 +19,21 @@ import org.jspecify.annotations.Nullable;
  * <p>Positions for an open tick go into an entry. Those for a closed tick never do: they are looked up once the seal is
  * applied, on another thread and from a budget of their own. So however many are sent again after a fault, they take
  * nothing from the disks, the followers or the open ticks.
+ *
+ * <p>A new leader puts off its first seal for a moment. Gateways are holding what reached them during the election, and
+ * a tick may have closed meanwhile.
  */
 final class ShardLeader {
     /** What the leaders of one server share. */
     record Parts(
-            Shards shards, CloseSource closes, LocalReplicas replicas, DiskWatch disks, Loop loop, Executor lookups) {}
+            Shards shards, CloseSource closes, LocalReplicas replicas, DiskWatch disks, Loop loop, LongSupplier nanos, Executor lookups) {}
 
     /** An entry that is being filled. */
     private static final class PendingEntry {
-        final long closed;
         final List<PackedPositions> batches = new ArrayList<>();
-        final CompletableFuture<List<Outcomes>> verdicts = new CompletableFuture<>();
+        final CompletableFuture<List<Outcomes>> outcomes = new CompletableFuture<>();
+        Loop.Timer gathered = () -> {};
         int bytes;
-
-        PendingEntry(long closed) {
-            this.closed = closed;
-        }
     }
 
     /** Bytes in flight. Past the limit, senders keep the rest and try again. */
@@ -47,9 +47,9 @@ final class ShardLeader {
             if (bytes >= MOST_BYTES) {
                 return CompletableFuture.completedFuture(Outcomes.all(Refusal.BUSY.code()));
             }
-            CompletableFuture<Outcomes> verdict = work.get();
+            CompletableFuture<Outcomes> outcomes = work.get();
             bytes += more;
-            return verdict.handle((decided, failure) -> {
+            return outcomes.handle((decided, failure) -> {
                 bytes -= more;
                 if (failure == null) {
                     return decided;
@@ -70,9 +70,13 @@ final class ShardLeader {
     private final int shard;
     private final Parts parts;
     private final ShardAdmission admission;
+    private final Rounds rounds;
     private final Budget entries = new Budget();
     private final Budget lookups = new Budget();
     private @Nullable PendingEntry pending;
+
+    private boolean leading;
+    private long leadingSince;
 
     // What has been proposed. Forgotten when a proposal fails.
     private long sealed = -1;
@@ -83,6 +87,7 @@ final class ShardLeader {
         this.shard = shard;
         this.parts = parts;
         this.admission = admission;
+        rounds = new Rounds(parts.closes().schedule());
     }
 
     boolean awaitsSeal(long closed) {
@@ -90,27 +95,34 @@ final class ShardLeader {
         return machine != null && machine.table().sealed() < closed;
     }
 
-    boolean owesEntry(long closed) {
-        return ((awaitsSeal(closed) && sealed < closed)
-                        || parts.closes().published(closed) - RELEASE_TICKS >= published)
-                && mayPropose();
-    }
-
+    /** What came before the close goes first. A seal gets an entry of its own, which commits soonest. */
     void sealIfOwed(long closed) {
-        if (owesEntry(closed)) {
+        if (mayPropose()
+                && parts.nanos().getAsLong() - leadingSince >= rounds.grace().toNanos()
+                && ((awaitsSeal(closed) && sealed < closed)
+                        || parts.closes().published(closed) - RELEASE_TICKS >= published)) {
             proposeEntry();
             var _ = commit(closed, List.of());
         }
     }
 
-    /** {@code closed} is the newest tick that was closed when the batch came. Batches are offered in that order. */
-    CompletableFuture<Outcomes> offer(PackedPositions batch, long closed) {
+    /** Once this entry is applied, the replica holds every position that was acknowledged before the call. */
+    CompletableFuture<byte[]> barrier(long closed) {
+        sealIfOwed(closed);
+        return commit(sealed, List.of());
+    }
+
+    /**
+     * @param timely whether it reached its gateway before its tick closed
+     * @param closed the newest tick that was closed when it came here. Batches are offered in that order.
+     */
+    CompletableFuture<Outcomes> offer(PackedPositions batch, boolean timely, long closed) {
         ShardMachine machine = parts.replicas().get(shard);
         if (machine == null || !mayPropose()) {
             return CompletableFuture.completedFuture(Outcomes.NOT_PROPOSED);
         }
-        if (batch.tick() <= Math.max(Math.max(closed, sealed), machine.table().sealed())) {
-            sealIfOwed(closed);
+        sealIfOwed(closed);
+        if (batch.tick() <= Math.max(sealed, machine.table().sealed()) || (!timely && batch.tick() <= closed)) {
             return lookups.spend(
                     batch.bytes(), () -> admission.admitClosed(batch, machine.table(), few -> lookUp(few, machine)));
         }
@@ -120,20 +132,21 @@ final class ShardLeader {
         return entries.spend(
                 batch.bytes(),
                 () -> admission.admit(
-                        batch, machine.table(), admitted -> addToEntry(machine.shorten(admitted), closed)));
+                        batch, machine.table(), admitted -> addToEntry(machine.shorten(admitted))));
     }
 
-    void proposeEntry() {
+    private void proposeEntry() {
         PendingEntry entry = pending;
         pending = null;
         if (entry != null) {
-            var _ = commit(entry.closed, entry.batches)
+            entry.gathered.cancel();
+            var _ = commit(sealed, entry.batches)
                     .thenApply(Outcomes::readAll)
-                    .whenComplete((verdicts, failure) -> {
+                    .whenComplete((outcomes, failure) -> {
                         if (failure == null) {
-                            entry.verdicts.complete(verdicts);
+                            entry.outcomes.complete(outcomes);
                         } else {
-                            entry.verdicts.completeExceptionally(failure);
+                            entry.outcomes.completeExceptionally(failure);
                         }
                     });
             entry.batches.clear();
@@ -141,7 +154,7 @@ final class ShardLeader {
     }
 
     /** Never throws, and completes on the loop. */
-    CompletableFuture<byte[]> commit(long closed, List<PackedPositions> batches) {
+    private CompletableFuture<byte[]> commit(long closed, List<PackedPositions> batches) {
         long sealedBefore = sealed;
         CompletableFuture<byte[]> reply = CompletableFuture.completedFuture(batches)
                 .thenCompose(_ -> propose(new Entry(closed, parts.closes().published(closed), batches)))
@@ -168,16 +181,19 @@ final class ShardLeader {
         return parts.shards().groups().propose(Shards.group(shard), entry.write());
     }
 
-    private CompletableFuture<Outcomes> addToEntry(PackedPositions batch, long closed) {
-        if (pending != null && (pending.closed != closed || pending.bytes >= FULL_ENTRY_BYTES)) {
+    private CompletableFuture<Outcomes> addToEntry(PackedPositions batch) {
+        if (pending != null && pending.bytes >= FULL_ENTRY_BYTES) {
             proposeEntry();
         }
-        PendingEntry entry = Objects.requireNonNullElseGet(pending, () -> new PendingEntry(closed));
-        pending = entry;
+        if (pending == null) {
+            pending = new PendingEntry();
+            pending.gathered = parts.loop().after(rounds.gathering(), this::proposeEntry);
+        }
+        PendingEntry entry = pending;
         int index = entry.batches.size();
         entry.batches.add(batch);
         entry.bytes += batch.bytes();
-        return entry.verdicts.thenApply(verdicts -> verdicts.get(index));
+        return entry.outcomes.thenApply(all -> all.get(index));
     }
 
     /** A sealed tick never changes, so storing in it only finds the outcomes. */
@@ -192,7 +208,9 @@ final class ShardLeader {
     }
 
     private boolean mayPropose() {
-        return parts.shards().liveness().hasMajority()
+        leadingSince = leading ? leadingSince : parts.nanos().getAsLong();
+        leading = parts.shards().liveness().hasMajority()
                 && parts.shards().groups().leads(Shards.group(shard));
+        return leading;
     }
 }

@@ -82,11 +82,11 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
         closes = CloseSource.of(config.schedule(), liveness, manual);
         disks = new DiskWatch(shards, replicas, storage.disk(), platform::nanos);
         forwarder = new Forwarder(shards, closes, peers, loop, platform::nanos);
-        var parts = new ShardLeader.Parts(shards, closes, replicas, disks, loop, refusals);
+        var parts = new ShardLeader.Parts(shards, closes, replicas, disks, loop, platform::nanos, refusals);
         List<ShardLeader> leaders = IntStream.range(0, config.shards())
                 .mapToObj(shard -> new ShardLeader(shard, parts, new ShardAdmission(shardVehicles, platform::nanos)))
                 .toList();
-        proposer = new Proposer(leaders, liveness, closes, loop, platform::nanos);
+        proposer = new Proposer(leaders, liveness, closes, loop);
         reads = new LogReads(shards, closes, replicas, proposer::barrier, peers, platform, loop, config.window());
     }
 
@@ -99,7 +99,7 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
 
     public void start() {
         peers.serve(Topic.SAVE_POSITIONS, (_, request) -> proposer.serve(request));
-        peers.serve(Topic.RELAY_POSITIONS, (_, request) -> forwarder.relay(request));
+        
         reads.start();
         proposer.start();
         // On a loop of its own, since asking a disk can block.
@@ -166,11 +166,19 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
                 .orElse(0);
     }
 
-    /** Whether a replica here has yet to apply ticks that closed a while ago. */
+    /** Whether a replica here has yet to apply ticks that its leader should have sealed a while ago. */
     public boolean isBehind() {
         long recent = closes.closed() - BEHIND_TICKS;
         return IntStream.range(0, shards.count())
-                .anyMatch(shard -> shards.replicas(shard).contains(peers.self()) && sealedThrough(shard) < recent);
+                .filter(shards::canCommit).anyMatch(shard -> shards.replicas(shard).contains(peers.self()) && sealedThrough(shard) < recent);
+    }
+
+    /** What an operator should know about positions that are being refused. */
+    public List<String> problems() {
+        return IntStream.range(0, shards.count())
+                .filter(shard -> shards.liveness().hasMajority() && shards.leader(shard) == Shards.NOBODY)
+                .mapToObj(shard -> "shard " + shard + " has no leader, so its vehicles' positions are refused")
+                .toList();
     }
 
     /** Servers whose disks are nearly full or lately were, and so should hold no replicas. */

@@ -25,6 +25,11 @@ record Shards(int count, Groups groups, Liveness liveness) {
         return leader != NOBODY && liveness.isUp(leader) ? leader : NOBODY;
     }
 
+    /** Whether this server and enough of the shard's replicas are up for it to have a leader soon, if it has none. */
+    boolean canCommit(int shard) {
+        return liveness.hasMajority() && groups.hasQuorum(group(shard));
+    }
+
     /** The replicas that are up, in order of id. */
     List<Integer> replicas(int shard) {
         return groups.replicas(group(shard)).stream()

@@ -1,4 +1,5 @@
 package io.tailwatch.log;
+import java.util.stream.Stream;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -7,54 +8,55 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Turns many requests into one batch for each shard and tick, and those batches' verdicts back into the requests'.
+ * Turns many requests into one batch for each shard and tick, and those batches' outcomes back into the requests'.
  * Small requests go first, so they get whatever a leader has to ration. Not thread-safe.
  */
 final class Splitter {
     /** The positions for one shard, and what the attempts so far have shown of them. */
     static final class Part {
-        final SaveRequest.Item item;
+        final PackedPositions batch;
         Outcomes known = Outcomes.NOT_PROPOSED;
 
-        private Part(SaveRequest.Item item) {
-            this.item = item;
+        private Part(PackedPositions batch) {
+ this.batch = batch;
         }
     }
 
     /** Requests that have been split. A shard's parts hold its positions in the order of the sorted requests. */
     static final class Split {
-        final List<Part> parts = new ArrayList<>();
-        private final int shardCount;
+        private final List<List<Part>> byShard;
         private final int[] order;
         private final short[][] shardsOfPositions;
 
         private Split(int shardCount, int[] order) {
-            this.shardCount = shardCount;
+            byShard = Stream.<List<Part>>generate(ArrayList::new).limit(shardCount).toList();
             this.order = order;
             shardsOfPositions = new short[order.length][];
         }
 
+        List<Part> partsOf(int shard) {
+            return byShard.get(shard);
+        }
+
         /** One for each request, in the order that they were given. */
-        List<Outcomes> verdicts() {
-            var verdicts = new Outcomes[order.length];
+        List<Outcomes> outcomes() {
+            var outcomes = new Outcomes[order.length];
+            List<Part> parts = byShard.stream().flatMap(List::stream).toList();
             Outcomes first = parts.getFirst().known;
             if (first.codes().length == 1
                     && parts.stream().allMatch(part -> Arrays.equals(part.known.codes(), first.codes()))) {
-                Arrays.fill(verdicts, first);
-                return List.of(verdicts);
+                Arrays.fill(outcomes, first);
+                return List.of(outcomes);
             }
             // All shards' codes end to end, with a cursor in each shard's stretch.
-            int[] next = new int[shardCount + 1];
-            parts.forEach(
-                    part -> next[part.item.shard() + 1] += part.item.batch().count());
-            for (int shard = 0; shard < shardCount; shard++) {
-                next[shard + 1] += next[shard];
-            }
-            byte[] codes = new byte[next[shardCount]];
-            int[] end = next.clone();
-            for (Part part : parts) {
-                for (int i = 0; i < part.item.batch().count(); i++) {
-                    codes[end[part.item.shard()]++] = part.known.outcome(i);
+            byte[] codes = new byte[parts.stream().mapToInt(part -> part.batch.count()).sum()];
+            int[] next = new int[byShard.size()];
+            for (int shard = 0, end = 0; shard < next.length; shard++) {
+                next[shard] = end;
+                for (Part part : partsOf(shard)) {
+                    for (int i = 0; i < part.batch.count(); i++) {
+                        codes[end++] = part.known.outcome(i);
+                    }
                 }
             }
             for (int request : order) {
@@ -63,9 +65,9 @@ final class Splitter {
                 for (int i = 0; i < own.length; i++) {
                     own[i] = codes[next[shards[i]]++];
                 }
-                verdicts[request] = Outcomes.decided(own, own.length);
+                outcomes[request] = Outcomes.decided(own, own.length);
             }
-            return List.of(verdicts);
+            return List.of(outcomes);
         }
     }
 
@@ -130,7 +132,7 @@ final class Splitter {
     private void cut(int shard, long tick, Split split) {
         if (counts[shard] > 0) {
             var batch = PackedPositions.pack(tick, vehicles[shard], points[shard], counts[shard]);
-            split.parts.add(new Part(new SaveRequest.Item(shard, batch)));
+            split.partsOf(shard).add(new Part(batch));
             counts[shard] = 0;
         }
     }

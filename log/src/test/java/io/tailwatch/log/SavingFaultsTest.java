@@ -41,26 +41,26 @@ class SavingFaultsTest {
         }
     }
 
-    /** Whichever of gateway, relay and leader the lost server is at that moment. */
+    /** Wherever in the tick the leader is lost, what reaches a gateway before the close is saved, and nothing later. */
     @ParameterizedTest
     @ValueSource(ints = {3, 5, 12, 40})
-    void aLostServerCostsNoOutcomeItsTruthAndOnlyPositionsAboutToClose(int servers) {
+    void aLostServerCostsNoOutcomeItsTruthAndNoPositionThatCameInTime(int servers) {
         for (int cutAt = 2000; cutAt < 3000; cutAt += 83) {
             var cluster = new SimulatedLog(cutAt, servers, servers, Schedule.WALL);
             int lost = cutAt % servers;
             var others = new Sender(cluster, UNLIMITED);
             others.gateway = () -> (lost + 1 + cluster.random.nextInt(servers - 1)) % servers;
-            others.plan(0, 300, 3, () -> 0);
+            others.plan(0, 300, 3, () -> 0).plan(200_000, 300, 3, () -> 490);
+            var late = new Sender(cluster, UNLIMITED);
+            late.gateway = others.gateway;
+            late.plan(300_000, 1, 3, () -> 1502);
             var mobile = new Sender(cluster, UNLIMITED).plan(100_000, 300, 3, () -> cluster.random.nextInt(700));
             cluster.advance(cutAt);
             cluster.cutOff(lost);
             cluster.advance(5000);
 
-            // The election takes 420 ms of the 500 that these have, and a round that is cut short the rest.
-            assertThat(others.outcomes()).isSubsetOf(ACCEPTED, LATE);
-            if (cutAt % 1000 > 100) {
-                assertThat(others.outcomes()).containsExactly(ACCEPTED);
-            }
+            assertThat(others.outcomes()).containsExactly(ACCEPTED);
+            assertThat(late.outcomes()).containsExactly(LATE);
             assertThat(others.slowestMillis).isLessThan(600);
             assertThat(mobile.slowestMillis).isLessThan(2000);
             assertStillTrue(cluster, (lost + 1) % servers, others.sent);
@@ -78,7 +78,46 @@ class SavingFaultsTest {
         sender.plan(0, 10, 2, () -> 0);
         cluster.advance(5000);
         assertThat(sender.outcomes()).containsExactly(UNAVAILABLE);
-        assertThat(sender.slowestMillis).isLessThan(1500);
+        assertThat(sender.slowestMillis).as("nothing is held, so a flood takes no memory").isZero();
+ assertThat(cluster.calls).isZero();
+    }
+
+    /** Without a quorum nothing waits at all. An election that does not end holds up only the first requests. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aShardThatIsDownDelaysNoReplyAndCostsOnlyItsOwnPositions(boolean quorum) {
+        var cluster = new SimulatedLog(7, 10, 10, Schedule.WALL);
+        (quorum ? cluster.withoutLeader : cluster.withoutQuorum).add(3);
+        if (quorum) {
+            new Sender(cluster, UNLIMITED).plan(100_000, 200, 2, () -> 0);
+            cluster.advance(2000);
+        }
+        var pool = new Sender(cluster, 150).plan(0, 1000, 4, () -> 0);
+        cluster.advance(6000);
+
+        assertThat(pool.slowestMillis).isLessThan(150);
+        var shards = new Shards(10, cluster.servers.getFirst(), cluster.servers.getFirst());
+        for (Sender.Sent sent : pool.sent) {
+            assertThat(Town.outcomes(sent.outcomes().resultNow()))
+                    .isEqualTo(LongStream.of(sent.vehicles())
+                            .mapToObj(vehicle -> shards.of(vehicle) == 3 ? UNAVAILABLE : ACCEPTED)
+                            .toList());
+        }
+    }
+
+    /** The copy is saved, and the call itself then finds that the server no longer leads. */
+    @Test
+    void aDetoursCopyMakesARefusalUnknown() {
+        var cluster = new SimulatedLog(8, 3, 1, Schedule.MANUAL);
+        cluster.detours = true;
+        long[] vehicle = {7};
+
+        assertThat(Town.outcomes(cluster.await(cluster.log(2).save(0, vehicle, new long[] {1}))))
+                .containsExactly(UNKNOWN);
+
+        cluster.withoutLeader.clear();
+        assertThat(Town.outcomes(cluster.await(cluster.log(0).save(0, vehicle, new long[] {2}))))
+                .containsExactly(CONFLICT);
     }
 
     @Test

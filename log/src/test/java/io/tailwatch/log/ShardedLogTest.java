@@ -1,4 +1,5 @@
 package io.tailwatch.log;
+import io.tailwatch.consensus.RatisGroups;
 
 import static io.tailwatch.model.Outcome.ACCEPTED;
 import static io.tailwatch.model.Outcome.CONFLICT;
@@ -105,21 +106,27 @@ class ShardedLogTest {
     }
 
     @Test
-    void refusesWhileADiskIsNearlyFullButGoesOnSealing() {
+    void refusesOnlyWhileItNeedsADiskThatIsNearlyFullButGoesOnSealing() {
         try (var cluster = new LogCluster(folder, 3, 1, Schedule.MANUAL)) {
             int follower = (cluster.leader(0) + 1) % 3;
             cluster.server(follower).freeBytes().set(1 << 20);
             var vehicle = new AtomicLong();
-            await("a refusal", () -> refused(cluster.log(0), 0, vehicle.incrementAndGet()));
-            assertThat(cluster.log(follower).serversShortOfDisk()).containsExactly(follower);
+            ShardedLog log = cluster.log(follower);
+            int other = (follower + 1) % 3;
+            await("the news", () -> !cluster.log(cluster.leader(0)).serversShortOfDisk().isEmpty());
+            for (int i = 0; i < 100; i++) {
+                assertThat(save(log, 0, new long[] {vehicle.incrementAndGet()}, HERE)).containsExactly(ACCEPTED);
+            }
+            assertThat(log.serversShortOfDisk()).containsExactly(follower);
 
+            cluster.stop(other);
+            await("a refusal", () -> refused(log, 0, vehicle.incrementAndGet()));
             cluster.closeTicks(0, -1);
-            await("the seal", () -> cluster.log(follower).sealedThrough(0) == 0);
-            assertThat(save(cluster.log(0), 0, new long[] {vehicle.get()}, HERE))
-                    .containsExactly(LATE);
+            await("the seal", () -> log.sealedThrough(0) == 0);
+            assertThat(save(log, 0, new long[] {vehicle.get()}, HERE)).containsExactly(LATE);
 
             cluster.server(follower).freeBytes().set(LogCluster.DISK_BYTES);
-            await("room again", () -> !refused(cluster.log(0), 1, 1));
+            await("room again", () -> !refused(log, 1, 1));
         }
     }
 
@@ -160,7 +167,24 @@ class ShardedLogTest {
     }
 
     @Test
-    void aMinorityNeitherSavesNorSeals() {
+    void aShardWithoutAQuorumIsAProblemButMakesNoServerUnready() {
+        try (var cluster = new LogCluster(folder, 5, 2, Schedule.MANUAL)) {
+            await("readiness", () -> IntStream.range(0, 5).allMatch(id -> cluster.server(id).groups().ready()));
+            List<Integer> lost = cluster.server(0).groups().replicas(Shards.group(0)).subList(0, 2);
+            lost.forEach(cluster::stop);
+
+            for (int id = 0; id < 5; id++) {
+                if (!lost.contains(id)) {
+                    LogCluster.Server server = cluster.server(id);
+                    await("the report", () -> server.log().problems().stream().anyMatch(line -> line.startsWith("shard 0 has no leader")));
+                    assertThat(server.groups().ready()).isTrue();
+                }
+            }
+        }
+    }
+
+    @Test
+    void aMinorityNeitherSavesNorSealsAndAFloodOfItIsRefused() {
         try (var cluster = new LogCluster(folder, 3, 1, new Schedule(false, 200, 100))) {
             int left = cluster.leader(0);
             ShardedLog log = cluster.log(left);
@@ -175,6 +199,11 @@ class ShardedLogTest {
             assertThat(save(log, tick.getAsLong() + 1, new long[] {1}, HERE)).containsExactly(UNAVAILABLE);
             assertThat(log.sealedThrough(0)).isEqualTo(sealed);
             assertThatThrownBy(() -> log.recent(1).join()).isInstanceOf(CompletionException.class);
+
+            long[] zeros = new long[PackedPositions.MAX_COUNT];
+            for (int request = 0; request < 100; request++) {
+                assertThat(Set.copyOf(save(log, tick.getAsLong(), zeros, zeros))).containsExactly(UNAVAILABLE);
+            }
 
             cluster.start((left + 1) % 3);
             await("one seal for the outage", () -> log.sealedThrough(0) >= tick.getAsLong() - 3);
@@ -214,7 +243,11 @@ class ShardedLogTest {
                         .join();
             }
             assertThat(cluster.log(victim).readPaths(0, tick, request).join()).isEqualTo(readAcrossCrash.join());
-            attempts.forEach(attempt -> assertStillTrue(cluster.log(victim), attempt));
+            var repeats = attempts.stream()
+                    .map(attempt -> cluster.log(victim).save(attempt.tick(), attempt.vehicles(), attempt.points()))
+                    .toList();
+            IntStream.range(0, attempts.size())
+                    .forEach(i -> assertStillTrue(attempts.get(i), Town.outcomes(repeats.get(i).join())));
         }
     }
 
@@ -241,9 +274,9 @@ class ShardedLogTest {
     }
 
     /** Its tick is closed, so a repeat shows what is stored and stores nothing. */
-    private static void assertStillTrue(ShardedLog log, Attempt attempt) {
+    private static void assertStillTrue(Attempt attempt, List<Outcome> again) {
         List<Outcome> first = Town.outcomes(attempt.outcomes().join());
-        List<Outcome> again = save(log, attempt.tick(), attempt.vehicles(), attempt.points());
+        
         for (int i = 0; i < first.size(); i++) {
             if (first.get(i) == UNKNOWN) {
                 assertThat(again.get(i)).isIn(ACCEPTED, LATE);

@@ -1,4 +1,7 @@
 package io.tailwatch.log;
+import java.util.concurrent.TimeoutException;
+import java.util.TreeSet;
+import java.util.Set;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine;
@@ -30,7 +33,6 @@ import java.util.stream.IntStream;
 final class SimulatedLog {
     /** Where a test can plant an exception, or a reply that cannot be read. */
     enum Place {
-        FINDING_THE_LEADER,
         CALLING,
         READING_THE_REPLY,
         PROPOSING,
@@ -50,6 +52,12 @@ final class SimulatedLog {
     final List<Server> servers = new ArrayList<>();
     final List<Place> planted = new ArrayList<>();
     Duration commitTime = Duration.ofMillis(5);
+    final Set<Integer> withoutQuorum = new TreeSet<>();
+    final Set<Integer> withoutLeader = new TreeSet<>();
+
+    /** Whether each call to another server is copied by a detour, whose reply is the one that gets lost. */
+    boolean detours;
+
     long shardVehicles = Long.MAX_VALUE;
     int calls;
     int entries;
@@ -112,7 +120,7 @@ final class SimulatedLog {
     final class Server implements Peers, Liveness, Groups {
         final ShardedLog log;
         long clockError;
-        int relayed;
+        
         private final int id;
         private final Map<Topic, Handler> handlers = new EnumMap<>(Topic.class);
         final Map<Integer, Machine> machines = new TreeMap<>();
@@ -143,8 +151,8 @@ final class SimulatedLog {
             pass(Place.CALLING);
             Server callee = servers.get(to);
             calls += to == id ? 0 : 1;
-            callee.relayed += topic == Topic.RELAY_POSITIONS ? 1 : 0;
             var reply = new CompletableFuture<byte[]>();
+            world.after(timeout, () -> reply.completeExceptionally(new TimeoutException()));
             carry(callee, () -> {
                 var _ = Objects.requireNonNull(callee.handlers.get(topic))
                         .handle(id, request)
@@ -157,6 +165,19 @@ final class SimulatedLog {
                         }));
             });
             return reply;
+        }
+
+        @Override
+        public CompletableFuture<byte[]> callRepeatable(
+                int to, Topic topic, byte[] request, Duration timeout, Runnable beforeCopy) {
+            if (!detours || to == id) {
+                return call(to, topic, request, timeout);
+            }
+            beforeCopy.run();
+            return call(to, topic, request, timeout).thenCompose(_ -> {
+                withoutLeader.add(SaveRequest.read(request).shard());
+                return call(to, topic, request, timeout);
+            });
         }
 
         private void carry(Server other, Runnable arrival) {
@@ -173,8 +194,8 @@ final class SimulatedLog {
             entries++;
             entryBytes += entry.length;
             var reply = new CompletableFuture<byte[]>();
-            if (!cut) {
-                world.after(commitTime, () -> {
+            if (!cut && !withoutQuorum.contains(group - 1)) {
+ world.after(commitTime, () -> {
                     byte[] verdicts = GARBAGE;
                     index++;
                     for (Server server : servers) {
@@ -189,13 +210,18 @@ final class SimulatedLog {
 
         @Override
         public OptionalInt leader(int group) {
-            pass(Place.FINDING_THE_LEADER);
-            return OptionalInt.of(leaders[group - 1]);
+            
+            return withoutLeader.contains(group - 1) ? OptionalInt.empty() : OptionalInt.of(leaders[group - 1]);
         }
 
         @Override
         public boolean leads(int group) {
-            return leaders[group - 1] == id;
+            return leaders[group - 1] == id && !withoutLeader.contains(group - 1);
+        }
+
+        @Override
+        public boolean hasQuorum(int group) {
+            return !withoutQuorum.contains(group - 1);
         }
 
         @Override

@@ -1,4 +1,6 @@
 package io.tailwatch.server;
+import java.util.stream.Stream;
+import java.util.List;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -143,12 +145,16 @@ public final class Core implements Admin, AutoCloseable {
         return ticks;
     }
 
-    /** Whether it serves at full speed, and another server may stop. */
+    /** Whether this server serves at full speed. Another server's trouble does not count. */
     public boolean ready() {
         return liveness.hasMajority()
                 && groups.ready()
                 && !isReplaying()
                 && !view.layout().plans().isEmpty();
+    }
+
+    public List<String> problems() {
+        return Stream.concat(groups.problems().stream(), log.problems().stream()).toList();
     }
 
     @Override

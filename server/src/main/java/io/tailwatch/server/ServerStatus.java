@@ -74,7 +74,7 @@ record ServerStatus(
                 layout.planFor(layout.fixedThrough()).map(MapPlan::map).orElse(null),
                 backfill == null ? null : new Recomputing(backfill.fromTick(), backfill.toTick()),
                 Stream.concat(
-                                groups.problems().stream(),
+                                core.problems().stream(),
                                 Stream.ofNullable(tokens).flatMap(file -> file.problem().stream()))
                         .toList(),
                 TickStats.processCpuNanos() / 1_000_000,

@@ -106,7 +106,12 @@ final class SimulatedGroups implements HostedGroups {
 
     @Override
     public boolean ready() {
-        return consensus.groups.stream().allMatch(group -> directory.isSound(group.number, id()));
+        return directory.isReady(id());
+    }
+
+    @Override
+    public boolean hasQuorum(int group) {
+        return directory.hasQuorum(group);
     }
 
     int id() {
