@@ -185,7 +185,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         lost.forEach(files -> problems.add("saved data was lost: its group went on without entries that are in " + files
                 + ". Results since then may be wrong; move the folder away to end this report"));
         groups.forEach(group -> group.problem().ifPresent(problems::add));
-        
+
         return problems;
     }
 

@@ -47,11 +47,11 @@ public final class SoleVoter implements HostedGroups {
 
     @Override
     public boolean hasQuorum(int group) {
- return true;
- }
+        return true;
+    }
 
- @Override
- public List<String> problems() {
+    @Override
+    public List<String> problems() {
         return List.of();
     }
 

@@ -146,11 +146,11 @@ final class SimulatedControl {
 
         @Override
         public boolean hasQuorum(int group) {
- return true;
- }
+            return true;
+        }
 
- @Override
- public List<String> problems() {
+        @Override
+        public List<String> problems() {
             return List.of();
         }
 

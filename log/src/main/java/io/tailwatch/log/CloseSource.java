@@ -29,13 +29,10 @@ sealed interface CloseSource {
 
     long millisUntilCloseOf(long tick);
 
-    
-
     boolean isEarly(long tick);
 
     /** Only a leader's own time closes a tick, so servers tell each other nothing. */
     record ByTime(Schedule schedule, Liveness liveness) implements CloseSource {
-        
 
         private static final int MAX_TICKS_AHEAD = 2;
 
@@ -65,8 +62,6 @@ sealed interface CloseSource {
             return schedule.closeMillis(tick) - liveness.nowMillis();
         }
 
-        
-
         @Override
         public boolean isEarly(long tick) {
             return tick > schedule.tickAt(liveness.nowMillis()) + MAX_TICKS_AHEAD;
@@ -74,7 +69,6 @@ sealed interface CloseSource {
     }
 
     record ByClient(Schedule schedule, ManualTicks ticks, AtomicLong heard) implements CloseSource {
-        
 
         @Override
         public long closed() {
@@ -105,8 +99,6 @@ sealed interface CloseSource {
         public long millisUntilCloseOf(long tick) {
             return Long.MAX_VALUE;
         }
-
-        
 
         @Override
         public boolean isEarly(long tick) {

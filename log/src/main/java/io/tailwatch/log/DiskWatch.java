@@ -78,7 +78,8 @@ public final class DiskWatch {
         byte now = measure();
         if (now != own) {
             switch (now) {
-                case NO_DISK -> LOG.error("The disk is nearly full: its replicas move away if they can, and stop when it is full");
+                case NO_DISK ->
+                    LOG.error("The disk is nearly full: its replicas move away if they can, and stop when it is full");
                 case NO_DISK_LATELY -> LOG.info("The disk has room again: replicas that left return in ten minutes");
                 default -> LOG.info("There is room for positions again");
             }

@@ -93,10 +93,9 @@ final class Forwarder {
             alarm.cancel();
             alarmAt = Long.MAX_VALUE;
             var delivered = CompletableFuture.allOf(IntStream.range(0, leaders.size())
-                            .filter(shard -> !split.partsOf(shard).isEmpty())
-                            .mapToObj(shard -> leaders.get(shard).deliver(split.partsOf(shard), isTimely))
-                            .toArray(CompletableFuture<?>[]::new))
-                    ;
+                    .filter(shard -> !split.partsOf(shard).isEmpty())
+                    .mapToObj(shard -> leaders.get(shard).deliver(split.partsOf(shard), isTimely))
+                    .toArray(CompletableFuture<?>[]::new));
             loop.then(delivered, _ -> ofRound.complete(split.outcomes()));
         }
     }

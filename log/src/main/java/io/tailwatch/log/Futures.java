@@ -1,7 +1,6 @@
 package io.tailwatch.log;
 
 import io.tailwatch.runtime.Loop;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;

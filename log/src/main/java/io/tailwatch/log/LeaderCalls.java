@@ -96,7 +96,7 @@ final class LeaderCalls {
         private volatile boolean copied;
 
         Attempt(SaveRequest request, int leader) {
- this.leader = leader;
+            this.leader = leader;
             this.request = request;
         }
 
@@ -112,8 +112,7 @@ final class LeaderCalls {
                     .exceptionally(failure -> all(
                             Failures.cause(failure) instanceof NotSentException
                                     ? Outcomes.NOT_PROPOSED
-                                    : Outcomes.HIDDEN))
-                    ;
+                                    : Outcomes.HIDDEN));
             loop.then(reply, this::end);
             return outcomes;
         }

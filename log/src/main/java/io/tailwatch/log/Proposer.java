@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 
 /**
  * The leaders' side of saving: hands each message to its shard, and has each tick sealed on time. On one loop.
@@ -19,7 +18,7 @@ final class Proposer {
     private final Liveness liveness;
     private final CloseSource closes;
     private final Loop loop;
-    
+
     private Loop.Timer nextLook = () -> {};
     private volatile boolean stopped;
 
@@ -28,7 +27,6 @@ final class Proposer {
         this.liveness = liveness;
         this.closes = closes;
         this.loop = loop;
-        
     }
 
     void start() {
@@ -51,9 +49,11 @@ final class Proposer {
                     Outcomes.writeAll(Collections.nCopies(request.batches().size(), Outcomes.NOT_PROPOSED)));
         }
         ShardLeader shard = shards.get(request.shard());
-        return Futures.on(loop, () -> Futures.all(request.batches().stream()
-                        .map(batch -> shard.offer(batch, request.timely(), closed))
-                        .toList()))
+        return Futures.on(
+                        loop,
+                        () -> Futures.all(request.batches().stream()
+                                .map(batch -> shard.offer(batch, request.timely(), closed))
+                                .toList()))
                 .thenApply(Outcomes::writeAll);
     }
 

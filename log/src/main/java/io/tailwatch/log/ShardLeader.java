@@ -1,5 +1,4 @@
 package io.tailwatch.log;
-import java.util.function.LongSupplier;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.log.Outcomes.Refusal;
@@ -7,9 +6,9 @@ import io.tailwatch.runtime.Loop;
 import io.tailwatch.transport.Failures;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +25,13 @@ import org.jspecify.annotations.Nullable;
 final class ShardLeader {
     /** What the leaders of one server share. */
     record Parts(
-            Shards shards, CloseSource closes, LocalReplicas replicas, DiskWatch disks, Loop loop, LongSupplier nanos, Executor lookups) {}
+            Shards shards,
+            CloseSource closes,
+            LocalReplicas replicas,
+            DiskWatch disks,
+            Loop loop,
+            LongSupplier nanos,
+            Executor lookups) {}
 
     /** An entry that is being filled. */
     private static final class PendingEntry {
@@ -131,8 +136,7 @@ final class ShardLeader {
         }
         return entries.spend(
                 batch.bytes(),
-                () -> admission.admit(
-                        batch, machine.table(), admitted -> addToEntry(machine.shorten(admitted))));
+                () -> admission.admit(batch, machine.table(), admitted -> addToEntry(machine.shorten(admitted))));
     }
 
     private void proposeEntry() {
@@ -140,15 +144,13 @@ final class ShardLeader {
         pending = null;
         if (entry != null) {
             entry.gathered.cancel();
-            var _ = commit(sealed, entry.batches)
-                    .thenApply(Outcomes::readAll)
-                    .whenComplete((outcomes, failure) -> {
-                        if (failure == null) {
-                            entry.outcomes.complete(outcomes);
-                        } else {
-                            entry.outcomes.completeExceptionally(failure);
-                        }
-                    });
+            var _ = commit(sealed, entry.batches).thenApply(Outcomes::readAll).whenComplete((outcomes, failure) -> {
+                if (failure == null) {
+                    entry.outcomes.complete(outcomes);
+                } else {
+                    entry.outcomes.completeExceptionally(failure);
+                }
+            });
             entry.batches.clear();
         }
     }

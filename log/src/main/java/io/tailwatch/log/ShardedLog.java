@@ -99,7 +99,7 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
 
     public void start() {
         peers.serve(Topic.SAVE_POSITIONS, (_, request) -> proposer.serve(request));
-        
+
         reads.start();
         proposer.start();
         // On a loop of its own, since asking a disk can block.
@@ -170,7 +170,8 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
     public boolean isBehind() {
         long recent = closes.closed() - BEHIND_TICKS;
         return IntStream.range(0, shards.count())
-                .filter(shards::canCommit).anyMatch(shard -> shards.replicas(shard).contains(peers.self()) && sealedThrough(shard) < recent);
+                .filter(shards::canCommit)
+                .anyMatch(shard -> shards.replicas(shard).contains(peers.self()) && sealedThrough(shard) < recent);
     }
 
     /** What an operator should know about positions that are being refused. */

@@ -1,11 +1,11 @@
 package io.tailwatch.log;
-import java.util.stream.Stream;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Turns many requests into one batch for each shard and tick, and those batches' outcomes back into the requests'.
@@ -18,7 +18,7 @@ final class Splitter {
         Outcomes known = Outcomes.NOT_PROPOSED;
 
         private Part(PackedPositions batch) {
- this.batch = batch;
+            this.batch = batch;
         }
     }
 
@@ -29,7 +29,9 @@ final class Splitter {
         private final short[][] shardsOfPositions;
 
         private Split(int shardCount, int[] order) {
-            byShard = Stream.<List<Part>>generate(ArrayList::new).limit(shardCount).toList();
+            byShard = Stream.<List<Part>>generate(ArrayList::new)
+                    .limit(shardCount)
+                    .toList();
             this.order = order;
             shardsOfPositions = new short[order.length][];
         }
@@ -49,7 +51,8 @@ final class Splitter {
                 return List.of(outcomes);
             }
             // All shards' codes end to end, with a cursor in each shard's stretch.
-            byte[] codes = new byte[parts.stream().mapToInt(part -> part.batch.count()).sum()];
+            byte[] codes =
+                    new byte[parts.stream().mapToInt(part -> part.batch.count()).sum()];
             int[] next = new int[byShard.size()];
             for (int shard = 0, end = 0; shard < next.length; shard++) {
                 next[shard] = end;

@@ -5,7 +5,6 @@ import static io.tailwatch.model.Outcome.LATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.model.Schedule;
-import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -94,6 +93,4 @@ class RoundsTest {
         assertThat(justInTime.outcomes()).containsExactly(ACCEPTED);
         assertThat(late.outcomes()).containsExactly(LATE);
     }
-
-    
 }

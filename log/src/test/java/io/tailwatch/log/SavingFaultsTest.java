@@ -78,8 +78,10 @@ class SavingFaultsTest {
         sender.plan(0, 10, 2, () -> 0);
         cluster.advance(5000);
         assertThat(sender.outcomes()).containsExactly(UNAVAILABLE);
-        assertThat(sender.slowestMillis).as("nothing is held, so a flood takes no memory").isZero();
- assertThat(cluster.calls).isZero();
+        assertThat(sender.slowestMillis)
+                .as("nothing is held, so a flood takes no memory")
+                .isZero();
+        assertThat(cluster.calls).isZero();
     }
 
     /** Without a quorum nothing waits at all. An election that does not end holds up only the first requests. */

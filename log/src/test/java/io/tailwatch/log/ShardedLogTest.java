@@ -1,5 +1,4 @@
 package io.tailwatch.log;
-import io.tailwatch.consensus.RatisGroups;
 
 import static io.tailwatch.model.Outcome.ACCEPTED;
 import static io.tailwatch.model.Outcome.CONFLICT;
@@ -113,9 +112,12 @@ class ShardedLogTest {
             var vehicle = new AtomicLong();
             ShardedLog log = cluster.log(follower);
             int other = (follower + 1) % 3;
-            await("the news", () -> !cluster.log(cluster.leader(0)).serversShortOfDisk().isEmpty());
+            await(
+                    "the news",
+                    () -> !cluster.log(cluster.leader(0)).serversShortOfDisk().isEmpty());
             for (int i = 0; i < 100; i++) {
-                assertThat(save(log, 0, new long[] {vehicle.incrementAndGet()}, HERE)).containsExactly(ACCEPTED);
+                assertThat(save(log, 0, new long[] {vehicle.incrementAndGet()}, HERE))
+                        .containsExactly(ACCEPTED);
             }
             assertThat(log.serversShortOfDisk()).containsExactly(follower);
 
@@ -169,14 +171,21 @@ class ShardedLogTest {
     @Test
     void aShardWithoutAQuorumIsAProblemButMakesNoServerUnready() {
         try (var cluster = new LogCluster(folder, 5, 2, Schedule.MANUAL)) {
-            await("readiness", () -> IntStream.range(0, 5).allMatch(id -> cluster.server(id).groups().ready()));
-            List<Integer> lost = cluster.server(0).groups().replicas(Shards.group(0)).subList(0, 2);
+            await(
+                    "readiness",
+                    () -> IntStream.range(0, 5)
+                            .allMatch(id -> cluster.server(id).groups().ready()));
+            List<Integer> lost =
+                    cluster.server(0).groups().replicas(Shards.group(0)).subList(0, 2);
             lost.forEach(cluster::stop);
 
             for (int id = 0; id < 5; id++) {
                 if (!lost.contains(id)) {
                     LogCluster.Server server = cluster.server(id);
-                    await("the report", () -> server.log().problems().stream().anyMatch(line -> line.startsWith("shard 0 has no leader")));
+                    await(
+                            "the report",
+                            () -> server.log().problems().stream()
+                                    .anyMatch(line -> line.startsWith("shard 0 has no leader")));
                     assertThat(server.groups().ready()).isTrue();
                 }
             }
@@ -202,7 +211,8 @@ class ShardedLogTest {
 
             long[] zeros = new long[PackedPositions.MAX_COUNT];
             for (int request = 0; request < 100; request++) {
-                assertThat(Set.copyOf(save(log, tick.getAsLong(), zeros, zeros))).containsExactly(UNAVAILABLE);
+                assertThat(Set.copyOf(save(log, tick.getAsLong(), zeros, zeros)))
+                        .containsExactly(UNAVAILABLE);
             }
 
             cluster.start((left + 1) % 3);
@@ -247,7 +257,8 @@ class ShardedLogTest {
                     .map(attempt -> cluster.log(victim).save(attempt.tick(), attempt.vehicles(), attempt.points()))
                     .toList();
             IntStream.range(0, attempts.size())
-                    .forEach(i -> assertStillTrue(attempts.get(i), Town.outcomes(repeats.get(i).join())));
+                    .forEach(i -> assertStillTrue(
+                            attempts.get(i), Town.outcomes(repeats.get(i).join())));
         }
     }
 
@@ -276,7 +287,7 @@ class ShardedLogTest {
     /** Its tick is closed, so a repeat shows what is stored and stores nothing. */
     private static void assertStillTrue(Attempt attempt, List<Outcome> again) {
         List<Outcome> first = Town.outcomes(attempt.outcomes().join());
-        
+
         for (int i = 0; i < first.size(); i++) {
             if (first.get(i) == UNKNOWN) {
                 assertThat(again.get(i)).isIn(ACCEPTED, LATE);

@@ -1,7 +1,4 @@
 package io.tailwatch.log;
-import java.util.concurrent.TimeoutException;
-import java.util.TreeSet;
-import java.util.Set;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine;
@@ -24,9 +21,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 
 /** The log's real write path on every server of a cluster, over a simulated network and consensus. */
@@ -120,7 +120,7 @@ final class SimulatedLog {
     final class Server implements Peers, Liveness, Groups {
         final ShardedLog log;
         long clockError;
-        
+
         private final int id;
         private final Map<Topic, Handler> handlers = new EnumMap<>(Topic.class);
         final Map<Integer, Machine> machines = new TreeMap<>();
@@ -195,7 +195,7 @@ final class SimulatedLog {
             entryBytes += entry.length;
             var reply = new CompletableFuture<byte[]>();
             if (!cut && !withoutQuorum.contains(group - 1)) {
- world.after(commitTime, () -> {
+                world.after(commitTime, () -> {
                     byte[] verdicts = GARBAGE;
                     index++;
                     for (Server server : servers) {
@@ -210,7 +210,7 @@ final class SimulatedLog {
 
         @Override
         public OptionalInt leader(int group) {
-            
+
             return withoutLeader.contains(group - 1) ? OptionalInt.empty() : OptionalInt.of(leaders[group - 1]);
         }
 

@@ -33,6 +33,9 @@ class OverloadTest {
     private static final long TELEPORTED = 1;
     private static final long JUMP_TICK = 90;
 
+    /** For all riders together, in a tick with no time for costly work. */
+    private static final long CHEAP_LOOKUPS = 3000;
+
     @ParameterizedTest
     @CsvSource({"1, 0", "3, 0", "3, 60"})
     void onlyTheCostlyQueryIsGivenUp(int regions, int percentOfCostlyWorkDone) {
@@ -54,11 +57,15 @@ class OverloadTest {
                 continue;
             }
             boolean split = tick >= JUMP_TICK && tick < JUMP_TICK + WINDOW.size();
+            long lookupsBefore = cluster.lookups();
             cluster.load(new RegionView(tick, WINDOW.epochOf(tick), map));
             Map<Long, Result> results =
                     cluster.search(set, () -> !split || random.nextInt(100) < percentOfCostlyWorkDone);
             cluster.load(new RegionView(tick, WINDOW.epochOf(tick + 1), map));
             cluster.prepare(set);
+            if (tick < JUMP_TICK + WINDOW.size() && percentOfCostlyWorkDone == 0) {
+                assertThat(cluster.lookups() - lookupsBefore).isLessThan(CHEAP_LOOKUPS);
+            }
             for (Query query : queries) {
                 Result result = results.get(query.id());
                 boolean excused = split && query.id() == TELEPORTED;

@@ -1,6 +1,4 @@
 package io.tailwatch.server;
-import java.util.stream.Stream;
-import java.util.List;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -36,7 +34,9 @@ import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Peers;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** All of a server but its sockets, Raft and HTTP. It knows the world only by what it is given, so it can be simulated. */
 public final class Core implements Admin, AutoCloseable {
@@ -154,7 +154,8 @@ public final class Core implements Admin, AutoCloseable {
     }
 
     public List<String> problems() {
-        return Stream.concat(groups.problems().stream(), log.problems().stream()).toList();
+        return Stream.concat(groups.problems().stream(), log.problems().stream())
+                .toList();
     }
 
     @Override

@@ -17,7 +17,7 @@ public enum Topic {
     READ_PATHS(true),
     PROBE(true),
     RESULTS(true),
-    
+
     ECHO(false),
     DETOUR(false),
     BULK_DETOUR(true),
