@@ -1,5 +1,7 @@
 package io.tailwatch.control;
 
+import io.tailwatch.model.Schedule;
+import io.tailwatch.paths.RegionMap;
 import io.tailwatch.transport.Member;
 import java.util.List;
 import java.util.Optional;
@@ -15,13 +17,14 @@ import org.jspecify.annotations.Nullable;
  * @param firstNamed manual clock: the first tick that was named or closed, or -1
  * @param published manual clock: the newest tick that every region has finished, or -1
  * @param plans region maps, oldest first; empty in a new cluster
+ * @param rewoundTo manual clock: while published ticks are being done again, the first of them that is unfinished
  */
 public record ClusterState(
         long fixedThrough,
         long firstNamed,
         long published,
         List<MapPlan> plans,
-        @Nullable Backfill backfill,
+        @Nullable Long rewoundTo,
         Membership membership) {
     /** Regions only run the last few ticks, and a map lasts several. */
     private static final int KEPT_PLANS = 3;
@@ -44,6 +47,23 @@ public record ClusterState(
         return planFor(Long.MAX_VALUE);
     }
 
+    /** Manual clock: the oldest tick that some region may have yet to do. */
+    public long firstUnfinished() {
+        return rewoundTo == null ? published + 1 : rewoundTo;
+    }
+
+    /** Whether the regions have passed the tick, and the log still has all that it needs. */
+    public boolean canRewindTo(long tick) {
+        return !plans.isEmpty()
+                && tick < firstUnfinished()
+                && tick >= Math.max(0, published - Schedule.RECOMPUTABLE_TICKS);
+    }
+
+    /** Whether no plan has that map any more, as after a recovery or a rewind. */
+    public boolean isSuperseded(long map) {
+        return !plans.isEmpty() && map < plans.getFirst().map().number();
+    }
+
     /** The members that have no region, and none that is about to start. */
     public Set<Integer> withoutRegion() {
         Optional<MapPlan> plan = planFor(MapPlan.REHEARSAL - 1);
@@ -59,16 +79,37 @@ public record ClusterState(
                 firstNamed < 0 ? tick : firstNamed,
                 published,
                 plans,
-                backfill,
+                rewoundTo,
                 membership);
     }
 
     ClusterState naming(long tick) {
-        return firstNamed >= 0 ? this : new ClusterState(fixedThrough, tick, published, plans, backfill, membership);
+        return firstNamed >= 0 ? this : new ClusterState(fixedThrough, tick, published, plans, rewoundTo, membership);
     }
 
-    ClusterState publishing(long tick) {
-        return new ClusterState(fixedThrough, firstNamed, Math.max(published, tick), plans, backfill, membership);
+    /** What regions finished before the last rewind or recovery does not count. */
+    ClusterState publishing(Command.Publish finished) {
+        long tick = finished.tick();
+        if (tick < firstUnfinished() || (finished.map() != null && isSuperseded(finished.map()))) {
+            return this;
+        }
+        return new ClusterState(
+                fixedThrough,
+                firstNamed,
+                Math.max(published, tick),
+                plans,
+                tick < published ? Long.valueOf(tick + 1) : null,
+                membership);
+    }
+
+    /** The map gets a new number, which tells the second time through a tick from the first. */
+    ClusterState rewinding(long tick) {
+        if (!canRewindTo(tick)) {
+            return this;
+        }
+        RegionMap map = plans.getLast().map();
+        List<MapPlan> again = List.of(new MapPlan(tick, map.renumbered(map.number() + 1)));
+        return new ClusterState(fixedThrough, firstNamed, published, again, tick, membership);
     }
 
     /** Numbers must follow on, so that one number never stands for two maps. */
@@ -86,15 +127,11 @@ public record ClusterState(
                 firstNamed,
                 published,
                 Stream.concat(kept.stream(), Stream.of(plan)).toList(),
-                backfill,
+                rewoundTo,
                 membership);
     }
 
-    ClusterState backfilling(@Nullable Backfill order) {
-        return new ClusterState(fixedThrough, firstNamed, published, plans, order, membership);
-    }
-
     ClusterState with(Membership changed) {
-        return new ClusterState(fixedThrough, firstNamed, published, plans, backfill, changed);
+        return new ClusterState(fixedThrough, firstNamed, published, plans, rewoundTo, changed);
     }
 }

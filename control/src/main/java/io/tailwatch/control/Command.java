@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
             @JsonSubTypes.Type(Command.Plan.class),
     @JsonSubTypes.Type(Command.SetBackfill.class), @JsonSubTypes.Type(Command.AddMember.class),
             @JsonSubTypes.Type(Command.RetireMember.class),
-    @JsonSubTypes.Type(Command.RemoveMember.class), @JsonSubTypes.Type(Command.EndFeed.class)
+    @JsonSubTypes.Type(Command.RemoveMember.class), @JsonSubTypes.Type(Command.EndFeed.class),
+            @JsonSubTypes.Type(Command.Rewind.class)
 })
 public sealed interface Command {
     /** Changes nothing; its place in the log tells a server when it has seen all earlier entries. */
@@ -47,12 +48,17 @@ public sealed interface Command {
 
     record Name(long tick) implements Command {}
 
-    record Publish(long tick) implements Command {}
+    /** Every region has finished the tick under that map or a later one. Earlier releases named no map. */
+    record Publish(long tick, @Nullable Long map) implements Command {}
+
+    /** Manual clock: takes the regions back to a tick whose results have been lost. */
+    record Rewind(long tick) implements Command {}
 
     /** A recovery map replaces all others, so that no tick waits for a lost server. */
     record Plan(MapPlan plan, boolean recovery) implements Command {}
 
-    record SetBackfill(@Nullable Backfill backfill) implements Command {}
+    /** Only in the logs of earlier releases. It changes nothing. */
+    record SetBackfill() implements Command {}
 
     record AddMember(Member member) implements Command {}
 

@@ -21,7 +21,7 @@ record ControlState(
         List<Long> recentlyFixed,
         RecentChanges changes,
         QueryTable queries) {
-    private static final int FORMAT = 3;
+    private static final int FORMAT = 4;
 
     /** It has no recent changes. */
     private static final int OLDEST_FORMAT = 2;
@@ -65,8 +65,8 @@ record ControlState(
         ClusterState layout = Json.read(in.block(), ClusterState.class);
         List<Long> recentlyFixed =
                 LongStream.range(0, in.unsignedInt()).mapToObj(_ -> in.signed()).toList();
-        RecentChanges changes = format == FORMAT ? RecentChanges.read(in) : RecentChanges.NONE;
-        QueryTable queries = format == FORMAT
+        RecentChanges changes = format > OLDEST_FORMAT ? RecentChanges.read(in) : RecentChanges.NONE;
+        QueryTable queries = format > OLDEST_FORMAT
                 ? QueryTable.read(in, layout.fixedThrough())
                 : QueryTable.readFormat2(in, layout.fixedThrough());
         return new ControlState(manual, version, layout, recentlyFixed, changes, queries);

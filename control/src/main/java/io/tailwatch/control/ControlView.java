@@ -46,7 +46,6 @@ public final class ControlView implements ManualTicks, AutoCloseable {
     private final Thresholds versions;
     private final Thresholds fixedTicks;
     private Stage stage = new Idle();
-    private boolean commandsFailed;
     private boolean caughtUp;
 
     /** Ahead of what is shown only at a start, when this server's own voter may be replaying the distant past. */
@@ -151,14 +150,10 @@ public final class ControlView implements ManualTicks, AutoCloseable {
     }
 
     private void ask() {
-        if (commandsFailed) {
-            askForSnapshot();
-        } else {
-            // One command back at first, so that a voter with nothing newer answers at once, and so confirms the rest.
-            long from = caughtUp ? newest.version() : Math.max(0, newest.version() - 1);
-            byte[] request = new ByteWriter(0).unsigned(from).toArray();
-            call(Topic.CONTROL_FOLLOW, request, Timing.CALL, news -> apply(from, news));
-        }
+        // One command back at first, so that a voter with nothing newer answers at once, and so confirms the rest.
+        long from = caughtUp ? newest.version() : Math.max(0, newest.version() - 1);
+        byte[] request = new ByteWriter(0).unsigned(from).toArray();
+        call(Topic.CONTROL_FOLLOW, request, Timing.CALL, news -> apply(from, news));
     }
 
     private void askForSnapshot() {
@@ -170,27 +165,15 @@ public final class ControlView implements ManualTicks, AutoCloseable {
         if (voter != NOBODY && !closed) {
             CompletableFuture<byte[]> call = here.peers().call(voter, topic, request, timeout);
             stage = new Asking(voter, call);
-            onceDone(call, next, failure -> LOG.debug("Could not follow server {}", voter, failure));
+            here.loop().when(call, (reply, failure) -> {
+                stage = new Idle();
+                if (failure == null) {
+                    next.accept(reply);
+                } else {
+                    LOG.debug("Could not follow server {}", voter, failure);
+                }
+            });
         }
-    }
-
-    /** Whatever goes wrong, the stage is idle afterwards, and the next check starts again. */
-    private <T> void onceDone(CompletableFuture<T> step, Consumer<T> next, Consumer<Throwable> otherwise) {
-        var _ = step.whenCompleteAsync(
-                (result, failure) -> {
-                    stage = new Idle();
-                    if (failure != null) {
-                        otherwise.accept(failure);
-                        return;
-                    }
-                    try {
-                        next.accept(result);
-                    } catch (RuntimeException bug) {
-                        LOG.error("Could not apply the control group's commands; asking for a snapshot", bug);
-                        commandsFailed = true;
-                    }
-                },
-                here.loop());
     }
 
     private void apply(long from, byte[] reply) {
@@ -213,22 +196,22 @@ public final class ControlView implements ManualTicks, AutoCloseable {
     }
 
     private void restore(byte[] snapshot) {
-        if (!commandsFailed && ControlState.versionOf(snapshot) <= newest.version()) {
+        if (ControlState.versionOf(snapshot) <= newest.version()) {
             followed();
             return;
         }
         stage = new Restoring();
         boolean manual = newest.manual();
-        onceDone(
-                CompletableFuture.supplyAsync(
-                        () -> ControlState.restore(snapshot, manual),
-                        here.platform().workers(Priority.LIVE)),
-                restored -> {
-                    commandsFailed = false;
-                    newest = restored.version() > newest.version() ? restored : newest;
-                    followed();
-                },
-                failure -> LOG.error("Could not read the control group's snapshot", failure));
+        here.loop()
+                .then(
+                        CompletableFuture.supplyAsync(
+                                () -> ControlState.restore(snapshot, manual),
+                                here.platform().workers(Priority.LIVE)),
+                        restored -> {
+                            stage = new Idle();
+                            newest = restored.version() > newest.version() ? restored : newest;
+                            followed();
+                        });
     }
 
     private void followed() {

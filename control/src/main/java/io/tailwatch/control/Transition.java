@@ -79,9 +79,10 @@ final class Transition {
             }
             case Command.Fix(long tick) -> fix(tick);
             case Command.Name(long tick) -> layout = layout.naming(tick);
-            case Command.Publish(long tick) -> layout = layout.publishing(tick);
+            case Command.Publish publish -> layout = layout.publishing(publish);
+            case Command.Rewind(long tick) -> layout = layout.rewinding(tick);
             case Command.Plan(MapPlan plan, boolean recovery) -> layout = layout.planning(plan, recovery);
-            case Command.SetBackfill set -> layout = layout.backfilling(set.backfill());
+            case Command.SetBackfill _ -> {}
             case Command.AddMember(Member member) ->
                 layout = layout.with(layout.membership().adding(member));
             case Command.RetireMember(int id) ->

@@ -33,7 +33,7 @@ class ControlStateTest {
         AppliedLog log = new AppliedLog(Schedule.MANUAL);
         log.add(-1, from(1, 0, 20));
         log.apply(new Command.Fix(1500));
-        log.apply(new Command.Publish(1500));
+        log.apply(new Command.Publish(1500, null));
 
         assertThat(log.at(20)).containsExactly(from(1, 0, 20));
         assertThat(log.add(-1, from(1, 0, 20)).ticks()).containsExactly(0, 20);
@@ -176,5 +176,32 @@ class ControlStateTest {
                 .isEqualTo(Kind.CONFLICT);
         assertThat(log.apply(entry.formatted(210, next, 2).getBytes(UTF_8)).refusal())
                 .isNull();
+    }
+
+    @Test
+    void aRewindHoldsThePublishedTickUntilTheRegionsHaveComeBackToIt() {
+        AppliedLog manual = new AppliedLog(Schedule.MANUAL);
+        manual.apply(new Command.Plan(new MapPlan(0, RegionMap.even(1, new int[] {0})), true));
+        manual.apply(new Command.Fix(500));
+        manual.apply(new Command.Publish(300, 1L));
+        manual.apply(new Command.Rewind(300 - Schedule.RECOMPUTABLE_TICKS - 1));
+        assertThat(manual.state.layout().firstUnfinished())
+                .as("the log no longer has it")
+                .isEqualTo(301);
+
+        manual.apply(new Command.Rewind(250));
+        manual.apply(new Command.Rewind(250));
+        manual.apply(new Command.Publish(400, 1L));
+        ClusterState rewound = manual.restored().state.layout();
+        assertThat(rewound.firstUnfinished()).isEqualTo(250);
+        assertThat(rewound.published()).isEqualTo(300);
+        assertThat(rewound.planFor(250).orElseThrow().map().number()).isEqualTo(2);
+
+        manual.apply(new Command.Publish(270, 2L));
+        assertThat(manual.state.layout().firstUnfinished()).isEqualTo(271);
+        assertThat(manual.state.layout().published()).isEqualTo(300);
+        manual.apply(new Command.Publish(302, 2L));
+        assertThat(manual.state.layout().firstUnfinished()).isEqualTo(303);
+        assertThat(manual.state.layout().published()).isEqualTo(302);
     }
 }

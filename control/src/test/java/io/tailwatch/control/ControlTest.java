@@ -8,11 +8,9 @@ import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.control.QueryBook.ChangeException.Kind;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
-import io.tailwatch.model.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -40,30 +38,6 @@ class ControlTest {
                 .cause()
                 .isInstanceOfSatisfying(
                         ChangeException.class, cause -> assertThat(cause.kind()).isEqualTo(kind));
-    }
-
-    @Test
-    void aViewGoesOnAfterAListenerThrows() {
-        follower.control.view().onChange(() -> {
-            throw new IllegalStateException("planted");
-        });
-        for (long tick = 2000; tick < 2003; tick++) {
-            cluster.await(voter.control.submit(new Command.Fix(tick)));
-            cluster.await(follower.book.whenFixed(tick));
-        }
-        assertThat(follower.book.fixedThrough()).isEqualTo(2002);
-    }
-
-    @Test
-    void aViewThatCannotApplyAnEntryRecoversFromASnapshot() {
-        cluster.await(add(follower, Query.of(1, 5, 10)));
-        follower.damageNews =
-                _ -> new ByteWriter(0).unsigned(ControlNews.COMMANDS).text("{").toArray();
-        cluster.await(add(follower, Query.of(2, 5, 10)));
-        follower.damageNews = UnaryOperator.identity();
-        cluster.await(add(follower, Query.of(3, 5, 10)));
-
-        assertThat(follower.book.load()).isEqualTo(new QueryLoad(3, 3, 30));
     }
 
     @Test

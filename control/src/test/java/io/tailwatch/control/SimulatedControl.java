@@ -20,7 +20,6 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Four servers' control packages in simulated time. The first three vote, and a proposal commits at once. */
@@ -72,8 +71,6 @@ final class SimulatedControl {
         /** While this is set, its proposals wait here. */
         List<Runnable> heldProposals;
 
-        UnaryOperator<byte[]> damageNews = UnaryOperator.identity();
-
         Server(int id) {
             this.id = id;
             control = new Control(time, AppliedLog.config(Schedule.WALL), this, this, this);
@@ -100,7 +97,7 @@ final class SimulatedControl {
                         .handle(id, request)
                         .thenAccept(answer -> network.after(HOP, () -> {
                             if (up && other.up) {
-                                reply.complete(topic == Topic.CONTROL_FOLLOW ? damageNews.apply(answer) : answer);
+                                reply.complete(answer);
                             }
                         }));
             };

@@ -7,10 +7,9 @@ import io.tailwatch.runtime.Priority;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.charset.StandardCharsets;
 
-/** Something that any replica of the shard can answer once it has sealed the tick, at the priority of whoever asks. */
-record PathQuestion(int shard, long tick, Kind kind, Priority priority, byte[] request) {
+/** Something that any replica of the shard can answer once it has sealed the tick. */
+record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
     private static final Kind[] KINDS = Kind.values();
-    private static final Priority[] PRIORITIES = Priority.values();
 
     /** Ordinals are part of the wire format. */
     enum Kind {
@@ -21,7 +20,7 @@ record PathQuestion(int shard, long tick, Kind kind, Priority priority, byte[] r
 
     static PathQuestion firstNotSilent(int shard, long from, long closed) {
         byte[] request = new ByteWriter(0).unsigned(from).toArray();
-        return new PathQuestion(shard, closed, Kind.FIRST_NOT_SILENT, Priority.LIVE, request);
+        return new PathQuestion(shard, closed, Kind.FIRST_NOT_SILENT, request);
     }
 
     /** The answer to {@link #firstNotSilent}. */
@@ -30,7 +29,7 @@ record PathQuestion(int shard, long tick, Kind kind, Priority priority, byte[] r
     }
 
     static PathQuestion positions(int shard, long tick) {
-        return new PathQuestion(shard, tick, Kind.POSITIONS, Priority.CATCHING_UP, new byte[0]);
+        return new PathQuestion(shard, tick, Kind.POSITIONS, new byte[0]);
     }
 
     /** The answer to {@link #positions}. */
@@ -45,10 +44,14 @@ record PathQuestion(int shard, long tick, Kind kind, Priority priority, byte[] r
         return new PositionLog.TickPositions(vehicles.toLongArray(), points.toLongArray());
     }
 
+    /** An export yields to the regions. */
+    Priority priority() {
+        return kind == Kind.POSITIONS ? Priority.CATCHING_UP : Priority.LIVE;
+    }
+
     static PathQuestion read(byte[] bytes) {
         var in = new ByteReader(bytes);
-        return new PathQuestion(
-                in.unsignedInt(), in.signed(), KINDS[in.unsignedInt()], PRIORITIES[in.unsignedInt()], in.block());
+        return new PathQuestion(in.unsignedInt(), in.signed(), KINDS[in.unsignedInt()], in.block());
     }
 
     @SuppressWarnings("EnumOrdinal")
@@ -57,7 +60,6 @@ record PathQuestion(int shard, long tick, Kind kind, Priority priority, byte[] r
                 .unsigned(shard)
                 .signed(tick)
                 .unsigned(kind.ordinal())
-                .unsigned(priority.ordinal())
                 .block(request)
                 .toArray();
     }
@@ -81,7 +83,7 @@ record PathQuestion(int shard, long tick, Kind kind, Priority priority, byte[] r
 
     private byte[] body(ShardMachine machine) {
         return switch (kind) {
-            case PATHS -> machine.paths(priority).answer(request);
+            case PATHS -> machine.paths().answer(request);
             case FIRST_NOT_SILENT ->
                 new ByteWriter(1)
                         .unsigned(1)

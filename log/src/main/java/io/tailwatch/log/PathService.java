@@ -16,8 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A replica's side of reading paths. A read is <em>held</em> until its tick is sealed, is then
@@ -33,8 +31,6 @@ final class PathService {
 
     /** Of each priority, so that reads that yield cannot crowd out live ones. */
     private static final int MAX_READS = 8192;
-
-    private static final Logger LOG = LoggerFactory.getLogger(PathService.class);
 
     private static final class Read {
         final PathQuestion question;
@@ -173,26 +169,14 @@ final class PathService {
         lane.ready.clear();
         lane.working = true;
         platform.workers(lane.priority).execute(() -> {
-            try {
-                long before = platform.threadCpuNanos();
-                reads.forEach(PathService::answer);
-                cpuNanos.add(platform.threadCpuNanos() - before);
-            } finally {
-                loop.execute(() -> {
-                    lane.working = false;
-                    work(lane);
-                });
-            }
+            long before = platform.threadCpuNanos();
+            reads.forEach(read ->
+                    read.reply.complete(read.question.answerFrom(read.machine).write()));
+            cpuNanos.add(platform.threadCpuNanos() - before);
+            loop.execute(() -> {
+                lane.working = false;
+                work(lane);
+            });
         });
-    }
-
-    private static void answer(Read read) {
-        try {
-            read.reply.complete(read.question.answerFrom(read.machine).write());
-        } catch (RuntimeException | InternalError e) {
-            // The second is how the JVM reports a mapped page that the disk could not read.
-            LOG.error("Could not read the paths of tick {}", read.question.tick(), e);
-            read.reply.completeExceptionally(e);
-        }
     }
 }

@@ -1,6 +1,5 @@
 package io.tailwatch.log;
 
-import io.tailwatch.runtime.Priority;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -40,11 +39,6 @@ public interface PositionLog {
      * between replicas as needed until the future is cancelled. Fails only with {@link ExpiredException}.
      */
     CompletableFuture<byte[]> readPaths(int shard, long tick, byte[] request);
-
-    /** The same for a reader that is not live. The replica answers it at that priority, apart from live readers. */
-    default CompletableFuture<byte[]> readPaths(int shard, long tick, byte[] request, Priority priority) {
-        return readPaths(shard, tick, request);
-    }
 
     /**
      * The first tick, from the given one on, for which a shard has or may have a position. Like {@link #readPaths}, it

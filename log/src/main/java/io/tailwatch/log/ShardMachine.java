@@ -3,6 +3,7 @@ package io.tailwatch.log;
 import io.tailwatch.consensus.Machine;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.paths.PathRoster;
 import io.tailwatch.paths.PathServer;
 import io.tailwatch.paths.PositionTable;
 import io.tailwatch.paths.Scratch;
@@ -16,13 +17,14 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica of a shard. Its checkpoint holds no positions: it marks the log just before the first entry of any span
@@ -32,8 +34,6 @@ final class ShardMachine implements Machine {
     /** A place in the log, and how far the shard was sealed there. */
     private record Mark(long index, long sealed) {}
 
-    private record Serving(PathServer paths, long lastReadAtSeal) {}
-
     private record Stray(long index, PackedPositions batch) {}
 
     /**
@@ -42,15 +42,15 @@ final class ShardMachine implements Machine {
      */
     private static final long STRAY_TICKS = 1024;
 
-    /** A replica that is not read for this many seals has stopped leading, or its backfill is over. */
-    private static final int IDLE_SEALS = 8;
+    /** A replica that is not read for this many seals has stopped leading. */
+    private static final int IDLE_SEALS = PathRoster.MOST_STEPS;
 
     private final PositionTable table;
     private final Scratch scratch;
-    private final Function<Priority, PathServer> newPathServer;
+    private final Supplier<PathServer> newPathServer;
 
-    /** Live reads have their own, so that they never wait for others, nor lose what they remember to them. */
-    private final Map<Priority, Serving> serving = new ConcurrentSkipListMap<>();
+    /** Only while regions read here. */
+    private final AtomicReference<@Nullable PathServer> serving = new AtomicReference<>();
 
     private final Retention retention;
     private final Runnable onSeal;
@@ -64,14 +64,14 @@ final class ShardMachine implements Machine {
     /** A checkpoint's retention is newer than its mark, so it already allows for the entries up to here. */
     private long retentionIndex = -1;
 
-    private final AtomicLong seals = new AtomicLong();
+    private final AtomicLong sealsSinceRead = new AtomicLong();
     private volatile boolean closed;
 
     ShardMachine(ClusterConfig config, Plane plane, Scratch scratch, Platform platform, Runnable onSeal) {
         var window = new Window(config.window());
         table = new PositionTable(window, scratch);
-        newPathServer = priority ->
-                new PathServer(table, window, plane, (count, task) -> platform.forEach(priority, count, task));
+        newPathServer = () ->
+                new PathServer(table, window, plane, (count, task) -> platform.forEach(Priority.LIVE, count, task));
         retention = new Retention(config);
         this.onSeal = onSeal;
         this.scratch = scratch;
@@ -81,13 +81,9 @@ final class ShardMachine implements Machine {
         return table;
     }
 
-    /** The regions of one backfill may differ in priority, and share their keys all the same. */
-    PathServer paths(Priority priority) {
-        return serving.compute(
-                        priority == Priority.LIVE ? Priority.LIVE : Priority.CATCHING_UP,
-                        (_, last) ->
-                                new Serving(last == null ? newPathServer.apply(priority) : last.paths, seals.get()))
-                .paths;
+    PathServer paths() {
+        sealsSinceRead.set(0);
+        return Objects.requireNonNull(serving.updateAndGet(paths -> paths == null ? newPathServer.get() : paths));
     }
 
     /** Nothing may be served from it any more. */
@@ -112,11 +108,8 @@ final class ShardMachine implements Machine {
 
     /** Takes no lock. */
     long heapBytes() {
-        return table.heapBytes()
-                + strayBytes.get()
-                + serving.values().stream()
-                        .mapToLong(lane -> lane.paths.heapBytes())
-                        .sum();
+        PathServer paths = serving.get();
+        return table.heapBytes() + strayBytes.get() + (paths == null ? 0 : paths.heapBytes());
     }
 
     @Override
@@ -128,8 +121,9 @@ final class ShardMachine implements Machine {
         if (entry.sealThrough() > before.sealed()) {
             table.seal(entry.sealThrough());
             onSeal.run();
-            long idleSince = seals.incrementAndGet() - IDLE_SEALS;
-            serving.values().removeIf(lane -> lane.lastReadAtSeal < idleSince);
+            if (sealsSinceRead.incrementAndGet() > IDLE_SEALS) {
+                serving.set(null);
+            }
         }
         if (index > retentionIndex) {
             retentionIndex = index;

@@ -7,7 +7,6 @@ import io.tailwatch.roads.distance.Plane;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
-import io.tailwatch.runtime.Priority;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Peers;
@@ -129,12 +128,7 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
 
     @Override
     public CompletableFuture<byte[]> readPaths(int shard, long tick, byte[] request) {
-        return readPaths(shard, tick, request, Priority.LIVE);
-    }
-
-    @Override
-    public CompletableFuture<byte[]> readPaths(int shard, long tick, byte[] request, Priority priority) {
-        return reads.ask(new PathQuestion(shard, tick, PathQuestion.Kind.PATHS, priority, request));
+        return reads.ask(new PathQuestion(shard, tick, PathQuestion.Kind.PATHS, request));
     }
 
     @Override

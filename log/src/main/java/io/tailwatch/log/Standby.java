@@ -71,7 +71,7 @@ final class Standby {
 
     private static void practise(ShardMachine machine, long tick) {
         try {
-            machine.paths(Priority.LIVE).standBy(tick);
+            machine.paths().standBy(tick);
         } catch (PositionTable.ExpiredException closedOrJustRestored) {
             // No region could read this tick here either.
         }

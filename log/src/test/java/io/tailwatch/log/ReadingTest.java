@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.Window;
-import io.tailwatch.runtime.Priority;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -66,16 +65,15 @@ class ReadingTest {
 
         long tick = follower.table().sealed();
         byte[] request = Town.allPaths(other.config, 0, tick);
-        assertThat(follower.paths(Priority.LIVE).answer(request))
+        assertThat(follower.paths().answer(request))
                 .isEqualTo(other.await(other.log(2).readPaths(0, tick, request)));
     }
 
     @Test
     void aFloodOfReadsThatYieldLeavesRoomForLiveOnes() {
         save(FIRST, 0, FLEET);
-        byte[] request = Town.allPaths(cluster.config, 0, FIRST + 1);
         for (int i = 0; i < 9000; i++) {
-            var _ = log.readPaths(0, FIRST + 1, request, Priority.CATCHING_UP);
+            var _ = log.readTick(0, FIRST + 1);
         }
         cluster.advance(50);
         CompletableFuture<byte[]> live = log.readPaths(0, FIRST, Town.allPaths(cluster.config, 0, FIRST));

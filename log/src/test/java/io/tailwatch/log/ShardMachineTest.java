@@ -9,7 +9,6 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.PositionTable;
 import io.tailwatch.paths.Scratch;
 import io.tailwatch.roads.Point;
-import io.tailwatch.runtime.Priority;
 import io.tailwatch.testkit.SimulatedTime;
 import io.tailwatch.transport.ClusterConfig;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -282,7 +281,7 @@ class ShardMachineTest {
         try {
             return tick > machine.table().sealed()
                     ? Optional.empty()
-                    : Optional.of(Arrays.toString(machine.paths(Priority.LIVE).answer(Town.allPaths(config, 0, tick))));
+                    : Optional.of(Arrays.toString(machine.paths().answer(Town.allPaths(config, 0, tick))));
         } catch (PositionTable.ExpiredException _) {
             return Optional.empty();
         }

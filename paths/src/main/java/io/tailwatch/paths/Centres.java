@@ -28,7 +28,7 @@ final class Centres {
         this.workers = workers;
         period = window.period();
         periods = window.keyTicks() / period;
-        periodMeans = new Memo<>(periods + 1);
+        periodMeans = new Memo<>(periods + 2);
     }
 
     /** By slot, the key of each of the slots that are live at the tick, as an unsigned int. */

@@ -2,6 +2,7 @@ package io.tailwatch.paths;
 
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Remembers the few most recently used values. */
@@ -14,8 +15,14 @@ final class Memo<K, V> {
     }
 
     V get(K key, Supplier<V> compute) {
+        return get(key, _ -> true, compute);
+    }
+
+    /** The same, but a value that will not do is replaced. */
+    V get(K key, Predicate<V> willDo, Supplier<V> compute) {
         V value = values.get(key);
-        if (value == null) {
+        if (value == null || !willDo.test(value)) {
+            values.remove(key);
             if (values.size() == capacity) {
                 values.pollFirstEntry();
             }

@@ -12,11 +12,15 @@ import org.jspecify.annotations.Nullable;
  * a function of sealed ticks, and is looked up only by a caller that has those ticks open.
  */
 final class Ownership {
-    private record TickInEpoch(long tick, long epoch) {}
+    /** An epoch's keys, for the paths that were live at one tick. */
+    private record Keyed(long tick, KeyIndex index) {}
 
     /** The trips that start in a tick, in order of vehicle id, and those that have ended by it. */
     private record Turnover(int[] slots, long[] vehicles, long[] keys, BitSet ended) {
         int[] stillLive(int[] members) {
+            if (ended.isEmpty()) {
+                return members;
+            }
             IntArrayList gone = new IntArrayList();
             for (int i = 0; i < members.length; i++) {
                 if (ended.get(members[i])) {
@@ -32,39 +36,60 @@ final class Ownership {
         }
     }
 
-    private static final int RECENT_TICKS = 4;
-    private static final int RECENT_INDEXES = 2;
+    /** The present epoch, the next, and that of a reader that is behind. */
+    private static final int RECENT_EPOCHS = 3;
 
     private final PathKeys keys;
     private final Centres centres;
-    private final Memo<Long, BitSet> live = new Memo<>(RECENT_TICKS);
-    private final Memo<Long, Turnover> turnovers = new Memo<>(RECENT_TICKS);
-    private final Memo<TickInEpoch, KeyIndex> indexes = new Memo<>(RECENT_INDEXES);
-    private @Nullable KeyIndex latestIndex;
-    private long latestIndexTick;
+    private final Memo<Long, BitSet> live;
+    private final Memo<Long, Turnover> turnovers;
+    private final Memo<Long, Keyed> epochs = new Memo<>(RECENT_EPOCHS);
+    private @Nullable Keyed latest;
 
     Ownership(Window window, Plane plane, Workers workers) {
         keys = new PathKeys(window, plane);
         centres = new Centres(window, keys, workers);
+        int recentTicks = Math.max(window.period(), PathRoster.MOST_STEPS) + 2;
+        live = new Memo<>(recentTicks);
+        turnovers = new Memo<>(recentTicks);
     }
 
     BitSet live(SealedTicks ticks, long tick) {
         return live.get(tick, () -> ticks.live(tick));
     }
 
-    /** The share's slots, in order of vehicle id. */
+    /** The share's slots, in order of vehicle id. Paths are keyed once an epoch, whatever ticks and maps are asked for. */
     int[] slots(SealedTicks ticks, Share share) {
-        return share.bounds().isEmpty()
-                ? new int[0]
-                : index(ticks, share.tick(), share.epoch()).slotsWithin(ticks, share.bounds());
+        if (share.bounds().isEmpty()) {
+            return new int[0];
+        }
+        Keyed keyed = keyed(ticks, share.tick(), share.epoch());
+        return follow(ticks, keyed.index.slotsWithin(ticks, share.bounds()), keyed.tick, share);
+    }
+
+    /** The same, given the slots for an earlier tick under the same ranges and epoch. */
+    int[] follow(SealedTicks ticks, int[] before, long beforeTick, Share share) {
+        int[] slots = before;
+        for (long tick = beforeTick + 1; tick <= share.tick(); tick++) {
+            slots = next(ticks, slots, tick, share);
+        }
+        return slots;
+    }
+
+    /** The slots less those whose trip ended between two ticks. A slot that is left and live at both is on one trip. */
+    int[] unbroken(SealedTicks ticks, int[] slots, long first, long last) {
+        int[] kept = slots;
+        for (long tick = first + 1; tick < last; tick++) {
+            kept = turnover(ticks, tick).stillLive(kept);
+        }
+        return kept;
     }
 
     /**
-     * The same, given the slots for the tick before under the same ranges and epoch. A vehicle that is live in both
-     * ticks is on one trip, since a trip ends only after W ticks without a position, so its key has not changed.
+     * A vehicle that is live in a tick and the one before is on one trip, since a trip ends only after W ticks without a position, so its key has not changed.
      */
-    int[] slotsAfter(SealedTicks ticks, int[] before, Share share) {
-        Turnover turnover = turnover(ticks, share.tick());
+    private int[] next(SealedTicks ticks, int[] before, long tick, Share share) {
+        Turnover turnover = turnover(ticks, tick);
         int[] staying = turnover.stillLive(before);
         IntArrayList joining = new IntArrayList();
         for (int i = 0; i < turnover.slots.length; i++) {
@@ -78,29 +103,31 @@ final class Ownership {
     /** A share of at most so many paths, which stays small even if a fleet is only just arriving. */
     Share first(SealedTicks ticks, long tick, long epoch, int paths) {
         return new Share(
-                tick, epoch, List.of(Cut.FIRST, index(ticks, tick, epoch).cutAfter(ticks, paths)));
+                tick, epoch, List.of(Cut.FIRST, keyed(ticks, tick, epoch).index.cutAfter(ticks, paths)));
     }
 
     long heapBytes() {
         return centres.heapBytes()
-                + indexes.values().stream().mapToLong(KeyIndex::heapBytes).sum()
+                + epochs.values().stream()
+                        .mapToLong(keyed -> keyed.index.heapBytes())
+                        .sum()
                 + turnovers.values().stream()
                         .mapToLong(turnover -> (Integer.BYTES + 2L * Long.BYTES) * turnover.slots.length)
                         .sum();
     }
 
-    private KeyIndex index(SealedTicks ticks, long tick, long epoch) {
-        return indexes.get(new TickInEpoch(tick, epoch), () -> {
+    private Keyed keyed(SealedTicks ticks, long tick, long epoch) {
+        return epochs.get(epoch, known -> known.tick <= tick && isOpen(ticks, known), () -> {
             BitSet slots = live(ticks, tick);
-            // A slot is sure to stand for the same vehicle only while its positions of that time are open.
-            boolean reusable = latestIndex != null
-                    && ticks.reachesBackTo(latestIndexTick - keys.window().size() + 1);
-            KeyIndex index =
-                    new KeyIndex(ticks, slots, centres.keys(ticks, slots, tick, epoch), reusable ? latestIndex : null);
-            latestIndex = index;
-            latestIndexTick = tick;
-            return index;
+            KeyIndex earlier = latest != null && isOpen(ticks, latest) ? latest.index : null;
+            latest = new Keyed(tick, new KeyIndex(ticks, slots, centres.keys(ticks, slots, tick, epoch), earlier));
+            return latest;
         });
+    }
+
+    /** A slot is sure to stand for the same vehicle only while its positions of that time are open. */
+    private boolean isOpen(SealedTicks ticks, Keyed keyed) {
+        return ticks.reachesBackTo(keyed.tick - keys.window().size() + 1);
     }
 
     private Turnover turnover(SealedTicks ticks, long tick) {

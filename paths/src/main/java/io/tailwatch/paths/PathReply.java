@@ -3,6 +3,8 @@ package io.tailwatch.paths;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * What turns the share a reader holds into the one it wants. Both ends list a share in order of vehicle id, so paths
@@ -13,7 +15,7 @@ import it.unimi.dsi.fastutil.HashCommon;
  * @param departures indexes into the held list, ascending
  * @param arrivals vehicle ids, ascending
  * @param migrated how many arrivals were live at the held tick
- * @param steps a new point for each path that stays; none if the tick is the same
+ * @param steps for each tick after the held one, a new point for each path that stays
  * @param windows each arrival's path, by {@link WindowCodec}
  */
 record PathReply(
@@ -25,7 +27,7 @@ record PathReply(
         int[] departures,
         long[] arrivals,
         int migrated,
-        Steps steps,
+        List<Steps> steps,
         byte[] windows) {
 
     /** The first byte of every reply. It is never 0, which leaves that for a refusal. */
@@ -55,10 +57,13 @@ record PathReply(
         for (int i = 0; i < arrivals.length; i++) {
             out.unsigned(arrivals[i] - (i == 0 ? 0 : arrivals[i - 1]));
         }
-        out.unsigned(migrated).unsigned(windows.length);
+        out.unsigned(migrated).unsigned(steps.size()).unsigned(windows.length);
         // The large parts are copied once, into an array of the right size.
-        ByteWriter whole = ByteWriter.ofSize(out.size() + windows.length + steps.bytes());
-        steps.write(whole.raw(out.array(), 0, out.size()).raw(windows, 0, windows.length));
+        ByteWriter whole = ByteWriter.ofSize(out.size()
+                + windows.length
+                + steps.stream().mapToInt(Steps::bytes).sum());
+        whole.raw(out.array(), 0, out.size()).raw(windows, 0, windows.length);
+        steps.forEach(step -> step.write(whole));
         return whole.toArray();
     }
 
@@ -82,8 +87,10 @@ record PathReply(
             arrivals[i] = in.unsigned() + (i == 0 ? 0 : arrivals[i - 1]);
         }
         int migrated = in.unsignedInt();
+        int ticks = in.unsignedInt();
         byte[] windows = in.block();
-        Steps steps = Steps.read(in);
+        List<Steps> steps =
+                IntStream.range(0, ticks).mapToObj(_ -> Steps.read(in)).toList();
         return new PathReply(tick, epoch, mapNumber, count, digest, departures, arrivals, migrated, steps, windows);
     }
 }

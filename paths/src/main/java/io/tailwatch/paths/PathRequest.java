@@ -60,14 +60,14 @@ record PathRequest(
     /** Throws unless one load can lead from the held share to the wanted one. */
     void check(Window window) {
         window.checkEpoch(want.tick(), want.epoch());
-        if (held != null && want.tick() != held.tick() && !advances()) {
+        if (held != null && (steps() < 0 || steps() > PathRoster.MOST_STEPS)) {
             throw new IllegalArgumentException("a reader at tick " + held.tick() + " cannot load tick " + want.tick());
         }
     }
 
-    /** Whether the paths that stay need a new point. */
-    boolean advances() {
-        return held != null && want.tick() == held.tick() + 1;
+    /** How many new points each path that stays needs. */
+    long steps() {
+        return held == null ? 0 : want.tick() - held.tick();
     }
 
     private static void writeBounds(List<Cut> bounds, ByteWriter out) {

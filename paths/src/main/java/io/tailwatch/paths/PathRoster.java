@@ -10,6 +10,15 @@ import org.jspecify.annotations.Nullable;
  * abandoned. Requests may be made from any threads, but not while a reply is being applied.
  */
 public final class PathRoster {
+    /** One load goes at most this many ticks on. Their points take as many bytes as whole windows of 60. */
+    public static final int MOST_STEPS = 20;
+
+    /** What keeps the paths, which takes them one tick at a time. */
+    public interface TickLoader {
+        /** Runs {@code changes}, which makes that tick's calls to the sink. */
+        void load(long tick, Runnable changes);
+    }
+
     private final Window window;
     private final int server;
     private final long readerId;
@@ -29,7 +38,7 @@ public final class PathRoster {
         Arrays.setAll(this.shards, _ -> new ShardRoster(window.size()));
     }
 
-    /** The request for a shard. The wanted tick is the held one or the next; any tick, for a new roster. */
+    /** The request for a shard. The wanted tick is the held one or one {@link #MOST_STEPS} later at most; any tick, for a new roster. */
     public byte[] request(int shard, RegionView want) {
         Objects.checkIndex(shard, shards.length);
         return asking(want).encode();
@@ -41,7 +50,7 @@ public final class PathRoster {
      * @throws IllegalStateException if a reply is not for this request or does not fit what is held; then neither the
      *     roster nor the sink has changed
      */
-    public void apply(RegionView want, byte[][] replies, PathSink sink, Workers workers) {
+    public void apply(RegionView want, byte[][] replies, PathSink sink, TickLoader loader, Workers workers) {
         PathRequest asked = asking(want);
         if (replies.length != shards.length) {
             throw new IllegalArgumentException(replies.length + " replies for " + shards.length + " shards");
@@ -50,19 +59,41 @@ public final class PathRoster {
         boolean[] fits = new boolean[shards.length];
         workers.run(shards.length, shard -> {
             decoded[shard] = PathReply.decode(replies[shard]);
-            fits[shard] = decoded[shard].isFor(asked) && shards[shard].fits(decoded[shard], asked.advances());
+            fits[shard] = decoded[shard].isFor(asked) && shards[shard].fits(decoded[shard], asked.steps());
         });
         for (int shard = 0; shard < shards.length; shard++) {
             if (!fits[shard]) {
                 throw misfit(shard, decoded[shard], asked);
             }
         }
-        for (int shard = 0; shard < shards.length; shard++) {
-            shards[shard].removeDepartures(decoded[shard], sink);
-            migrated += decoded[shard].migrated();
+        int loads = (int) Math.max(1, asked.steps());
+        for (int load = 0; load < loads; load++) {
+            int step = load;
+            loader.load(
+                    want.tick() - (loads - 1 - step), () -> change(decoded, step, step == loads - 1, sink, workers));
         }
-        workers.run(shards.length, shard -> shards[shard].load(decoded[shard], sink));
         answered = asked;
+    }
+
+    /** The same for a sink that need not be told where one tick ends and the next begins. */
+    public void apply(RegionView want, byte[][] replies, PathSink sink, Workers workers) {
+        apply(want, replies, sink, (_, changes) -> changes.run(), workers);
+    }
+
+    /** Paths leave with the first step and arrive with the last, so no work is spent on them in between. */
+    private void change(PathReply[] replies, int step, boolean last, PathSink sink, Workers workers) {
+        for (int shard = 0; step == 0 && shard < shards.length; shard++) {
+            shards[shard].removeDepartures(replies[shard], sink);
+            migrated += replies[shard].migrated();
+        }
+        workers.run(shards.length, shard -> {
+            if (step < replies[shard].steps().size()) {
+                shards[shard].append(replies[shard].steps().get(step), sink);
+            }
+            if (last) {
+                shards[shard].addArrivals(replies[shard], sink);
+            }
+        });
     }
 
     /** The paths so far that came from another region in mid-trip. The first load counts none. */

@@ -1,10 +1,15 @@
 package io.tailwatch.paths;
 
 import io.tailwatch.roads.distance.Plane;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +36,7 @@ public final class PathServer {
     private static final int MAX_READERS = 4096;
 
     /** A reader that has not asked for this long has gone. If it comes back, its share is worked out again. */
-    private static final int REMEMBERED_TICKS = 16;
+    private static final int REMEMBERED_TICKS = PathRoster.MOST_STEPS;
 
     /** Enough for the compiler to see what real paths are like, and a few milliseconds' work. */
     private static final int STANDBY_PATHS = 2000;
@@ -41,7 +46,10 @@ public final class PathServer {
     private final Workers workers;
     private final Ownership ownership;
     private final Map<Reader, Asked> lastAsked = new HashMap<>();
-    private final Memo<Long, Column> onHeap = new Memo<>(1);
+
+    /** The ticks that the last reader stepped through. Others are about to. */
+    private final NavigableMap<Long, Column> onHeap = new TreeMap<>();
+
     private @Nullable Share standbyShare;
     private long forgotAt = -1;
     private long rememberedPaths;
@@ -103,7 +111,9 @@ public final class PathServer {
             List<Members> known = last == null ? List.of() : last.ends;
             Members held = heldShare == null ? Members.none(want) : members(ticks, heldShare, known);
             Members now = find(want, known).orElseGet(() -> {
-                int[] slots = heldShare == null ? ownership.slots(ticks, want) : slotsAfter(ticks, held, want);
+                int[] slots = heldShare != null && want.sameOwnership(heldShare)
+                        ? ownership.follow(ticks, held.slots, heldShare.tick(), want)
+                        : ownership.slots(ticks, want);
                 return after(held, ticks, want, slots);
             });
             remember(reader, heldShare == null ? List.of(now) : List.of(held, now));
@@ -112,24 +122,38 @@ public final class PathServer {
     }
 
     private PathReply difference(PathRequest asked, SealedTicks ticks, Members held, Members now) {
-        RosterChange change = new RosterChange(ticks, held.slots, now.slots);
-        boolean onlyNewTrips = asked.advances() && now.share.sameOwnership(held.share);
         long tick = now.share.tick();
+        long heldTick = held.share.tick();
+        RosterChange leaving =
+                new RosterChange(ticks, held.slots, ownership.unbroken(ticks, now.slots, heldTick, tick));
+        int[] staying = leaving.staying();
+        int[] arrivals = new RosterChange(ticks, staying, now.slots).arrivals();
+        boolean onlyNewTrips = asked.steps() == 1 && now.share.sameOwnership(held.share);
+        BitSet liveBefore = asked.held() == null ? new BitSet() : ownership.live(ticks, heldTick);
         return new PathReply(
                 tick,
                 now.share.epoch(),
                 asked.mapNumber(),
                 now.slots.length,
                 now.digest,
-                change.departures(),
-                ticks.vehicles(change.arrivals()),
-                asked.held() == null ? 0 : change.arrivalsAmong(ownership.live(ticks, held.share.tick())),
-                asked.advances()
-                        ? Steps.of(change.staying(), onHeap.get(tick, ticks.column(tick)::onHeap))
-                        : Steps.NONE,
+                leaving.departures(),
+                ticks.vehicles(arrivals),
+                (int) Arrays.stream(arrivals).filter(liveBefore::get).count(),
+                steps(ticks, staying, heldTick, tick),
                 onlyNewTrips
-                        ? WindowCodec.writeNewTrips(ticks.column(tick), change.arrivals(), window.size())
-                        : WindowCodec.writeAll(ticks, change.arrivals(), tick, window.size(), workers));
+                        ? WindowCodec.writeNewTrips(ticks.column(tick), arrivals, window.size())
+                        : WindowCodec.writeAll(ticks, arrivals, tick, window.size(), workers));
+    }
+
+    private List<Steps> steps(SealedTicks ticks, int[] slots, long heldTick, long tick) {
+        if (tick > heldTick) {
+            onHeap.keySet().removeIf(kept -> kept <= heldTick || kept > tick);
+        }
+        return LongStream.rangeClosed(heldTick + 1, tick)
+                .mapToObj(step -> Steps.of(
+                        slots,
+                        onHeap.computeIfAbsent(step, _ -> ticks.column(step).onHeap())))
+                .toList();
     }
 
     private Members members(SealedTicks ticks, Share share, List<Members> known) {
@@ -144,13 +168,6 @@ public final class PathServer {
     private static Members after(Members before, SealedTicks ticks, Share share, int[] slots) {
         long digest = before.digest + new RosterChange(ticks, before.slots, slots).digestChange();
         return new Members(share, slots, digest);
-    }
-
-    private int[] slotsAfter(SealedTicks ticks, Members held, Share want) {
-        if (!want.sameOwnership(held.share)) {
-            return ownership.slots(ticks, want);
-        }
-        return want.tick() == held.share.tick() ? held.slots : ownership.slotsAfter(ticks, held.slots, want);
     }
 
     private void remember(Reader reader, List<Members> ends) {

@@ -2,7 +2,6 @@ package io.tailwatch.paths;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 
 /** The difference between two lists of a table's slots, each in order of vehicle id. */
 final class RosterChange {
@@ -59,14 +58,6 @@ final class RosterChange {
     /** Slots, in order of vehicle id. */
     int[] arrivals() {
         return arrivals;
-    }
-
-    int arrivalsAmong(BitSet slots) {
-        int count = 0;
-        for (int slot : arrivals) {
-            count += slots.get(slot) ? 1 : 0;
-        }
-        return count;
     }
 
     /** What the change adds to the sum of {@link PathReply#digestOf} over the list. */

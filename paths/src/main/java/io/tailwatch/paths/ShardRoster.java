@@ -24,11 +24,12 @@ final class ShardRoster {
     }
 
     /** Whether the reply leads from this roster to the one that the shard meant. */
-    boolean fits(PathReply reply, boolean advances) {
+    boolean fits(PathReply reply, long steps) {
         int[] departures = reply.departures();
         int staying = count - departures.length;
         if (staying + reply.arrivals().length != reply.count()
-                || reply.steps().count() != (advances ? staying : 0)
+                || reply.steps().size() != steps
+                || reply.steps().stream().anyMatch(step -> step.count() != staying)
                 || (departures.length > 0 && departures[departures.length - 1] >= count)) {
             return false;
         }
@@ -46,22 +47,15 @@ final class ShardRoster {
         for (int index : reply.departures()) {
             sink.remove(sinkSlots[index]);
         }
-    }
-
-    /** Applies the rest of a reply that fits. */
-    void load(PathReply reply, PathSink sink) {
         if (reply.departures().length > 0) {
             for (Object array : List.of(vehicles, sinkSlots)) {
                 RosterChange.copyWithout(reply.departures(), array, count, array);
             }
             count -= reply.departures().length;
         }
-        append(reply.steps(), sink);
-        addArrivals(reply, sink);
-        idDigest = reply.digest();
     }
 
-    private void append(Steps steps, PathSink sink) {
+    void append(Steps steps, PathSink sink) {
         int[] slots = new int[Math.min(steps.count(), APPENDED_AT_ONCE)];
         long[] points = new long[slots.length];
         for (int from = 0; from < steps.count(); from += slots.length) {
@@ -72,7 +66,7 @@ final class ShardRoster {
         }
     }
 
-    private void addArrivals(PathReply reply, PathSink sink) {
+    void addArrivals(PathReply reply, PathSink sink) {
         long[] arrivals = reply.arrivals();
         if (vehicles.length < reply.count()) {
             int capacity = reply.count() + reply.count() / 8;
@@ -88,6 +82,7 @@ final class ShardRoster {
             sinkSlots[places[i]] = sink.add(new VehiclePath(arrivals[i], points, silentTicks));
         }
         count = reply.count();
+        idDigest = reply.digest();
     }
 
     /** Opens a gap for each arrival, from the back so that nothing is overwritten, and returns their indexes. */

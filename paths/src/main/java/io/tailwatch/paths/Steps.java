@@ -8,7 +8,6 @@ import java.nio.ByteOrder;
 
 /** One tick's points for a list of paths, in the code of its column. They lie in {@code source} from {@code from} on. */
 record Steps(PointCode code, int count, byte[] source, int from) {
-    static final Steps NONE = new Steps(PointCode.covering(0, 0), 0, new byte[PointCode.SLACK], 0);
 
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 

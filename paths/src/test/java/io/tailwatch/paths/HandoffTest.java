@@ -7,6 +7,7 @@ import io.tailwatch.roads.Point;
 import io.tailwatch.roads.distance.Plane;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,6 +35,8 @@ class HandoffTest {
                     .mapToObj(server -> new Region(world, server))
                     .toList();
             Region behind = new Region(world, SERVERS[0]);
+            Region skipping = new Region(world, SERVERS[1]);
+            int skipsTo = 0;
             RegionMap map = RegionMap.even(0, SERVERS);
             for (int step = 0; step < 6 * world.window.size() + 30; step++) {
                 long tick = world.step();
@@ -42,6 +45,11 @@ class HandoffTest {
                     map = world.random.nextInt(5) == 0 ? world.newMap(map, tick) : map;
                     RegionView want = new RegionView(tick, world.window.epochOf(tick + world.random.nextInt(2)), map);
                     regions.forEach(region -> region.loadAndCheck(want));
+                }
+                if (step >= skipsTo) {
+                    skipping.loadAndCheck(
+                            new RegionView(tick, world.window.epochOf(tick + world.random.nextInt(2)), map));
+                    skipsTo = step + world.random.nextInt(1, World.LAG + 1);
                 }
                 if (step > 2 * world.window.size() + World.LAG) {
                     behind.loadAndCheck(new RegionView(tick - World.LAG, world.window.epochOf(tick - World.LAG), map));
@@ -262,16 +270,22 @@ class HandoffTest {
         }
 
         int apply(RegionView want, byte[][] replies) {
-            return sink.load(() -> roster.apply(want, replies, sink, Workers.INLINE));
+            int[] added = {0};
+            roster.apply(want, replies, sink, (_, changes) -> added[0] += sink.load(changes), Workers.INLINE);
+            return added[0];
         }
 
         void loadAndCheck(RegionView want) {
             if (world.random.nextInt(8) == 0) {
                 ask(new RegionView(want.tick(), want.epoch(), world.newMap(want.map(), want.tick())));
             }
-            Set<Long> before = sink.paths().keySet();
+            Set<Long> before = new HashSet<>(sink.paths().keySet());
             long migratedBefore = roster.migrated();
             int added = apply(want, ask(want));
+            // A vehicle on a new trip comes as a new path.
+            for (long tick = held == null ? want.tick() : held.tick(); tick < want.tick(); tick++) {
+                before.retainAll(world.paths(tick).keySet());
+            }
 
             List<Long> expected = check(want);
             expected.removeAll(before);

@@ -45,6 +45,10 @@ final class LocalQuery {
 
     private long kthDm = Watch.NO_LIMIT;
     private long kthTick;
+
+    /** Whether its last search here found fewer than k, and so did not lower the limit. */
+    private boolean fellShort;
+
     private long riseDm;
     private long swingDm;
     private long guessDm = Watch.NO_LIMIT;
@@ -97,6 +101,11 @@ final class LocalQuery {
         return guessDm;
     }
 
+    /** Whether its probes should leave before its search here, which is slow or is unlikely to lower their limit. */
+    boolean probesAheadAt(long tick) {
+        return !coldAt(tick) && guessDm != Watch.NO_LIMIT && (fellShort || extraNanos > 0);
+    }
+
     /** The limit to try after one that fewer than k were under. */
     long raise(long failedDm) {
         long stepDm = 3 * (failedDm - guessDm) + guessDm / 16;
@@ -121,6 +130,7 @@ final class LocalQuery {
         Watch watch = entry(watches, tick).at(tick);
         Matches matches = watch.search(slot, limitDm);
         extraNanos = watch.extraNanos();
+        fellShort = matches.size() < query.k();
         return matches;
     }
 

@@ -3,29 +3,31 @@ package io.tailwatch.region;
 import io.tailwatch.engine.Matches;
 import io.tailwatch.engine.Watch;
 
-/** A query that waits for other regions, and the best matches so far. */
+/** A query that waits for several regions' matches within a limit, and the best so far. Thread-safe. */
 final class PendingMerge {
     final int index;
     final int[] servers;
     final byte[] probe;
     final long limitDm;
     private final int k;
-    private Matches best;
+    private Matches best = Matches.NONE;
+    private long remoteNanos;
     private int awaited;
 
-    PendingMerge(int index, Probe probe, int[] servers, Matches local) {
+    /** It waits for those servers, and for the search at home. */
+    PendingMerge(int index, Probe probe, int[] servers) {
         this.index = index;
         this.servers = servers;
         this.probe = probe.encode();
         k = probe.k();
         limitDm = probe.limitDm();
-        best = local;
-        awaited = servers.length;
+        awaited = servers.length + 1;
     }
 
-    /** Takes one region's reply, and says whether it was the last. */
-    boolean merge(Matches reply) {
-        best = best.merge(reply, k);
+    /** Takes one region's matches, and says whether they were the last. */
+    synchronized boolean merge(Matches matches, long extraNanos) {
+        best = best.merge(matches, k);
+        remoteNanos += extraNanos;
         return --awaited == 0;
     }
 
@@ -34,11 +36,16 @@ final class PendingMerge {
      * path that is missing either has k better ones in its own region or scores above the limit, and then cannot
      * displace any of k matches within it.
      */
-    boolean settled() {
+    synchronized boolean settled() {
         return best.size() == k || limitDm == Watch.NO_LIMIT;
     }
 
-    Matches best() {
+    synchronized Matches best() {
         return best;
+    }
+
+    /** What the other regions' searches took beyond an ordinary one's. */
+    synchronized long remoteNanos() {
+        return remoteNanos;
     }
 }

@@ -1,6 +1,5 @@
 package io.tailwatch.region;
 
-import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,30 +7,32 @@ import java.util.List;
 /** Probes for another region. Give its {@link Region#answer} back to {@link TickSearch#accept}. */
 public final class ProbeBatch {
     private final int server;
+    private final int rank;
     private final ByteWriter request = new ByteWriter(1024);
-    final List<PendingMerge> inquiries = new ArrayList<>();
+    final List<PendingMerge> merges = new ArrayList<>();
 
-    ProbeBatch(int server, int cost) {
+    ProbeBatch(int server, int rank) {
         this.server = server;
-        request.unsigned(cost);
+        this.rank = rank;
+        request.unsigned(rank);
     }
 
-    void add(PendingMerge inquiry) {
-        inquiries.add(inquiry);
-        request.block(inquiry.probe);
+    void add(PendingMerge pending) {
+        merges.add(pending);
+        request.block(pending.probe);
     }
 
     public int size() {
-        return inquiries.size();
+        return merges.size();
     }
 
     public int server() {
         return server;
     }
 
-    /** The {@link TickSearch#nextCost rank} of the queries that a request is for. Lower ones should be answered first. */
-    public static int costOf(byte[] request) {
-        return new ByteReader(request).unsignedInt();
+    /** 0 if its queries are ordinary, and higher the more they cost. */
+    public int rank() {
+        return rank;
     }
 
     public byte[] request() {

@@ -2,11 +2,9 @@ package io.tailwatch.region;
 
 import io.tailwatch.control.QuerySet;
 import io.tailwatch.engine.Engine;
-import io.tailwatch.engine.Matches;
 import io.tailwatch.engine.PredictingEngine;
 import io.tailwatch.engine.partition.CostProfile;
-import io.tailwatch.model.wire.ByteReader;
-import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.model.Result;
 import io.tailwatch.paths.Cover;
 import io.tailwatch.paths.PathKeys;
 import io.tailwatch.paths.PathRoster;
@@ -15,9 +13,9 @@ import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.roads.distance.Plane;
 import io.tailwatch.roads.distance.RoadIndex;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,63 +56,54 @@ public final class Region {
         return held;
     }
 
+    /** Whether one load can bring it to that tick. If not, a new region is quicker. */
+    public boolean canReach(long tick) {
+        return held == null || (tick >= held.tick() && tick - held.tick() <= PathRoster.MOST_STEPS);
+    }
+
+    /** Whether a load of that view would change nothing. */
+    public boolean holds(RegionView want) {
+        return held != null
+                && held.tick() == want.tick()
+                && held.epoch() == want.epoch()
+                && held.map().number() == want.map().number();
+    }
+
     /** What to ask a shard for, to get from what is held to what is wanted. */
     public byte[] request(int shard, RegionView want) {
         return roster.request(shard, want);
     }
 
     public void load(RegionView want, byte[][] replies, Workers workers) {
-        engine.beginLoad(want.tick());
-        roster.apply(want, replies, homes, workers);
-        engine.endLoad(workers);
+        roster.apply(
+                want,
+                replies,
+                homes,
+                (tick, changes) -> {
+                    engine.beginLoad(tick);
+                    changes.run();
+                    engine.endLoad(workers);
+                },
+                workers);
         if (held == null || held.map().number() != want.map().number()) {
             cover = new Cover(window, plane, want.map());
         }
         held = want;
     }
 
-    public TickSearch search(QuerySet queries, Workers workers) {
+    /** Puts the queries at home on the agenda, but for those whose results for this tick are known from an earlier search. */
+    public TickSearch search(QuerySet queries, List<Result> known, Agenda agenda, Workers workers) {
         RegionView now = Objects.requireNonNull(held);
-        List<LocalQuery> atHome = homes.update(queries, now, workers);
-        return new TickSearch(engine, watches, Objects.requireNonNull(cover), server, now.tick(), atHome);
+        TickSearch.Scope here =
+                new TickSearch.Scope(engine, watches, Objects.requireNonNull(cover), server, now.tick());
+        TickSearch search = new TickSearch(here, agenda, homes.update(queries, now, workers));
+        search.begin(known, workers);
+        return search;
     }
 
-    /** Answers a {@link ProbeBatch#request} from a region that holds the same tick under the same map. */
-    public byte[] answer(byte[] request, Workers workers) {
-        return answer(request, workers, () -> false);
-    }
-
-    /** The same, but if it is told to stop it does so between two probes, and its answer is empty and useless. */
-    public byte[] answer(byte[] request, Workers workers, BooleanSupplier stop) {
-        ByteReader in = new ByteReader(request);
-        in.unsignedInt();
-        List<byte[]> probes = new ArrayList<>();
-        while (in.hasMore()) {
-            probes.add(in.block());
-        }
-        @Nullable Matches[] replies = new Matches[probes.size()];
-        int[] extraNanos = new int[probes.size()];
-        long tick = Objects.requireNonNull(held).tick();
-        Chunks.forEachIndex(workers, replies.length, i -> {
-            if (!stop.getAsBoolean()) {
-                Probe probe = Probe.decode(probes.get(i));
-                Watches.Entry entry = watches.of(probe.query(), probe.k(), probe.leftOut(), tick);
-                synchronized (entry) {
-                    entry.probedDm = probe.limitDm();
-                    replies[i] = entry.at(tick).search(probe.riderPoints(), probe.limitDm());
-                    extraNanos[i] = entry.watch().extraNanos();
-                }
-            }
-        });
-        ByteWriter out = new ByteWriter(16 * replies.length);
-        for (int i = 0; i < replies.length; i++) {
-            Matches reply = replies[i];
-            if (reply == null) {
-                return new byte[0];
-            }
-            reply.write(out.unsigned(extraNanos[i]));
-        }
-        return out.toArray();
+    /** Puts a {@link ProbeBatch#request} on the agenda. Its region must hold the same tick under the same map. */
+    public CompletableFuture<byte[]> answer(byte[] request, Agenda agenda) {
+        return new ProbeAnswer(watches, Objects.requireNonNull(held).tick(), request).schedule(agenda);
     }
 
     /** Plans the next tick, and starts the queries that will be new here, so that neither happens after it closes. */

@@ -10,181 +10,213 @@ import io.tailwatch.paths.Cover;
 import io.tailwatch.paths.Workers;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The search for one tick's results of the queries at home in a region. Each query searches here first. Its k-th score
- * here is an upper bound on the true one, so only the regions which that score reaches are probed.
- *
- * <p>Queries go in slices, those that were cheapest in the last tick first. So a driver that runs out of time can
- * {@link #giveUp} between any two, and has finished as many whole queries as it could.
- *
- * <p>One thread drives it; any may read {@link #results}.
+ * The search for one tick's results of the queries at home in a region, as steps of an {@link Agenda}. A query's k-th
+ * score here is an upper bound on the true one, so only the regions which that score reaches are probed. One that needed
+ * other regions last time asks them at once, under a guessed limit. Thread-safe.
  */
 public final class TickSearch {
-    private final Engine engine;
-    private final Watches watches;
-    private final Cover cover;
-    private final int server;
-    private final long tick;
-    private final List<LocalQuery> homes;
-    private final AtomicReferenceArray<Result> results;
+    /** A small region's searches are spread over at least this many steps. */
+    private static final int LEAST_STEPS = 32;
+
+    /** The region's parts, which hold one tick. */
+    record Scope(Engine engine, Watches watches, Cover cover, int server, long tick) {}
+
+    private record Destination(int server, int rank) {}
+
+    private final Scope here;
+    private final Agenda agenda;
+    private final List<LocalQuery> queries;
     private final int[] ranks;
+    private final AtomicReferenceArray<Result> results;
+    private final Queue<PendingMerge> unsent = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger openSteps = new AtomicInteger();
 
-    private int searched;
-    private int inquiring;
-
-    TickSearch(Engine engine, Watches watches, Cover cover, int server, long tick, List<LocalQuery> inCurveOrder) {
-        this.engine = engine;
-        this.watches = watches;
-        this.cover = cover;
-        this.server = server;
-        this.tick = tick;
-        homes = new ArrayList<>(inCurveOrder.size());
-        ranks = new int[inCurveOrder.size()];
-        List<LocalQuery> left = inCurveOrder;
-        for (int rank = 0; !left.isEmpty(); rank++) {
-            List<LocalQuery> costlier = new ArrayList<>();
-            for (LocalQuery home : left) {
-                ranks[homes.size()] = rank;
-                (home.rankAt(tick) <= rank ? homes : costlier).add(home);
-            }
-            left = costlier;
-        }
-        results = new AtomicReferenceArray<>(homes.size());
+    TickSearch(Scope here, Agenda agenda, List<LocalQuery> inCurveOrder) {
+        this.here = here;
+        this.agenda = agenda;
+        queries = List.copyOf(inCurveOrder);
+        ranks = queries.stream().mapToInt(local -> local.rankAt(here.tick)).toArray();
+        results = new AtomicReferenceArray<>(ranks.length);
     }
 
-    public boolean hasUnsearched() {
-        return searched < homes.size();
+    /** Puts every query on the agenda, but for those whose results are known. */
+    void begin(List<Result> known, Workers workers) {
+        Map<Long, Result> byQuery = known.stream().collect(Collectors.toMap(Result::query, result -> result));
+        @Nullable PendingMerge[] ahead = new PendingMerge[ranks.length];
+        Chunks.forEachIndex(workers, ranks.length, index -> {
+            LocalQuery local = queries.get(index);
+            Result result = byQuery.get(local.query.id());
+            if (result != null) {
+                results.set(index, result);
+            } else if (local.probesAheadAt(here.tick)) {
+                ahead[index] = probe(index, local.guess(here.watches, here.tick));
+            }
+        });
+        for (int rank : Arrays.stream(ranks).distinct().toArray()) {
+            int[] due = IntStream.range(0, ranks.length)
+                    .filter(index -> ranks[index] == rank && results.get(index) == null)
+                    .toArray();
+            int run = Math.clamp(due.length / LEAST_STEPS, 1, Agenda.runLength(rank));
+            for (int from = 0; from < due.length; from += run) {
+                int[] indexes = Arrays.copyOfRange(due, from, Math.min(due.length, from + run));
+                agenda.addSearch(rank, step(() -> searchAll(indexes, ahead)));
+            }
+        }
+    }
+
+    /** The probes that steps have made since the last call. Give each one's answer to {@link #accept}. */
+    public List<ProbeBatch> takeProbes() {
+        Map<Destination, ProbeBatch> batches = new LinkedHashMap<>();
+        for (PendingMerge pending = unsent.poll(); pending != null; pending = unsent.poll()) {
+            for (int server : pending.servers) {
+                batches.computeIfAbsent(
+                                new Destination(server, ranks[pending.index]), to -> new ProbeBatch(to.server, to.rank))
+                        .add(pending);
+            }
+        }
+        return List.copyOf(batches.values());
+    }
+
+    public void accept(ProbeBatch batch, byte[] answer) {
+        agenda.addMerge(step(() -> {
+            ByteReader in = new ByteReader(answer);
+            for (PendingMerge pending : batch.merges) {
+                long extraNanos = in.unsigned();
+                merge(pending, Matches.read(in), extraNanos);
+            }
+        }));
+    }
+
+    /** Whether it has steps to take or probes to give out. If not, any result that is missing waits for another region. */
+    public boolean hasWork() {
+        return openSteps.get() > 0 || !unsent.isEmpty();
     }
 
     /** Whether every query at home has its result. */
     public boolean complete() {
-        return !hasUnsearched() && inquiring == 0;
+        return IntStream.range(0, ranks.length).allMatch(index -> results.get(index) != null);
     }
 
-    /** The rank of the next slice's queries, if there is one: 0 if they are ordinary, and higher the more they cost. */
-    public int nextCost() {
-        return hasUnsearched() ? ranks[searched] : 0;
-    }
-
-    /** Searches all queries of the next rank, and returns the probes that they need. */
-    public List<ProbeBatch> advance(Workers workers) {
-        return advance(workers, () -> false);
-    }
-
-    /** The same, but the slice ends soon after there has been enough, whatever its queries turn out to cost. */
-    public List<ProbeBatch> advance(Workers workers, BooleanSupplier enough) {
-        int from = searched;
-        int rank = nextCost();
-        int until = from;
-        while (until < ranks.length && ranks[until] == rank) {
-            until++;
-        }
-        Queue<PendingMerge> inquiries = new ConcurrentLinkedQueue<>();
-        searched += Chunks.forFirstRuns(workers, until - from, rank, enough, (first, end) -> {
-            engine.expect(LocalQuery.watches(homes.subList(from + first, from + end)));
-            for (int index = from + first; index < from + end; index++) {
-                search(index, homes.get(index).guess(watches, tick), inquiries);
-            }
-        });
-        return send(inquiries, rank);
-    }
-
-    /** Merges a region's reply, and returns the probes of the queries whose guessed limit proved too low. */
-    public List<ProbeBatch> accept(ProbeBatch batch, byte[] replies, Workers workers) {
-        ByteReader in = new ByteReader(replies);
-        List<PendingMerge> unsettled = new ArrayList<>();
-        for (PendingMerge inquiry : batch.inquiries) {
-            homes.get(inquiry.index).extraNanos += in.unsigned();
-            if (inquiry.merge(Matches.read(in))) {
-                inquiring--;
-                if (inquiry.settled()) {
-                    finish(inquiry.index, inquiry.best(), true);
-                } else {
-                    unsettled.add(inquiry);
-                }
-            }
-        }
-        Queue<PendingMerge> inquiries = new ConcurrentLinkedQueue<>();
-        Chunks.forEach(
-                workers,
-                unsettled,
-                inquiry -> search(inquiry.index, homes.get(inquiry.index).raise(inquiry.limitDm), inquiries));
-        return send(inquiries, ranks[batch.inquiries.getFirst().index]);
-    }
-
-    /** Ends the search, when no other call is under way. The queries that have no result yet are incomplete. */
-    public void giveUp() {
-        for (int index = 0; index < homes.size(); index++) {
-            if (results.get(index) == null) {
-                LocalQuery home = homes.get(index);
-                // It may have become cheaper, and would never find out from behind the costliest.
-                home.extraNanos /= 2;
-                results.setRelease(index, Result.incomplete(home.query.id(), tick));
-            }
-        }
-        searched = homes.size();
-        inquiring = 0;
-    }
-
-    /** The results so far. */
+    /** The exact results so far. */
     public List<Result> results() {
-        return IntStream.range(0, results.length())
+        return IntStream.range(0, ranks.length)
                 .mapToObj(results::get)
                 .filter(Objects::nonNull)
                 .toList();
     }
 
-    private void search(int index, long guessDm, Queue<PendingMerge> inquiries) {
-        LocalQuery home = homes.get(index);
-        int k = home.query.k();
-        Matches here = home.search(watches, tick, guessDm);
-        long limitDm = here.bar(k, guessDm);
-        int[] reached = cover.reached(home.centre, limitDm);
-        if (reached.length > 1 || (reached.length == 1 && reached[0] != server)) {
-            int[] others =
-                    Arrays.stream(reached).filter(other -> other != server).toArray();
-            Probe probe = new Probe(
-                    home.query.id(),
-                    k,
-                    home.leftOut,
-                    limitDm,
-                    engine.path(home.slot).points());
-            inquiries.add(new PendingMerge(index, probe, others, here));
-        } else if (here.size() == k || guessDm == Watch.NO_LIMIT) {
-            finish(index, here, false);
+    /** A result for every query at home: those that have none yet are incomplete. */
+    public List<Result> giveUp() {
+        List<Result> all = new ArrayList<>(ranks.length);
+        for (int index = 0; index < ranks.length; index++) {
+            LocalQuery local = queries.get(index);
+            Result result = results.get(index);
+            if (result == null) {
+                // It may have become cheaper, and would never find out from behind the costliest.
+                local.extraNanos /= 2;
+            }
+            all.add(result == null ? Result.incomplete(local.query.id(), here.tick) : result);
+        }
+        return all;
+    }
+
+    private Runnable step(Runnable job) {
+        openSteps.incrementAndGet();
+        return () -> {
+            job.run();
+            openSteps.decrementAndGet();
+        };
+    }
+
+    private void searchAll(int[] indexes, @Nullable PendingMerge[] ahead) {
+        here.engine.expect(
+                LocalQuery.watches(Arrays.stream(indexes).mapToObj(queries::get).toList()));
+        for (int index : indexes) {
+            LocalQuery local = queries.get(index);
+            PendingMerge pending = ahead[index];
+            if (pending == null) {
+                search(index, local.guess(here.watches, here.tick));
+            } else {
+                merge(pending, local.search(here.watches, here.tick, pending.limitDm), 0);
+            }
+        }
+    }
+
+    private void search(int index, long guessDm) {
+        LocalQuery local = queries.get(index);
+        int k = local.query.k();
+        Matches atHome = local.search(here.watches, here.tick, guessDm);
+        PendingMerge pending = probe(index, atHome.bar(k, guessDm));
+        if (pending != null) {
+            merge(pending, atHome, 0);
+        } else if (atHome.size() == k || guessDm == Watch.NO_LIMIT) {
+            finish(index, atHome, false);
         } else {
-            search(index, Watch.NO_LIMIT, inquiries);
+            search(index, Watch.NO_LIMIT);
+        }
+    }
+
+    /** Null if the limit reaches no other region. */
+    private @Nullable PendingMerge probe(int index, long limitDm) {
+        LocalQuery local = queries.get(index);
+        int[] reached = here.cover.reached(local.centre, limitDm);
+        if (reached.length == 0 || (reached.length == 1 && reached[0] == here.server)) {
+            return null;
+        }
+        Probe probe = new Probe(
+                local.query.id(),
+                local.query.k(),
+                local.leftOut,
+                limitDm,
+                here.engine.path(local.slot).points());
+        PendingMerge pending = new PendingMerge(
+                index,
+                probe,
+                Arrays.stream(reached).filter(other -> other != here.server).toArray());
+        unsent.add(pending);
+        return pending;
+    }
+
+    private void merge(PendingMerge pending, Matches matches, long extraNanos) {
+        if (!pending.merge(matches, extraNanos)) {
+            return;
+        }
+        int index = pending.index;
+        LocalQuery local = queries.get(index);
+        if (pending.settled()) {
+            local.extraNanos += pending.remoteNanos();
+            finish(index, pending.best(), true);
+        } else {
+            agenda.addSearch(ranks[index], step(() -> search(index, local.raise(pending.limitDm))));
         }
     }
 
     private void finish(int index, Matches best, boolean shared) {
-        LocalQuery home = homes.get(index);
-        home.found(tick, best.bar(home.query.k(), Watch.NO_LIMIT), shared);
-        int silentTicks = engine.silentTicks(home.slot);
-        Result result = new Result(
-                home.query.id(), tick, Status.EXACT, silentTicks, best.vehicles(), best.scoresDm(), best.silentTicks());
-        results.setRelease(index, result);
-    }
-
-    private List<ProbeBatch> send(Collection<PendingMerge> inquiries, int rank) {
-        Map<Integer, ProbeBatch> batches = new LinkedHashMap<>();
-        for (PendingMerge inquiry : inquiries) {
-            inquiring++;
-            for (int asked : inquiry.servers) {
-                batches.computeIfAbsent(asked, _ -> new ProbeBatch(asked, rank)).add(inquiry);
-            }
-        }
-        return List.copyOf(batches.values());
+        LocalQuery local = queries.get(index);
+        local.found(here.tick, best.bar(local.query.k(), Watch.NO_LIMIT), shared);
+        int silentTicks = here.engine.silentTicks(local.slot);
+        results.setRelease(
+                index,
+                new Result(
+                        local.query.id(),
+                        here.tick,
+                        Status.EXACT,
+                        silentTicks,
+                        best.vehicles(),
+                        best.scoresDm(),
+                        best.silentTicks()));
     }
 }

@@ -67,6 +67,10 @@ class RegionTest {
             PositionBatch batch = withSilences(traffic.next(tick), windowSize);
             oracle.add(batch);
             cluster.storeAndSeal(batch);
+            if (tick > start && (tick - start + seed) % 23 < seed % 12) {
+                // The regions fall behind, and take several ticks in their next load.
+                continue;
+            }
             if (tick % 7 == 3) {
                 // As in a recovery, which goes straight to the next tick's epoch.
                 cluster.load(new RegionView(tick, window.epochOf(tick + 1), map));

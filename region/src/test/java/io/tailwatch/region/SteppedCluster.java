@@ -11,7 +11,6 @@ import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.roads.distance.RoadIndex;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -55,11 +54,6 @@ final class SteppedCluster {
         }
     }
 
-    private List<ProbeBatch> answer(TickSearch search, ProbeBatch batch) {
-        byte[] reply = regions.get(batch.server()).answer(batch.request(), Workers.INLINE);
-        return search.accept(batch, reply, Workers.INLINE);
-    }
-
     void kill(int server) {
         regions.remove(server);
     }
@@ -79,30 +73,27 @@ final class SteppedCluster {
         return search(queries, () -> true);
     }
 
-    /** The same, but each costly slice is searched and each costly batch answered only if there is time for it. */
+    /** The same, but each costly step is taken only if there is time for it. */
     Map<Long, Result> search(QuerySet queries, BooleanSupplier timeLeft) {
         Map<Long, Result> results = new HashMap<>();
         for (int server : regions.keySet()) {
-            TickSearch search = regions.get(server).search(queries, Workers.INLINE);
-            boolean unanswered = false;
-            ArrayDeque<ProbeBatch> pending = new ArrayDeque<>();
-            while (search.hasUnsearched() && (search.nextCost() == 0 || timeLeft.getAsBoolean())) {
-                pending.addAll(search.advance(Workers.INLINE));
-            }
-            for (ProbeBatch batch = pending.poll(); batch != null; batch = pending.poll()) {
-                if (ProbeBatch.costOf(batch.request()) > 0 && !timeLeft.getAsBoolean()) {
-                    unanswered = true;
-                    continue;
+            Agenda agenda = new Agenda();
+            TickSearch search = regions.get(server).search(queries, List.of(), agenda, Workers.INLINE);
+            boolean inTime = true;
+            while (inTime && (agenda.size() > 0 || search.hasWork())) {
+                for (ProbeBatch batch : search.takeProbes()) {
+                    probes++;
+                    var _ = regions.get(batch.server())
+                            .answer(batch.request(), agenda)
+                            .thenAccept(answer -> search.accept(batch, answer));
                 }
-                probes += 1;
-                pending.addAll(answer(search, batch));
+                inTime = !agenda.nextIsCostly() || timeLeft.getAsBoolean();
+                if (inTime) {
+                    agenda.work(() -> true, () -> true);
+                }
             }
-            if (unanswered || search.hasUnsearched()) {
-                assertThat(search.complete()).isFalse();
-                search.giveUp();
-            }
-            assertThat(search.complete()).isTrue();
-            search.results()
+            assertThat(search.complete()).isEqualTo(inTime);
+            search.giveUp()
                     .forEach(result -> assertThat(results.put(result.query(), result))
                             .as("a second home")
                             .isNull());

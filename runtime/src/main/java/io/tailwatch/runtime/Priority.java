@@ -6,9 +6,7 @@ public enum Priority {
     SAVING,
     /** Serving the newest tick's paths and delivering its results: short work that others wait for. */
     LIVE,
-    /** A backfill, while matching has ample room. Streams go in order, so their live results are waiting behind it. */
-    RECOVERING,
-    /** The live region's work. There may be more than the cores can do, so nothing else shares its threads. */
+    /** The region's work. There may be more than the cores can do, so nothing else shares its threads. */
     MATCHING,
     /** Results of earlier ticks, for streams that resume. */
     CATCHING_UP,

@@ -23,7 +23,6 @@ public final class ThreadPlatform implements Platform {
         int half = Math.max(1, cores / 2);
         pools.put(Priority.SAVING, new ThreadPool("saving", cores, Thread.NORM_PRIORITY));
         pools.put(Priority.LIVE, new ThreadPool("live", cores, Thread.NORM_PRIORITY - 1));
-        pools.put(Priority.RECOVERING, new ThreadPool("recovering", cores, Thread.NORM_PRIORITY - 1));
         pools.put(Priority.MATCHING, new ThreadPool("matching", cores, Thread.NORM_PRIORITY - 2));
         pools.put(Priority.CATCHING_UP, new ThreadPool("catching-up", cores, Thread.NORM_PRIORITY - 3));
         pools.put(Priority.PLANNING, new ThreadPool("planning", half, Thread.MIN_PRIORITY));

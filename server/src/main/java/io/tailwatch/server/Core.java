@@ -98,8 +98,8 @@ public final class Core implements Admin, AutoCloseable {
                 .tag("in", "files")
                 .register(registry);
         Loop delivery = platform.newLoop("streams");
-        ResultCollector collector = new ResultCollector(
-                delivery, config.schedule(), peers, liveness, view::published, steering::requestBackfill);
+        ResultCollector collector =
+                new ResultCollector(delivery, config.schedule(), peers, liveness, view::published, steering::rewind);
         streams = new Streams(platform, delivery, config.schedule(), liveness, queries, collector, registry);
     }
 

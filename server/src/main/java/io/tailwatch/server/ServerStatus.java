@@ -1,7 +1,6 @@
 package io.tailwatch.server;
 
 import io.tailwatch.consensus.Groups;
-import io.tailwatch.control.Backfill;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.MapPlan;
 import io.tailwatch.gateway.http.TokenFile;
@@ -34,7 +33,6 @@ record ServerStatus(
         List<Integer> controlVoters,
         List<Shard> shards,
         @Nullable RegionMap map,
-        @Nullable Recomputing recomputing,
         List<String> problems,
         long processCpuMs,
         long rssBytes,
@@ -44,12 +42,9 @@ record ServerStatus(
 
     record Shard(int shard, @Nullable Integer leader, List<Integer> replicas) {}
 
-    record Recomputing(long fromTick, long toTick) {}
-
     static ServerStatus of(Identity identity, Liveness liveness, Groups groups, Core core, @Nullable TokenFile tokens) {
         ClusterState layout = core.control().view().layout();
         ClusterConfig config = identity.config();
-        Backfill backfill = layout.backfill();
         return new ServerStatus(
                 identity.self().id(),
                 liveness.hasMajority(),
@@ -72,7 +67,6 @@ record ServerStatus(
                         .mapToObj(shard -> new Shard(shard, leader(groups, shard + 1), groups.replicas(shard + 1)))
                         .toList(),
                 layout.planFor(layout.fixedThrough()).map(MapPlan::map).orElse(null),
-                backfill == null ? null : new Recomputing(backfill.fromTick(), backfill.toTick()),
                 Stream.concat(
                                 core.problems().stream(),
                                 Stream.ofNullable(tokens).flatMap(file -> file.problem().stream()))

@@ -2,7 +2,6 @@ package io.tailwatch.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tailwatch.control.Backfill;
 import io.tailwatch.control.Command;
 import io.tailwatch.control.Control;
 import io.tailwatch.simulation.Scenario.RandomFaults;
@@ -23,18 +22,22 @@ class FoundBugsTest {
     }
 
     @Test
-    void aBackfillEndsThoughRepliesOfItsBarrierAreLost() {
-        pass(8, false, (crew, _) -> {
+    void aRewindEndsThoughRepliesOfItsBarrierAreLost() {
+        pass(8, true, (crew, _) -> {
             crew.world.run(15_000);
             Control control = crew.cluster.server(0).running().core().control();
-            var map = control.view().layout().latestPlan().orElseThrow().map();
-            var _ = control.submit(new Command.SetBackfill(new Backfill(7, crew.tick() - 13, crew.tick() - 3, map)));
+            long published = control.view().published();
+            long map = control.view().layout().latestPlan().orElseThrow().map().number();
+            var _ = control.submit(new Command.Rewind(Math.max(0, published - 10)));
             crew.world.run(20);
             crew.cluster.wires.lostShare = 0.05;
             crew.world.run(1000);
             crew.cluster.wires.lostShare = 0;
-            assertThat(crew.world.runUntil(() -> control.view().layout().backfill() == null, 20_000))
-                    .as("the backfill has ended")
+            assertThat(control.view().layout().isSuperseded(map))
+                    .as("the regions were sent back")
+                    .isTrue();
+            assertThat(crew.world.runUntil(() -> control.view().published() > published, 20_000))
+                    .as("the regions have come back")
                     .isTrue();
         });
     }

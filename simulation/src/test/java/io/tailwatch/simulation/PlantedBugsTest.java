@@ -16,6 +16,7 @@ import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Topic;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -83,7 +84,10 @@ class PlantedBugsTest {
         Seams bug = plant(
                 Peers.class,
                 "call",
-                (_, _, arguments, real) -> arguments[1] == Topic.BACKFILL ? new CompletableFuture<>() : real.get());
+                (_, _, arguments, real) -> arguments[1] == Topic.CONTROL_PROPOSE
+                                && new String((byte[]) arguments[2], StandardCharsets.UTF_8).contains("Rewind")
+                        ? new CompletableFuture<>()
+                        : real.get());
         assertCaught(bug, Rule.INCOMPLETE_RESUME, Rule.STARVED);
     }
 

@@ -9,7 +9,6 @@ public enum Topic {
     CONTROL_SEEN(false),
     REGION_REPORT(false),
     REGION_DONE(false),
-    BACKFILL(false),
     SERVER_STATUS(false),
     SAVE_POSITIONS(false),
     READ_VEHICLE(false),

@@ -11,6 +11,7 @@ import io.tailwatch.paths.RegionMap;
 import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
+import io.tailwatch.region.Agenda;
 import io.tailwatch.region.ProbeBatch;
 import io.tailwatch.region.Region;
 import io.tailwatch.region.TickSearch;
@@ -89,38 +90,29 @@ final class ByPlace implements Design {
 
     private void search(QuerySet queries, Tally tally) {
         TickSearch[] searches = new TickSearch[regions.length];
-        List<List<ProbeBatch>> sent = Stream.<List<ProbeBatch>>generate(ArrayList::new)
-                .limit(regions.length)
-                .toList();
-        Cpu.charge(tally.urgentNanos, server -> {
-            searches[server] = regions[server].search(queries, Workers.INLINE);
-            while (searches[server].hasUnsearched()) {
-                sent.get(server).addAll(searches[server].advance(Workers.INLINE));
+        Agenda[] agendas = Stream.generate(Agenda::new).limit(regions.length).toArray(Agenda[]::new);
+        Agenda[] answers = Stream.generate(Agenda::new).limit(regions.length).toArray(Agenda[]::new);
+        Cpu.charge(
+                tally.urgentNanos,
+                server ->
+                        searches[server] = regions[server].search(queries, List.of(), agendas[server], Workers.INLINE));
+        while (Stream.of(searches).anyMatch(TickSearch::hasWork)) {
+            Cpu.charge(tally.urgentNanos, server -> agendas[server].finish(Workers.INLINE));
+            for (TickSearch search : searches) {
+                for (ProbeBatch batch : search.takeProbes()) {
+                    byte[] request = batch.request();
+                    tally.costlyProbes.add(batch.rank() > 0 ? batch.size() : 0);
+                    var _ = regions[batch.server()]
+                            .answer(request, answers[batch.server()])
+                            .thenAccept(reply -> {
+                                tally.queryBytes.add((long) request.length + reply.length);
+                                search.accept(batch, reply);
+                            });
+                }
             }
-        });
-        while (sent.stream().anyMatch(batches -> !batches.isEmpty())) {
-            Map<ProbeBatch, byte[]> replies = new ConcurrentHashMap<>();
             Cpu.charge(
                     tally.urgentNanos,
-                    server -> sent.stream()
-                            .flatMap(List::stream)
-                            .filter(batch -> batch.server() == server)
-                            .forEach(batch -> {
-                                byte[] request = batch.request();
-                                tally.probeNanos.add(Cpu.nanos(
-                                        () -> replies.put(batch, regions[server].answer(request, Workers.INLINE))));
-                                byte[] reply = Objects.requireNonNull(replies.get(batch));
-                                tally.costlyProbes.add(ProbeBatch.costOf(request) > 0 ? batch.size() : 0);
-                                tally.queryBytes.add((long) request.length + reply.length);
-                            }));
-            Cpu.charge(tally.urgentNanos, server -> {
-                List<ProbeBatch> answered = List.copyOf(sent.get(server));
-                sent.get(server).clear();
-                for (ProbeBatch batch : answered) {
-                    byte[] reply = Objects.requireNonNull(replies.get(batch));
-                    sent.get(server).addAll(searches[server].accept(batch, reply, Workers.INLINE));
-                }
-            });
+                    server -> tally.probeNanos.add(Cpu.nanos(() -> answers[server].finish(Workers.INLINE))));
         }
         for (TickSearch search : searches) {
             search.results().forEach(result -> tally.result(result.query(), result.vehicles(), result.scoresDm()));

@@ -22,9 +22,6 @@ sealed interface Clocking {
     /** The newest closed tick that a region may hold. */
     long loadedTick(ClusterState layout);
 
-    /** The newest tick that the live run has left behind, if it keeps up. */
-    long passedTick(ClusterState layout);
-
     /** What moves the control state on with the ticks, if it is due. */
     Optional<Command> advance(ClusterState layout);
 
@@ -42,11 +39,6 @@ sealed interface Clocking {
         @Override
         public long loadedTick(ClusterState layout) {
             return newestTick(layout);
-        }
-
-        @Override
-        public long passedTick(ClusterState layout) {
-            return newestTick(layout) - 1;
         }
 
         /** Fixing a tick as it starts leaves more than a tick for an election before regions need its queries. */
@@ -70,28 +62,25 @@ sealed interface Clocking {
 
         @Override
         public long loadedTick(ClusterState layout) {
-            return Math.max(layout.published(), finishedByRegion(layout).max().orElse(-1));
+            return Math.max(
+                    layout.firstUnfinished() - 1, finishedByRegion(layout).max().orElse(-1));
         }
 
-        @Override
-        public long passedTick(ClusterState layout) {
-            return loadedTick(layout);
-        }
-
-        /** The log keeps what the published tick needs, so that stands still while old ticks are being read. */
         @Override
         public Optional<Command> advance(ClusterState layout) {
             long finished = Math.min(
                     layout.fixedThrough(), finishedByRegion(layout).min().orElse(-1));
-            return layout.backfill() == null && finished > layout.published()
-                    ? Optional.of(new Command.Publish(finished))
+            return finished >= layout.firstUnfinished()
+                    ? Optional.of(new Command.Publish(
+                            finished, layout.plans().getFirst().map().number()))
                     : Optional.empty();
         }
 
         private LongStream finishedByRegion(ClusterState layout) {
-            return layout.planFor(layout.published() + 1).stream()
+            return layout.planFor(layout.firstUnfinished()).stream()
                     .flatMapToInt(plan -> Arrays.stream(plan.map().servers()))
-                    .mapToLong(server -> Progress.of(liveness, server).finishedThrough());
+                    .mapToObj(server -> Progress.of(liveness, server))
+                    .mapToLong(progress -> layout.isSuperseded(progress.map()) ? -1 : progress.finishedThrough());
         }
     }
 }

@@ -103,7 +103,7 @@ final class MapPlanner {
                         && !(takeFreshReports(settled) && hasSpareTime(settled.map())))) {
             return Optional.empty();
         }
-        boolean rehearse = !Arrays.stream(wanted).allMatch(settled::includes) && !joinsAtOnce(settled, tick);
+        boolean rehearse = !Arrays.stream(wanted).allMatch(settled::includes) && !joinsAtOnce(settled);
         Map<Integer, RegionReport> known = new TreeMap<>(reports);
         return Optional.of(() -> maker.balance(settled.map(), known, wanted, Cadence.toleratedStrain(window, fromTick))
                 .flatMap(map -> plan(layout, rehearse ? MapPlan.REHEARSAL : fromTick, map, false)));
@@ -130,10 +130,9 @@ final class MapPlanner {
     }
 
     /** With nothing at stake, or results stale already, a rehearsal would only hold up balancing. */
-    private boolean joinsAtOnce(MapPlan inForce, long tick) {
+    private boolean joinsAtOnce(MapPlan inForce) {
         return !clock.hasDeadlines()
                 || MapMaker.isEmpty(inForce.map(), reports)
-                || Progress.lags(liveness, inForce.map(), tick - 2)
                 || Progress.countOverloaded(liveness, inForce.map()) > 0;
     }
 
@@ -149,7 +148,7 @@ final class MapPlanner {
         boolean warm = Arrays.stream(map.servers())
                 .allMatch(server -> inForce.includes(server)
                         || Progress.of(liveness, server).rehearsedMap() == map.number());
-        return warm || joinsAtOnce(inForce, tick) || tick - rehearsedSinceTick > LONGEST_REHEARSAL_TICKS
+        return warm || joinsAtOnce(inForce) || tick - rehearsedSinceTick > LONGEST_REHEARSAL_TICKS
                 ? Optional.of(map)
                 : Optional.empty();
     }

@@ -7,22 +7,14 @@ import io.tailwatch.transport.Liveness;
 import java.util.Arrays;
 
 /**
- * How far a server's runs have got. It travels with heartbeats, so a new control leader knows it at once.
+ * How far a server's region has got. It travels with heartbeats, so a new control leader knows it at once.
  *
- * @param tick the tick that the live run is at, having finished or skipped all before it
+ * @param tick the tick that it is at, having finished or skipped all before it
  * @param map the map that it is doing that tick under
  * @param overloaded whether it had to leave work undone in its last search
  * @param rehearsedMap the map under which this server, about to join, has shown that it keeps up
  */
-public record Progress(long tick, long map, boolean overloaded, Backfilled backfilled, long rehearsedMap) {
-    /** The backfill that is ordered has left every tick up to this one behind. */
-    public record Backfilled(long run, long through) {
-        public static final Backfilled NONE = new Backfilled(0, -1);
-
-        public boolean hasPassed(long run, long tick) {
-            return this.run == run && through >= tick;
-        }
-    }
+public record Progress(long tick, long map, boolean overloaded, long rehearsedMap) {
 
     public static final String SUBJECT = "tick";
 
@@ -31,20 +23,12 @@ public record Progress(long tick, long map, boolean overloaded, Backfilled backf
                 .signed(tick)
                 .unsigned(map)
                 .unsigned(overloaded ? 1 : 0)
-                .unsigned(backfilled.run)
-                .signed(backfilled.through)
                 .unsigned(rehearsedMap)
                 .toArray();
     }
 
     public long finishedThrough() {
         return tick - 1;
-    }
-
-    /** Whether some region of the map has yet to finish this tick. */
-    public static boolean lags(Liveness liveness, RegionMap map, long tick) {
-        return Arrays.stream(map.servers())
-                .anyMatch(server -> of(liveness, server).finishedThrough() < tick);
     }
 
     public static long countOverloaded(Liveness liveness, RegionMap map) {
@@ -56,12 +40,7 @@ public record Progress(long tick, long map, boolean overloaded, Backfilled backf
     public static Progress of(Liveness liveness, int server) {
         return liveness.announced(server, SUBJECT)
                 .map(ByteReader::new)
-                .map(in -> new Progress(
-                        in.signed(),
-                        in.unsigned(),
-                        in.unsigned() == 1,
-                        new Backfilled(in.unsigned(), in.signed()),
-                        in.unsigned()))
-                .orElse(new Progress(0, 0, false, Backfilled.NONE, 0));
+                .map(in -> new Progress(in.signed(), in.unsigned(), in.unsigned() == 1, in.unsigned()))
+                .orElse(new Progress(0, 0, false, 0));
     }
 }

@@ -6,8 +6,6 @@ import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.Command;
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.model.Schedule;
-import io.tailwatch.model.wire.ByteReader;
-import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.Window;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.runtime.Loop;
@@ -57,7 +55,6 @@ public final class Steering {
     private enum Duty {
         TICKS,
         MAPS,
-        BACKFILLS,
         MEMBERS
     }
 
@@ -66,7 +63,7 @@ public final class Steering {
     /** Between looks at heartbeats and leadership, which send no events. It adds to the time of a recovery. */
     private static final Duration PERIOD = Duration.ofMillis(20);
 
-    /** Reports and requests are repeated, so one that is lost needs no handling. */
+    /** Reports are repeated, so one that is lost needs no handling. */
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
     private static final CompletableFuture<byte[]> NOTED = CompletableFuture.completedFuture(new byte[0]);
@@ -75,7 +72,6 @@ public final class Steering {
     private final Loop loop;
     private final Clocking clock;
     private final MapPlanner maps;
-    private final BackfillPlanner backfills;
     private final Set<Duty> busy = EnumSet.noneOf(Duty.class);
     private Role role = Role.FOLLOWING;
 
@@ -84,11 +80,7 @@ public final class Steering {
         loop = parts.platform.newLoop("steering");
         clock = Clocking.of(parts.schedule, parts.liveness);
         maps = new MapPlanner(parts.liveness, new MapMaker(parts.roads, parts.window), parts.window, clock);
-        backfills = new BackfillPlanner(parts.liveness, clock, loop.random(), parts.platform.nanos());
         parts.peers.serve(Topic.REGION_REPORT, (server, report) -> note(() -> maps.report(server, report)));
-        parts.peers.serve(
-                Topic.BACKFILL,
-                (_, tick) -> note(() -> backfills.request(new ByteReader(tick).unsigned(), layout(), nanos())));
     }
 
     public void start() {
@@ -101,16 +93,11 @@ public final class Steering {
         parts.groups.replicas(Groups.CONTROL).forEach(voter -> tell(voter, Topic.REGION_REPORT, message));
     }
 
-    public void requestBackfill(long tick) {
-        parts.groups
-                .leader(Groups.CONTROL)
-                .ifPresent(leader -> tell(
-                        leader, Topic.BACKFILL, new ByteWriter(0).unsigned(tick).toArray()));
-    }
-
-    /** The newest tick whose results may have been published. For any thread. */
-    public long newestTick() {
-        return clock.newestTick(layout());
+    /** Manual clock: has the regions go back to a tick that a subscriber is waiting for and no store has. For any thread. */
+    public void rewind(long tick) {
+        if (layout().canRewindTo(tick)) {
+            var _ = parts.commit.apply(new Command.Rewind(tick));
+        }
     }
 
     private void step() {
@@ -133,7 +120,6 @@ public final class Steering {
     private void lead(ClusterState layout) {
         attend(Duty.MAPS, () -> maps.next(layout, nanos()).map(this::makeMap));
         attend(Duty.TICKS, () -> clock.advance(layout).map(this::commit));
-        attend(Duty.BACKFILLS, () -> backfills.next(layout, nanos()).map(this::commit));
         attend(Duty.MEMBERS, () -> retired(layout).map(this::commit));
     }
 
@@ -173,15 +159,9 @@ public final class Steering {
 
     private void committed(Command command) {
         if (command instanceof Command.Plan plan && plan.recovery()) {
-            backfills.recovered(nanos());
             LOG.info(
                     "Regions are now on servers {}",
                     Arrays.toString(plan.plan().map().servers()));
-        } else if (command instanceof Command.SetBackfill order && order.backfill() != null) {
-            LOG.info(
-                    "Computing ticks {} to {} again",
-                    order.backfill().fromTick(),
-                    order.backfill().toTick());
         }
     }
 

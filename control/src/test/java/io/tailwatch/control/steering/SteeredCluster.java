@@ -4,7 +4,6 @@ import io.tailwatch.consensus.SoleVoter;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.Command;
 import io.tailwatch.control.Control;
-import io.tailwatch.control.steering.Progress.Backfilled;
 import io.tailwatch.engine.partition.CostProfile;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.Cut;
@@ -39,7 +38,7 @@ final class SteeredCluster {
     /** Such commands are not committed until {@link #release}. */
     Predicate<Command> stalls = _ -> false;
 
-    IntFunction<Progress> progress = _ -> new Progress(closedTick() + 1, 0, false, Backfilled.NONE, 0);
+    IntFunction<Progress> progress = _ -> new Progress(closedTick() + 1, 0, false, 0);
 
     private final SimulatedTime time = new SimulatedTime(1, Instant.ofEpochSecond(1000));
     private final CompletableFuture<Void> released = new CompletableFuture<>();

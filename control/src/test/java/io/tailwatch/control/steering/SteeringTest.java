@@ -2,14 +2,11 @@ package io.tailwatch.control.steering;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tailwatch.control.Backfill;
 import io.tailwatch.control.Command;
 import io.tailwatch.control.MapPlan;
-import io.tailwatch.control.steering.Progress.Backfilled;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.RegionMap;
 import java.time.Duration;
-import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 class SteeringTest {
@@ -17,13 +14,6 @@ class SteeringTest {
 
     private MapPlan latest() {
         return cluster.layout().latestPlan().orElseThrow();
-    }
-
-    private void askFor(long tick, int millis) {
-        for (int passed = 0; passed < millis; passed += 250) {
-            cluster.steering.requestBackfill(tick);
-            cluster.advance(250);
-        }
     }
 
     @Test
@@ -71,8 +61,7 @@ class SteeringTest {
         cluster.advance(10_000);
         assertThat(latest().rehearsal()).isTrue();
 
-        cluster.progress =
-                server -> new Progress(cluster.closedTick() + 1, 0, false, Backfilled.NONE, rehearsed.number());
+        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 0, false, rehearsed.number());
         cluster.advance(50);
         assertThat(latest().fromTick()).isBetween(cluster.closedTick() + 2, cluster.closedTick() + 4);
         assertThat(latest().map().owners()).isEqualTo(rehearsed.owners());
@@ -81,7 +70,7 @@ class SteeringTest {
     @Test
     void anOverloadedClusterDoesNotWaitForARehearsal() {
         rehearse(2);
-        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 0, server == 1, Backfilled.NONE, 0);
+        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 0, server == 1, 0);
         cluster.advance(50);
         assertThat(latest().rehearsal()).isFalse();
         assertThat(latest().includes(2)).isTrue();
@@ -90,12 +79,12 @@ class SteeringTest {
     @Test
     void workMovesOffAnOverloadedRegionUnlessMostAre() {
         cluster.advance(3000);
-        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 0, server > 0, Backfilled.NONE, 0);
+        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 0, server > 0, 0);
         cluster.reportCosts(server -> server == 3 ? 900 : 100);
         cluster.advance(5000);
         assertThat(latest().map().number()).isOne();
 
-        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 0, server == 3, Backfilled.NONE, 0);
+        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 0, server == 3, 0);
         cluster.reportCosts(server -> server == 3 ? 900 : 100);
         assertThat(latest().map().number()).isEqualTo(2);
     }
@@ -110,44 +99,5 @@ class SteeringTest {
         cluster.advance(MapPlanner.JOIN_AFTER.plus(Duration.ofMillis(100)).toMillis());
         assertThat(latest().rehearsal()).isTrue();
         return latest().map();
-    }
-
-    @Test
-    void aBackfillWaitsForTheLiveRunAndIsWithdrawnWhenAllHaveEndedIt() {
-        cluster.advance(3000);
-        long missing = cluster.closedTick() - 10;
-        cluster.progress = server -> new Progress(cluster.closedTick() - server, 0, false, Backfilled.NONE, 0);
-        askFor(missing, 2000);
-        assertThat(cluster.layout().backfill()).isNull();
-
-        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 0, false, Backfilled.NONE, 0);
-        cluster.advance(50);
-        Backfill order = Objects.requireNonNull(cluster.layout().backfill());
-        assertThat(order.fromTick()).isEqualTo(missing);
-
-        cluster.progress = server -> new Progress(
-                cluster.closedTick() + 1,
-                0,
-                false,
-                new Backfilled(order.id(), order.toTick() - (server == 3 ? 1 : 0)),
-                0);
-        cluster.advance(500);
-        assertThat(cluster.layout().backfill()).isEqualTo(order);
-        cluster.progress = server ->
-                new Progress(cluster.closedTick() + 1, 0, false, new Backfilled(order.id(), order.toTick()), 0);
-        cluster.advance(50);
-        assertThat(cluster.layout().backfill()).isNull();
-    }
-
-    @Test
-    void noBackfillIsOrderedOrKeptForTicksThatAreLeavingTheLog() {
-        cluster.advance(3000);
-        askFor(cluster.closedTick() - Schedule.RECOMPUTABLE_TICKS - 1, 2000);
-        assertThat(cluster.proposed).noneMatch(command -> command instanceof Command.SetBackfill);
-
-        askFor(cluster.closedTick() - 5, 1000);
-        assertThat(cluster.layout().backfill()).isNotNull();
-        cluster.advance(1000L * (Schedule.RECOMPUTABLE_TICKS + 1));
-        assertThat(cluster.layout().backfill()).isNull();
     }
 }

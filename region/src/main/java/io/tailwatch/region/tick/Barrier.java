@@ -23,15 +23,13 @@ final class Barrier {
     private static final byte[] GO = {1};
     private static final byte[] ASK_AGAIN = {0};
 
-    private record Occasion(long run, long tick, long map) {}
-
     private record Meeting(int[] servers, Map<Integer, CompletableFuture<byte[]>> arrived, long sinceNanos) {}
 
     private final Peers peers;
     private final Liveness liveness;
     private final Platform platform;
     private final Loop loop;
-    private final Map<Occasion, Meeting> hosted = new LinkedHashMap<>();
+    private final Map<RegionVersion, Meeting> hosted = new LinkedHashMap<>();
 
     Barrier(TickParts parts, Loop loop) {
         peers = parts.peers();
@@ -41,13 +39,10 @@ final class Barrier {
     }
 
     /** Completes on the loop, when all of the map's regions are done with the task. Cancel it to stop asking. */
-    CompletableFuture<Void> arrive(long run, Task task) {
+    CompletableFuture<Void> arrive(Task task) {
         int[] servers = task.map().servers();
-        ByteWriter out = new ByteWriter(32 + servers.length)
-                .unsigned(run)
-                .signed(task.tick())
-                .unsigned(task.map().number())
-                .unsigned(servers.length);
+        ByteWriter out =
+                task.version().write(new ByteWriter(32 + servers.length)).unsigned(servers.length);
         Arrays.stream(servers).forEach(out::unsigned);
         CompletableFuture<Void> released = new CompletableFuture<>();
         ask(servers[Math.floorMod(task.tick(), servers.length)], out.toArray(), released);
@@ -69,11 +64,10 @@ final class Barrier {
     }
 
     void host(int server, ByteReader in, CompletableFuture<byte[]> reply) {
-        Occasion occasion = new Occasion(in.unsigned(), in.signed(), in.unsigned());
+        RegionVersion version = RegionVersion.read(in);
         int[] servers = new int[in.unsignedInt()];
         Arrays.setAll(servers, _ -> in.unsignedInt());
-        Meeting meeting =
-                hosted.computeIfAbsent(occasion, _ -> new Meeting(servers, new TreeMap<>(), platform.nanos()));
+        Meeting meeting = hosted.computeIfAbsent(version, _ -> new Meeting(servers, new TreeMap<>(), platform.nanos()));
         CompletableFuture<byte[]> earlier = meeting.arrived.put(server, reply);
         if (earlier != null) {
             earlier.complete(ASK_AGAIN);
@@ -99,10 +93,8 @@ final class Barrier {
      * A region that has skipped the tick, or was let go before this one asked, never arrives. One that is further on
      * under an older map may yet come back.
      */
-    private boolean hasPassed(int server, Occasion occasion) {
+    private boolean hasPassed(int server, RegionVersion version) {
         Progress progress = Progress.of(liveness, server);
-        return occasion.run == LiveCourse.RUN
-                ? progress.tick() > occasion.tick && progress.map() >= occasion.map
-                : progress.backfilled().hasPassed(occasion.run, occasion.tick);
+        return progress.tick() > version.tick() && progress.map() >= version.map();
     }
 }

@@ -10,37 +10,34 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A run's computing. Jobs that read its region may overlap, and one that changes it runs alone. For the loop only. */
+/** A region's computing. Jobs that read it may overlap, and one that changes it runs alone. For the loop only. */
 final class Jobs {
     private final Platform platform;
-    private final Priority priority;
     private final Loop loop;
     private final Runnable onEnd;
-    private final Consumer<Throwable> onFailure;
     private AtomicBoolean cancelled = new AtomicBoolean();
     private @Nullable Runnable waiting;
     private int running;
 
-    /** Every job is followed by {@code onEnd}, and one that has thrown by {@code onFailure} before that. */
-    Jobs(Platform platform, Priority priority, Loop loop, Runnable onEnd, Consumer<Throwable> onFailure) {
+    /** Every job is followed by {@code onEnd}. */
+    Jobs(Platform platform, Loop loop, Runnable onEnd) {
         this.platform = platform;
-        this.priority = priority;
         this.loop = loop;
         this.onEnd = onEnd;
-        this.onFailure = onFailure;
     }
 
     /** For a job to spread its work over. */
     Workers workers() {
-        return (count, task) -> platform.forEach(priority, count, task);
+        return (count, task) -> platform.forEach(Priority.MATCHING, count, task);
     }
 
-    /** For a job: its flag, raised also once that much time has passed. */
-    BooleanSupplier orAfter(BooleanSupplier flag, Duration time) {
+    /** For a job: a flag that is raised once that much time has passed. */
+    BooleanSupplier after(Duration time) {
         long endNanos = platform.nanos() + time.toNanos();
-        return () -> flag.getAsBoolean() || platform.nanos() - endNanos >= 0;
+        return () -> platform.nanos() - endNanos >= 0;
     }
 
     boolean idle() {
@@ -49,12 +46,18 @@ final class Jobs {
 
     /** Work is held back until a thread is free for it, so that cheaper work which comes later can pass it. */
     boolean hasRoom() {
-        return running < platform.width(priority);
+        return running < platform.width(Priority.MATCHING);
     }
 
     /** The job is given a flag that asks it to end early. Its outcome comes back on the loop. */
     <T> void start(Function<BooleanSupplier, T> job, Consumer<T> then) {
-        start(job, cancelled, then);
+        AtomicBoolean flag = cancelled;
+        start(Priority.MATCHING, () -> job.apply(flag::get), then);
+    }
+
+    /** The same for a short job that must not wait for a matching thread. */
+    <T> void startUrgent(Supplier<T> job, Consumer<T> then) {
+        start(Priority.LIVE, job, then);
     }
 
     /** Asks the running jobs to end, and starts this one when they have. Start no other until all is idle again. */
@@ -62,11 +65,11 @@ final class Jobs {
         cancel();
         AtomicBoolean flag = cancelled;
         waiting = () -> start(
-                stop -> {
-                    job.accept(stop);
+                Priority.MATCHING,
+                () -> {
+                    job.accept(flag::get);
                     return true;
                 },
-                flag,
                 _ -> {});
         startWaiting();
     }
@@ -77,20 +80,14 @@ final class Jobs {
         cancelled = new AtomicBoolean();
     }
 
-    private <T> void start(Function<BooleanSupplier, T> job, AtomicBoolean flag, Consumer<T> then) {
+    private <T> void start(Priority priority, Supplier<T> job, Consumer<T> then) {
         running++;
-        var _ = CompletableFuture.supplyAsync(() -> job.apply(flag::get), platform.workers(priority))
-                .whenComplete((outcome, failure) -> loop.execute(() -> {
-                    running--;
-                    if (failure == null) {
-                        then.accept(outcome);
-                    } else {
-                        waiting = null;
-                        onFailure.accept(failure);
-                    }
-                    startWaiting();
-                    onEnd.run();
-                }));
+        loop.then(CompletableFuture.supplyAsync(job, platform.workers(priority)), outcome -> {
+            running--;
+            then.accept(outcome);
+            startWaiting();
+            onEnd.run();
+        });
     }
 
     private void startWaiting() {

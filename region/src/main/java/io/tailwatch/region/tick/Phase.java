@@ -2,14 +2,14 @@ package io.tailwatch.region.tick;
 
 import java.util.Set;
 
-/** Where a {@link Run} is with its tick, and every way to go on from there. */
+/** Where a region is with its tick, and every way to go on from there. */
 public enum Phase {
     /** Between two ticks, or with nothing to do. */
     IDLE,
     /** Waits for every shard's part of the tick. */
     READING,
     LOADING,
-    /** Searches for its own queries and answers probes.   */
+    /** Searches for its own queries and answers probes. */
     SEARCHING,
     /** Has stored its results, and answers probes until all regions have. */
     FINISHED,
@@ -22,12 +22,12 @@ public enum Phase {
     /** Makes the next tick cheaper, until that tick is waiting. */
     PLANNING;
 
-    /** A new map, a jump ahead or a failure leads back to {@link #IDLE} from anywhere. */
+    /** A new map or a failure leads back to {@link #IDLE} from anywhere. */
     Phase to(Phase next) {
         Set<Phase> legal = switch (this) {
             case IDLE -> Set.of(READING);
             case READING -> Set.of(LOADING);
-            case LOADING -> Set.of(SEARCHING, REHEARSING);
+            case LOADING -> Set.of(SEARCHING, REHEARSING, DELIVERING, PLANNING);
             case SEARCHING -> Set.of(FINISHED);
             case FINISHED, REHEARSING -> Set.of(DELIVERING, PLANNING);
             case DELIVERING -> Set.of(HANDING_OVER);
@@ -35,7 +35,7 @@ public enum Phase {
             case PLANNING -> Set.of();
         };
         if (next != IDLE && !legal.contains(next)) {
-            throw new IllegalStateException("a run cannot go from " + this + " to " + next);
+            throw new IllegalStateException("a region cannot go from " + this + " to " + next);
         }
         return next;
     }

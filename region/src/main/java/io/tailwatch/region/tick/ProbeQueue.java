@@ -2,112 +2,71 @@ package io.tailwatch.region.tick;
 
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
-import io.tailwatch.region.ProbeBatch;
-import io.tailwatch.region.Region;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The probes that other regions have sent to a run. Each waits until the region is in its asker's stage, or past it. */
+/** The probes that other regions have sent. Each waits until the region has its asker's version, or is past it. */
 final class ProbeQueue {
     static final int ANSWERED = 0;
     static final int TOO_LATE = 1;
     static final int ASK_AGAIN = 2;
 
-    private record Probes(
-            RegionVersion stage, int cost, byte[] request, long sinceNanos, CompletableFuture<byte[]> reply) {}
+    private record Probes(RegionVersion version, byte[] request, long sinceNanos, CompletableFuture<byte[]> reply) {}
 
-    private final Jobs jobs;
-
-    /** In order of arrival. */
     private final List<Probes> waiting = new ArrayList<>();
-
-    private RegionVersion stage = RegionVersion.FIRST;
-    private @Nullable Region region;
-
-    ProbeQueue(Jobs jobs) {
-        this.jobs = jobs;
-    }
+    private final List<Probes> begun = new ArrayList<>();
+    private RegionVersion version = RegionVersion.FIRST;
+    private @Nullable Function<byte[], CompletableFuture<byte[]>> answerer;
 
     static byte[] verdict(int code) {
         return new ByteWriter(1).unsigned(code).toArray();
     }
 
     void add(ByteReader in, long nowNanos, CompletableFuture<byte[]> reply) {
-        RegionVersion asker = RegionVersion.read(in);
-        byte[] request = in.block();
-        waiting.add(new Probes(asker, ProbeBatch.costOf(request), request, nowNanos, reply));
+        waiting.add(new Probes(RegionVersion.read(in), in.block(), nowNanos, reply));
     }
 
-    void open(RegionVersion held, Region holder) {
-        stage = held;
-        region = holder;
+    void open(RegionVersion held, Function<byte[], CompletableFuture<byte[]>> answers) {
+        version = held;
+        answerer = answers;
     }
 
-    /** Answers nothing for now, and will never answer for a stage before this one. */
+    /** Answers nothing for now, and will never answer for a version before this one. */
     void closeUntil(RegionVersion earliest) {
-        stage = earliest;
-        region = null;
+        version = earliest;
+        answerer = null;
+        begun.forEach(probes -> probes.reply.complete(verdict(TOO_LATE)));
+        begun.clear();
     }
 
-    /** Leaves the open stage, if there is one, for good. */
+    /** Leaves the open version, if there is one, for good. */
     void close() {
-        if (region != null) {
-            closeUntil(stage.next());
+        if (answerer != null) {
+            closeUntil(version.next());
         }
     }
 
-    /** Turns away the probes that cannot be answered any more, and those that have waited long for their stage. */
-    void sweep(long nowNanos) {
+    /** Begins the probes that are due. Turns away those that never will be, and those that have waited long. */
+    void review(long nowNanos) {
         waiting.removeIf(probes -> {
-            boolean late = probes.stage.compareTo(stage) < 0;
-            boolean old = !isDue(probes) && nowNanos - probes.sinceNanos > Timing.HOLD.toNanos();
-            if (late || old) {
-                probes.reply.complete(verdict(late ? TOO_LATE : ASK_AGAIN));
+            if (answerer != null && probes.version.equals(version)) {
+                begun.add(probes);
+                var _ = answerer.apply(probes.request)
+                        .thenAccept(matches -> probes.reply.complete(new ByteWriter(matches.length + 8)
+                                .unsigned(ANSWERED)
+                                .block(matches)
+                                .toArray()));
+            } else if (probes.version.compareTo(version) < 0) {
+                probes.reply.complete(verdict(TOO_LATE));
+            } else if (nowNanos - probes.sinceNanos > Timing.HOLD.toNanos()) {
+                probes.reply.complete(verdict(ASK_AGAIN));
+            } else {
+                return false;
             }
-            return late || old;
+            return true;
         });
-    }
-
-    /** The cost of the cheapest probes that can be answered now, or {@link SlicedSearch#NO_WORK}. */
-    int nextCost() {
-        return waiting.stream().filter(this::isDue).mapToInt(Probes::cost).min().orElse(SlicedSearch.NO_WORK);
-    }
-
-    /** Answers all of the cheapest probes in one job. */
-    void answerNext() {
-        int cost = nextCost();
-        List<Probes> cheapest = waiting.stream()
-                .filter(probes -> isDue(probes) && probes.cost == cost)
-                .toList();
-        waiting.removeAll(cheapest);
-        Region holder = Objects.requireNonNull(region);
-        jobs.start(
-                stop -> {
-                    cheapest.forEach(probes -> answer(holder, probes, stop));
-                    return true;
-                },
-                _ -> {});
-    }
-
-    private void answer(Region holder, Probes probes, BooleanSupplier stop) {
-        try {
-            byte[] matches = holder.answer(probes.request, jobs.workers(), stop);
-            if (!stop.getAsBoolean()) {
-                probes.reply.complete(new ByteWriter(matches.length + 8)
-                        .unsigned(ANSWERED)
-                        .block(matches)
-                        .toArray());
-            }
-        } finally {
-            probes.reply.complete(verdict(TOO_LATE));
-        }
-    }
-
-    private boolean isDue(Probes probes) {
-        return region != null && probes.stage.equals(stage);
     }
 }

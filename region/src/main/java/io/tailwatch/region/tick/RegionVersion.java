@@ -5,21 +5,19 @@ import io.tailwatch.model.wire.ByteWriter;
 import java.util.Comparator;
 
 /**
- * One state of a region's paths. A probe is answered only in the asker's own stage, so no merge can mix two states.
- *
- * @param over whether the region has left it
+ * One state of a region's paths. A probe is answered only in the asker's own, so no merge can mix two states. A region
+ * goes back to a tick only under a newer map, so its versions only rise.
  */
-record RegionVersion(long tick, long map, boolean over) implements Comparable<RegionVersion> {
-    static final RegionVersion FIRST = new RegionVersion(Long.MIN_VALUE, 0, false);
-    static final RegionVersion LAST = new RegionVersion(Long.MAX_VALUE, 0, false);
+record RegionVersion(long map, long tick) implements Comparable<RegionVersion> {
+    static final RegionVersion FIRST = new RegionVersion(0, Long.MIN_VALUE);
+    static final RegionVersion LAST = new RegionVersion(Long.MAX_VALUE, 0);
 
-    private static final Comparator<RegionVersion> ORDER = Comparator.comparingLong(RegionVersion::tick)
-            .thenComparingLong(RegionVersion::map)
-            .thenComparing(state -> state.over);
+    private static final Comparator<RegionVersion> ORDER =
+            Comparator.comparingLong(RegionVersion::map).thenComparingLong(RegionVersion::tick);
 
     /** The earliest that can follow this one. */
     RegionVersion next() {
-        return new RegionVersion(tick, map, true);
+        return new RegionVersion(map, tick + 1);
     }
 
     @Override
@@ -28,10 +26,10 @@ record RegionVersion(long tick, long map, boolean over) implements Comparable<Re
     }
 
     ByteWriter write(ByteWriter out) {
-        return out.signed(tick).unsigned(map);
+        return out.unsigned(map).signed(tick);
     }
 
     static RegionVersion read(ByteReader in) {
-        return new RegionVersion(in.signed(), in.unsigned(), false);
+        return new RegionVersion(in.unsigned(), in.signed());
     }
 }

@@ -17,7 +17,7 @@ final class ShardReads<T> {
     }
 
     void whenEnded(Loop loop, Runnable then) {
-        var _ = all.whenComplete((_, _) -> loop.execute(then));
+        loop.when(all, (_, _) -> then.run());
     }
 
     boolean ended() {

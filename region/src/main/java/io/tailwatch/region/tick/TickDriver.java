@@ -1,45 +1,76 @@
 package io.tailwatch.region.tick;
 
-import io.tailwatch.control.Backfill;
-import io.tailwatch.control.steering.Progress;
+import io.tailwatch.control.QuerySet;
 import io.tailwatch.engine.partition.CostProfile;
-import io.tailwatch.model.Schedule;
+import io.tailwatch.model.Result;
 import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.paths.Workers;
+import io.tailwatch.region.Region;
 import io.tailwatch.runtime.Loop;
-import io.tailwatch.runtime.Priority;
 import io.tailwatch.transport.Topic;
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** This server's live run and its backfill, if one is ordered, on one loop. It hands them their events. */
+/**
+ * Takes this server's region through the ticks of its {@link Itinerary}, in step with the other servers'. Every event only
+ * calls {@link #step}, which looks at how things stand and moves through the {@link Phase}s as far as it can.
+ */
 public final class TickDriver implements AutoCloseable {
-    private record Catching(BackfillCourse course, Run run) {}
+    private static final Logger LOG = LoggerFactory.getLogger(TickDriver.class);
+    private static final long NEVER = Long.MAX_VALUE;
+
+    /** A tick's exact results here. They stand under any map, so a recovery searches only for the rest. */
+    private record Found(long tick, List<Result> results) {}
 
     private final TickParts parts;
     private final Loop loop;
-    private final TickSource source;
+    private final Itinerary itinerary;
+    private final Standing standing;
     private final TickMeter meter;
     private final Barrier barrier;
-    private final LiveCourse course;
-    private final Run live;
-    private @Nullable Catching backfill;
-    private @Nullable Progress told;
+    private final Jobs jobs;
+    private final RegionFeed feed;
+    private final ProbeQueue probes = new ProbeQueue();
+    private final CompletableFuture<Void> busy = new CompletableFuture<>();
+    private volatile Phase phase = Phase.IDLE;
+
+    /** The task whose tick the region holds. */
+    private @Nullable Task loaded;
+
+    private @Nullable Task task;
+    private @Nullable SearchRound round;
+    private Found found = new Found(-1, List.of());
+    private CompletableFuture<Void> released = new CompletableFuture<>();
+    private boolean shortOfTime;
+    private long loadedMs;
+    private long handoverMillis;
+    private long alarmMillis = NEVER;
+    private boolean resting;
+    private boolean closed;
 
     /** Reports are given on a worker. */
     public TickDriver(TickParts parts, Consumer<CostProfile> reports) {
         this.parts = parts;
         loop = parts.platform().newLoop("tick");
-        Schedule schedule = parts.config().schedule();
-        source = schedule.manual()
-                ? new ManualSource(parts, loop, this::step)
-                : new TickSource.Wall(schedule, parts.liveness());
+        itinerary = new Itinerary(parts, new Silences(parts, loop, this::step));
+        standing = new Standing(parts);
         meter = new TickMeter(parts, reports);
         barrier = new Barrier(parts, loop);
-        course = new LiveCourse(parts, source, meter);
-        live = new Run(LiveCourse.RUN, course, Priority.MATCHING, parts, loop, barrier);
-        parts.peers().serve(Topic.PROBE, (_, request) -> onLoop(reply -> route(new ByteReader(request), reply)));
+        jobs = new Jobs(parts.platform(), loop, this::step);
+        feed = new RegionFeed(parts, loop, this::step);
+        parts.peers()
+                .serve(
+                        Topic.PROBE,
+                        (_, request) -> onLoop(reply -> {
+                            probes.add(new ByteReader(request), parts.platform().nanos(), reply);
+                            step();
+                        }));
         parts.peers()
                 .serve(
                         Topic.REGION_DONE,
@@ -48,7 +79,10 @@ public final class TickDriver implements AutoCloseable {
 
     public void start() {
         parts.control().onChange(() -> loop.execute(this::step));
-        loop.every(Timing.RECHECK, this::step);
+        loop.every(Timing.RECHECK, () -> {
+            step();
+            barrier.review();
+        });
     }
 
     /** The last ticks that this server's region finished, oldest first. */
@@ -56,22 +90,24 @@ public final class TickDriver implements AutoCloseable {
         return meter.recent();
     }
 
-    /** Completes once this server's region has had positions. */
+    /** Completes once this server's region has had paths. */
     public CompletableFuture<Void> whenBusy() {
-        return course.busy;
+        return busy;
     }
 
+    /** For any thread. */
     public Phase livePhase() {
-        return live.phase();
+        return phase;
     }
 
     @Override
     public void close() {
         loop.execute(() -> {
-            live.close();
-            if (backfill != null) {
-                backfill.run.close();
-            }
+            closed = true;
+            leave();
+            phase = Phase.IDLE;
+            probes.closeUntil(RegionVersion.LAST);
+            step();
         });
     }
 
@@ -81,49 +117,219 @@ public final class TickDriver implements AutoCloseable {
         return reply;
     }
 
-    private void route(ByteReader in, CompletableFuture<byte[]> reply) {
-        long id = in.unsigned();
-        if (id == LiveCourse.RUN) {
-            live.onProbe(in, reply);
-        } else if (backfill == null || backfill.run.id() != id) {
-            reply.complete(ProbeQueue.verdict(ProbeQueue.ASK_AGAIN));
-        } else if (backfill.course.ended()) {
-            reply.complete(ProbeQueue.verdict(ProbeQueue.TOO_LATE));
-        } else {
-            backfill.run.onProbe(in, reply);
-        }
-    }
-
     private void step() {
-        live.step();
-        follow(parts.control().layout().backfill());
-        barrier.review();
-        tell();
+        for (Phase next = advance(); next != phase; next = advance()) {
+            enter(next);
+        }
+        probes.review(parts.platform().nanos());
+        if (round != null && task != null) {
+            round.dispatch(found.tick == task.tick() ? found.results : List.of());
+        }
+        standing.tell();
     }
 
-    /** An ended backfill stays until the order is withdrawn, so that slower regions can learn that it has ended. */
-    private void follow(@Nullable Backfill order) {
-        if (backfill != null && (order == null || order.id() != backfill.run.id())) {
-            backfill.run.close();
-            backfill = null;
+    /** Starts what the next phase begins with and names it, or names the present one to wait. */
+    private Phase advance() {
+        Task now = task;
+        if (now == null) {
+            return resting || closed || !jobs.idle() ? Phase.IDLE : begin();
         }
-        if (backfill == null
-                && order != null
-                && order.map().includes(parts.peers().self())) {
-            BackfillCourse range = new BackfillCourse(order, parts.window());
-            Priority priority = meter.hasAmpleRoom() ? Priority.RECOVERING : Priority.CATCHING_UP;
-            backfill = new Catching(range, new Run(order.id(), range, priority, parts, loop, barrier));
+        if (phase == Phase.LOADING && !jobs.idle()) {
+            return phase;
         }
-        if (backfill != null) {
-            backfill.run.step();
+        if (!itinerary.isPlanned(now) || (!standing.hasPassed(now) && itinerary.isSkipped(now))) {
+            return Phase.IDLE;
+        }
+        if (feed.hasExpired()) {
+            return startOver();
+        }
+        return switch (phase) {
+            case IDLE -> throw new IllegalStateException("an idle region has a task");
+            case READING -> feed.hasReplies() ? load(now) : phase;
+            case LOADING -> beginSearch(now);
+            case SEARCHING -> search(now);
+            case FINISHED -> released.isDone() || hasCome(stopMillis(now)) ? leaveTick(now) : phase;
+            case REHEARSING -> awaitJob(now) ? leaveTick(now) : phase;
+            case DELIVERING -> hasCome(handoverMillis) ? handOver(now) : phase;
+            case HANDING_OVER -> feed.hasReplies() ? plan(now, feed.takeLoad()) : phase;
+            case PLANNING -> awaitJob(now) ? Phase.IDLE : phase;
+        };
+    }
+
+    private void enter(Phase next) {
+        phase = phase.to(next);
+        Task now = Objects.requireNonNull(task);
+        LOG.debug("Tick {}, map {}: {}", now.tick(), now.map().number(), next);
+        if (next == Phase.IDLE) {
+            leave();
         }
     }
 
-    private void tell() {
-        Progress progress = course.progress(backfill == null ? Progress.Backfilled.NONE : backfill.course.progress());
-        if (!progress.equals(told)) {
-            told = progress;
-            source.tell(progress);
+    private Phase begin() {
+        if (parts.control().layout().plans().isEmpty() || !parts.liveness().hasMajority()) {
+            return Phase.IDLE;
         }
+        long tick = itinerary.tickAfter(loaded);
+        standing.reached(tick);
+        if (!feed.canReach(tick)) {
+            feed.dropRegion();
+            loaded = null;
+        }
+        Task next = itinerary.taskAt(tick);
+        if (next == null) {
+            return Phase.IDLE;
+        }
+        task = next;
+        probes.closeUntil(next.version());
+        feed.read(next.view());
+        return Phase.READING;
+    }
+
+    private Phase load(Task now) {
+        Consumer<Workers> load = feed.takeLoad();
+        loaded = now;
+        jobs.startAlone(_ -> load.accept(jobs.workers()));
+        return Phase.LOADING;
+    }
+
+    /** A tick that can no longer be on time is not searched. Its paths are only a step towards the next. */
+    private Phase beginSearch(Task now) {
+        Region region = feed.region();
+        if (region.pathCount() > 0) {
+            busy.complete(null);
+        }
+        loadedMs = sinceClose(now);
+        shortOfTime = hasCome(stopMillis(now));
+        if (shortOfTime) {
+            probes.closeUntil(now.version().next());
+            return leaveTick(now);
+        }
+        if (now.rehearsal()) {
+            QuerySet queries = queriesAt(now.tick());
+            jobs.startAlone(hurry -> region.rehearse(queries, jobs.workers(), hurry));
+            return Phase.REHEARSING;
+        }
+        round = new SearchRound(parts, loop, jobs, this::step, now, region);
+        probes.open(now.version(), round::answer);
+        return Phase.SEARCHING;
+    }
+
+    private Phase search(Task now) {
+        SearchRound own = Objects.requireNonNull(round);
+        if (!own.ended() && !hasCome(stopMillis(now))) {
+            return phase;
+        }
+        shortOfTime = own.isShortOfTime();
+        own.conclude(!own.ended(), results -> found = new Found(now.tick(), results));
+        released = barrier.arrive(now);
+        loop.when(released, (_, _) -> step());
+        return Phase.FINISHED;
+    }
+
+    private Phase leaveTick(Task now) {
+        endRound(now);
+        // The results must be in the store before the tick counts as finished.
+        if (!jobs.idle()) {
+            return phase;
+        }
+        boolean nextIsWaiting = hasCome(closeMillis(now.tick() + 1));
+        standing.finished(now, shortOfTime || (now.rehearsal() && nextIsWaiting));
+        meter.searched(new TickMeter.Timeline(loadedMs, sinceClose(now), shortOfTime));
+        boolean delivers = !shortOfTime && !parts.schedule().manual();
+        handoverMillis =
+                delivers ? parts.liveness().nowMillis() + parts.timing().deliveryMillis() : 0;
+        return nextIsWaiting || feed.region().holds(itinerary.handoverAfter(now))
+                ? plan(now, _ -> {})
+                : Phase.DELIVERING;
+    }
+
+    /** Asks for the paths that change owner for the next tick, so that they move before it closes. */
+    private Phase handOver(Task now) {
+        feed.read(itinerary.handoverAfter(now));
+        return Phase.HANDING_OVER;
+    }
+
+    /** It runs at matching's priority: on a thread that can starve, it would keep the region from the next tick. */
+    private Phase plan(Task now, Consumer<Workers> handover) {
+        Region region = feed.region();
+        QuerySet queries = queriesAt(now.tick() + 1);
+        jobs.startAlone(hurry -> {
+            handover.accept(jobs.workers());
+            region.prepare(queries, jobs.workers(), hurry);
+            if (!now.rehearsal()) {
+                meter.measure(region);
+            }
+        });
+        return Phase.PLANNING;
+    }
+
+    /** Whether a job that can be hurried has ended. */
+    private boolean awaitJob(Task now) {
+        if (hasCome(closeMillis(now.tick() + 1))) {
+            jobs.cancel();
+        }
+        return jobs.idle();
+    }
+
+    private void endRound(Task now) {
+        if (round != null) {
+            round.conclude(false, results -> found = new Found(now.tick(), results));
+        }
+        round = null;
+        probes.close();
+        jobs.cancel();
+        released.cancel(false);
+    }
+
+    private void leave() {
+        if (task != null) {
+            endRound(task);
+        }
+        feed.cancel();
+        task = null;
+    }
+
+    /**
+     * A restarted server may set out from a tick that has left the log, while the control log is still being replayed. After a pause
+     * it starts again from nothing.
+     */
+    private Phase startOver() {
+        feed.dropRegion();
+        loaded = null;
+        resting = true;
+        loop.after(Timing.RECHECK, () -> {
+            resting = false;
+            step();
+        });
+        return Phase.IDLE;
+    }
+
+    /** The queries of a tick that is fixed, or else of the last one that is. */
+    private QuerySet queriesAt(long tick) {
+        return parts.control().querySetAt(Math.min(tick, parts.control().closed()));
+    }
+
+    private long closeMillis(long tick) {
+        return parts.schedule().manual() ? NEVER : parts.schedule().closeMillis(tick);
+    }
+
+    private long stopMillis(Task now) {
+        return parts.schedule().manual()
+                ? NEVER
+                : closeMillis(now.tick()) + parts.timing().searchMillis();
+    }
+
+    private long sinceClose(Task now) {
+        return parts.schedule().manual() ? 0 : parts.liveness().nowMillis() - closeMillis(now.tick());
+    }
+
+    /** The region is stepped often, so an alarm is set only for a time that may come before it next is. */
+    private boolean hasCome(long millis) {
+        long left = millis - parts.liveness().nowMillis();
+        if (left > 0 && left <= Timing.RECHECK.toMillis() && millis != alarmMillis) {
+            alarmMillis = millis;
+            loop.after(Duration.ofMillis(left), this::step);
+        }
+        return left <= 0;
     }
 }

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 
-/** Measures each tick of the live run, and reports the region's cost every few ticks. Thread-safe. */
+/** Measures each tick, and reports the region's cost every few ticks. Thread-safe. */
 final class TickMeter {
     private static final int KEPT_TICKS = 120;
     private static final double NANOS_PER_MILLI = 1e6;
@@ -22,6 +22,7 @@ final class TickMeter {
     private final Consumer<CostProfile> reports;
     private final ArrayDeque<TickStats> recent = new ArrayDeque<>();
     private Totals last;
+    private long lastTick = Long.MIN_VALUE;
     private WeakReference<Region> counted = new WeakReference<>(null);
     private volatile Timeline timeline = new Timeline(0, 0, false);
 
@@ -58,23 +59,16 @@ final class TickMeter {
                 times.loadedMs(),
                 times.searchedMs()));
         last = now;
-        if (Cadence.reportsAfter(held.tick())) {
+        // A region that skips ticks needs a better map more than any.
+        boolean skipped = held.tick() > lastTick + 1 && !rebuilt;
+        lastTick = held.tick();
+        if (Cadence.reportsAfter(held.tick()) || skipped) {
             // Lateness depends on the time that a share takes, so a server with twice the threads is twice as fast.
             // A tick that was cut short says nothing of its speed.
             long nanos =
                     times.overloaded() ? 0 : nanosPerTick() / parts.platform().width(Priority.MATCHING);
             reports.accept(region.profile(nanos, parts.config().partition().equals("count")));
         }
-    }
-
-    /**
-     * Whether matching takes under an eighth of the cores' time. Two nice levels below a backfill it still gets 39% of
-     * them, and so needs a third of a tick at most.
-     */
-    boolean hasAmpleRoom() {
-        double coreMillis =
-                parts.timing().tickMillis() * (double) parts.platform().width(Priority.MATCHING);
-        return nanosPerTick() / NANOS_PER_MILLI < coreMillis / 8;
     }
 
     synchronized List<TickStats> recent() {

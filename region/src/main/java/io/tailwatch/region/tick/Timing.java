@@ -16,7 +16,7 @@ record Timing(long tickMillis) {
     /** Only for a reply that is lost with its connection still open. An answer itself has no time limit. */
     static final Duration CALL = HOLD.multipliedBy(12);
 
-    /** How long a region searches before it sends its probes and turns to others'. A shorter time costs more messages. */
+    /** How long a region searches before it sends its probes. A shorter time costs more messages. */
     Duration slice() {
         return Duration.ofMillis(tickMillis).dividedBy(32);
     }
@@ -29,10 +29,5 @@ record Timing(long tickMillis) {
     /** What a tick's search may take. The rest of the time to the deadline is for delivering the results. */
     long searchMillis() {
         return tickMillis * 3 / 4;
-    }
-
-    /** With too much to search, no query is begun after this. Delivering is slower then, and planning needs its turn. */
-    long lastSliceMillis() {
-        return tickMillis * 3 / 5;
     }
 }

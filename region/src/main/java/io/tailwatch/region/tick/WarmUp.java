@@ -9,14 +9,12 @@ import io.tailwatch.paths.RegionMap;
 import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
-import io.tailwatch.region.ProbeBatch;
+import io.tailwatch.region.DirectSearch;
 import io.tailwatch.region.Region;
-import io.tailwatch.region.TickSearch;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.Priority;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -114,18 +112,9 @@ public final class WarmUp {
 
     private int search(long tick, RegionMap map) {
         load(new RegionView(tick, window.epochOf(tick), map));
-        int results = 0;
-        for (Region region : regions) {
-            TickSearch search = region.search(queries, workers);
-            while (search.hasUnsearched()) {
-                ArrayDeque<ProbeBatch> probes = new ArrayDeque<>(search.advance(workers));
-                for (ProbeBatch batch = probes.poll(); batch != null; batch = probes.poll()) {
-                    byte[] matches = regions.get(batch.server()).answer(batch.request(), workers);
-                    probes.addAll(search.accept(batch, matches, workers));
-                }
-            }
-            results += search.results().size();
-        }
-        return results;
+        return regions.stream()
+                .mapToInt(region ->
+                        DirectSearch.of(region, regions::get, queries, workers).size())
+                .sum();
     }
 }

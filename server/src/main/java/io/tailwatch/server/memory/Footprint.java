@@ -3,19 +3,15 @@ package io.tailwatch.server.memory;
 import io.tailwatch.region.results.ResultSpace;
 
 /**
- * The heap that a load takes on the fullest server, after another has been lost and while results are being computed
- * again. The figures are measured, and journal/memory-account.md has the method.
+ * The heap that a load takes on the fullest server, after another has been lost. The figures are measured, and journal/memory-account.md has the method.
  */
 record Footprint(int servers, int shards, int window, int edges) {
     /** A region may hold this many times its even share of the paths. {@code PathRent} keeps it to that. */
     private static final double UNEVEN = 1.25;
 
-    /** Catching up runs a second region beside the live one. */
-    private static final int REGIONS = 2;
-
     private static final int REPLICAS = 3;
     private static final int REPLICA_BYTES = 100;
-    /** What a leader keeps to serve each run of regions. */
+    /** What a leader keeps to serve the regions. */
     private static final int SERVING_BYTES = 100;
 
     private static final int WATCH_BYTES = 3000;
@@ -35,8 +31,8 @@ record Footprint(int servers, int shards, int window, int edges) {
     }
 
     long bytesPerVehicle() {
-        return (long) Math.ceil(REPLICA_BYTES * inWholeShards(share(REPLICAS))
-                        + REGIONS * SERVING_BYTES * inWholeShards(share(1)))
+        return (long) Math.ceil(
+                        REPLICA_BYTES * inWholeShards(share(REPLICAS)) + SERVING_BYTES * inWholeShards(share(1)))
                 + inRegions(270 + Long.BYTES * window);
     }
 
@@ -58,7 +54,7 @@ record Footprint(int servers, int shards, int window, int edges) {
     }
 
     private long inRegions(int bytes) {
-        return (long) Math.ceil(REGIONS * bytes * regionShare());
+        return (long) Math.ceil(bytes * regionShare());
     }
 
     /** Fewer than three servers stop when one is lost, so they need no room for that. */

@@ -15,9 +15,6 @@ import java.util.function.IntConsumer;
 final class SlowPlatform implements Platform {
     final Map<Priority, Duration> jobTimes = new EnumMap<>(Priority.class);
 
-    /** The part of all time that matching is said to have used. */
-    double matchingShare;
-
     private final SimulatedTime time;
     private final Loop delays;
     private long stepNanos;
@@ -64,7 +61,7 @@ final class SlowPlatform implements Platform {
 
     @Override
     public long cpuNanos(Priority priority) {
-        return priority == Priority.MATCHING ? (long) (matchingShare * time.nanos()) : 0;
+        return 0;
     }
 
     @Override

@@ -4,6 +4,7 @@ import static io.tailwatch.region.tick.SteppedCores.QUERIES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import io.tailwatch.control.Command;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.RegionMap;
@@ -12,6 +13,9 @@ import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Priority;
 import io.tailwatch.transport.Topic;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -136,14 +140,56 @@ class TickDriverTest {
     }
 
     @Test
-    void aTickThatAFaultDelaysPastItsDeadlineIsStillFinished() {
+    void aTickThatAFaultDelaysPastItsDeadlineIsNotSearchedAndTheNextIsExact() {
         Live live = new Live(3, 1);
         long delayed = live.tick;
         live.cores.platforms.getFirst().jobTimes.put(Priority.LIVE, Duration.ofMillis(1500));
         live.at(WALL.closeMillis(delayed) + 100, live.cores.platforms.getFirst().jobTimes::clear);
         assertThat(live.certainBy(850)).isZero();
         assertThat(live.certainBy(850)).isEqualTo(QUERIES);
-        assertThat(live.certainNow(delayed)).isEqualTo(QUERIES);
+        assertThat(live.certainNow(delayed)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 7, 20, 21, 45})
+    void regionsThatAreBehindReachThePresentInOneRead(int ticks) {
+        Live live = new Live(3, 1);
+        long first = live.tick;
+        Map<Priority, Duration> atShards = live.cores.platforms.getFirst().jobTimes;
+        atShards.put(Priority.LIVE, Duration.ofSeconds(ticks).plusMillis(200));
+        live.at(WALL.closeMillis(first) + 100, atShards::clear);
+        live.cores.advanceTo(WALL.closeMillis(first + ticks) - 10);
+        live.tick = first + ticks;
+        assertThat(live.certainBy(260)).isEqualTo(QUERIES);
+        live.cores.time.advance(Duration.ofMillis(200));
+        assertThat(live.cores.gateway.ticks().recentTicks().stream().map(TickStats::tick))
+                .endsWith(first, first + ticks);
+    }
+
+    @Test
+    void theManualClockGoesBackForLostResultsAndThenGoesOn() {
+        SteppedCores cores = new SteppedCores(5, Schedule.MANUAL, 1);
+        LongStream.rangeClosed(0, 31).forEach(tick -> cores.save(cores.positions(tick)));
+        cores.time.advance(Duration.ofSeconds(1));
+        var _ = cores.gateway.queries().close(30);
+        cores.time.advance(Duration.ofSeconds(2));
+        cores.network.down.addAll(List.of(2, 3, 4));
+        cores.time.advance(Duration.ofSeconds(2));
+        assertThat(certainSoon(cores, 4)).isLessThan(QUERIES);
+
+        var _ = cores.gateway.control().submit(new Command.Rewind(4));
+        var _ = cores.gateway.queries().close(31);
+        cores.time.advance(Duration.ofSeconds(2));
+        for (long tick = 4; tick <= 31; tick++) {
+            assertThat(certainSoon(cores, tick)).isEqualTo(QUERIES);
+        }
+        assertThat(cores.gateway.control().view().layout().firstUnfinished()).isEqualTo(32);
+    }
+
+    private static long certainSoon(SteppedCores cores, long tick) {
+        TickResults results = cores.follow(tick);
+        cores.time.advance(Duration.ofMillis(100));
+        return cores.countCertain(results);
     }
 
     @Test

@@ -1,18 +1,16 @@
 package io.tailwatch.region.tick;
 
 import io.tailwatch.control.ControlView;
-import io.tailwatch.control.steering.Progress;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.runtime.Loop;
 import java.util.stream.IntStream;
 
 /**
- * Ticks that a client closes. Every tick with a query and a live vehicle is done, however long that takes. Long stretches
- * without one are skipped, so that a close far ahead costs nothing. No result in such a stretch depends on the regions,
- * so each may skip on its own.
+ * The stretches of manual ticks with no query or no live vehicle. They are skipped, so that a close far ahead costs nothing. No
+ * result in such a stretch depends on the regions, so each may skip on its own.
  */
-final class ManualSource implements TickSource {
-    /** A run that is less far behind does not look for a silence. */
+final class Silences {
+    /** A region that is less far behind does not look for a silence. */
     private static final int LEAST_SILENT_TICKS = Schedule.KEPT_TICKS;
 
     private final TickParts parts;
@@ -25,21 +23,14 @@ final class ManualSource implements TickSource {
     /** The shards are not asked about a silence before this tick, nor while they are being asked. */
     private long nextSurvey;
 
-    ManualSource(TickParts parts, Loop loop, Runnable onSilence) {
+    Silences(TickParts parts, Loop loop, Runnable onSilence) {
         this.parts = parts;
         this.loop = loop;
         this.onSilence = onSilence;
     }
 
-    @Override
-    public long first() {
-        return Math.max(parts.control().published() + 1, silentUntil);
-    }
-
-    /** A server that starts with an old view sets out from a published tick, whose regions may be gone for good. */
-    @Override
-    public long skipFrom(long wanted) {
-        long tick = Math.max(wanted, parts.control().published() + 1);
+    /** This tick, or a later one if those between are not worth doing. */
+    long skipFrom(long tick) {
         long next = skipUnqueried(silentFrom <= tick && tick < silentUntil ? silentUntil : tick);
         long closed = parts.control().closed();
         if (closed - next >= LEAST_SILENT_TICKS && next >= nextSurvey) {
@@ -81,16 +72,5 @@ final class ManualSource implements TickSource {
                 onSilence.run();
             }
         });
-    }
-
-    @Override
-    public long closeMillis(long tick) {
-        return Course.NEVER;
-    }
-
-    /** A tick is published once all regions are known to have finished it, and a replay waits for that. */
-    @Override
-    public void tell(Progress progress) {
-        parts.liveness().announce(Progress.SUBJECT, progress.encode());
     }
 }

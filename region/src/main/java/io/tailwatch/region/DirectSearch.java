@@ -1,0 +1,27 @@
+package io.tailwatch.region;
+
+import io.tailwatch.control.QuerySet;
+import io.tailwatch.model.Result;
+import io.tailwatch.paths.Workers;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/** Searches regions that are all in this process, with their probes passed by hand. */
+public final class DirectSearch {
+    private DirectSearch() {}
+
+    /** The results of one region's queries. The regions, by server, must all hold the same view. */
+    public static List<Result> of(Region home, IntFunction<Region> regions, QuerySet queries, Workers workers) {
+        Agenda agenda = new Agenda();
+        TickSearch search = home.search(queries, List.of(), agenda, workers);
+        do {
+            for (ProbeBatch batch : search.takeProbes()) {
+                var _ = regions.apply(batch.server())
+                        .answer(batch.request(), agenda)
+                        .thenAccept(answer -> search.accept(batch, answer));
+            }
+            agenda.finish(workers);
+        } while (search.hasWork());
+        return search.results();
+    }
+}

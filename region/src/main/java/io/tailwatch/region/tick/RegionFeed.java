@@ -1,0 +1,87 @@
+package io.tailwatch.region.tick;
+
+import io.tailwatch.paths.RegionView;
+import io.tailwatch.paths.Workers;
+import io.tailwatch.region.Region;
+import io.tailwatch.runtime.Loop;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A server's region and the reads that feed it. All shards' replies are applied together or not at all, so the region always
+ * holds one whole tick. It is for the loop, while no job is changing the region.
+ */
+final class RegionFeed {
+    private record Read(RegionView want, ShardReads<byte[]> replies) {}
+
+    private final TickParts parts;
+    private final Loop loop;
+    private final Runnable onReplies;
+    private @Nullable Region region;
+    private @Nullable Read read;
+
+    RegionFeed(TickParts parts, Loop loop, Runnable onReplies) {
+        this.parts = parts;
+        this.loop = loop;
+        this.onReplies = onReplies;
+    }
+
+    Region region() {
+        if (region == null) {
+            region = new Region(
+                    parts.roads(),
+                    parts.window(),
+                    parts.config().shards(),
+                    parts.peers().self(),
+                    loop.random().nextLong(Long.MAX_VALUE));
+        }
+        return region;
+    }
+
+    boolean canReach(long tick) {
+        return region == null || region.canReach(tick);
+    }
+
+    void dropRegion() {
+        region = null;
+    }
+
+    /** Asks for what the region lacks of that view, if anything. */
+    void read(RegionView want) {
+        Region holder = region();
+        IntStream shards =
+                IntStream.range(0, holder.holds(want) ? 0 : parts.config().shards());
+        read = new Read(
+                want,
+                new ShardReads<>(
+                        shards, shard -> parts.log().readPaths(shard, want.tick(), holder.request(shard, want))));
+        read.replies.whenEnded(loop, onReplies);
+    }
+
+    boolean hasReplies() {
+        return read != null && read.replies.ended() && !read.replies.failed();
+    }
+
+    /** Whether the held or the wanted tick has left the log, which is the only way for a read to fail. */
+    boolean hasExpired() {
+        return read != null && read.replies.failed();
+    }
+
+    /** What applies the replies, for a job that has the region to itself. */
+    Consumer<Workers> takeLoad() {
+        RegionView want = Objects.requireNonNull(read).want;
+        byte[][] replies = read.replies.replies().toArray(byte[][]::new);
+        read = null;
+        Region holder = region();
+        return holder.holds(want) ? _ -> {} : workers -> holder.load(want, replies, workers);
+    }
+
+    void cancel() {
+        if (read != null) {
+            read.replies.cancel();
+            read = null;
+        }
+    }
+}

@@ -1,0 +1,154 @@
+package io.tailwatch.region.tick;
+
+import io.tailwatch.control.QuerySet;
+import io.tailwatch.model.Result;
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.region.Agenda;
+import io.tailwatch.region.ProbeBatch;
+import io.tailwatch.region.Region;
+import io.tailwatch.region.TickSearch;
+import io.tailwatch.runtime.Loop;
+import io.tailwatch.transport.Topic;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One version's searching: keeps the cores busy with its agenda, and takes its probes there and back. For the loop. */
+final class SearchRound {
+    private final TickParts parts;
+    private final Loop loop;
+    private final Jobs jobs;
+    private final Runnable onNews;
+    private final Task task;
+    private final Region region;
+    private final Agenda agenda = new Agenda();
+    private final List<ProbeBatch> awaited = new ArrayList<>();
+    private @Nullable TickSearch search;
+    private Loop.@Nullable Timer overdue;
+    private boolean begun;
+    private boolean concluded;
+
+    SearchRound(TickParts parts, Loop loop, Jobs jobs, Runnable onNews, Task task, Region region) {
+        this.parts = parts;
+        this.loop = loop;
+        this.jobs = jobs;
+        this.onNews = onNews;
+        this.task = task;
+        this.region = region;
+    }
+
+    CompletableFuture<byte[]> answer(byte[] probes) {
+        return region.answer(probes, agenda);
+    }
+
+    /** Begins the region's own queries once they are fixed, and gives free threads what there is to do. */
+    void dispatch(List<Result> known) {
+        if (!begun && !concluded && parts.control().closed() >= task.tick()) {
+            begun = true;
+            QuerySet queries = parts.control().querySetAt(task.tick());
+            jobs.start(_ -> region.search(queries, known, agenda, jobs.workers()), this::began);
+        }
+        for (int steps = agenda.size(); steps > 0 && jobs.hasRoom(); steps--) {
+            jobs.start(
+                    stop -> {
+                        agenda.work(stop, jobs.after(parts.timing().slice()));
+                        return true;
+                    },
+                    _ -> sendProbes());
+        }
+    }
+
+    /** Whether there is nothing left to do or to wait for. Probes that came too late leave results missing even so. */
+    boolean ended() {
+        return search != null && !search.hasWork() && awaited.isEmpty();
+    }
+
+    /** Whether it is the cores that its queries wait for, and not another server. */
+    boolean isShortOfTime() {
+        return search == null ? begun : search.hasWork();
+    }
+
+    /**
+     * Stores the results so far, once, and gives the exact ones. With {@code givesUp} the others are stored as incomplete. Without, they
+     * stay open for a recovery. It takes no matching thread, since all of those may be in long searches.
+     */
+    void conclude(boolean givesUp, Consumer<List<Result>> then) {
+        TickSearch found = search;
+        if (!concluded && found != null) {
+            jobs.startUrgent(
+                    () -> {
+                        boolean complete = givesUp || found.complete();
+                        List<Result> exact = found.results();
+                        parts.results().add(task.view(), givesUp ? found.giveUp() : exact, complete);
+                        return exact;
+                    },
+                    then);
+        }
+        concluded = true;
+        watch();
+    }
+
+    private void began(TickSearch own) {
+        if (!concluded) {
+            search = own;
+            parts.results().inProgress(task.tick(), own::results);
+            sendProbes();
+        }
+    }
+
+    private void sendProbes() {
+        if (search != null && !concluded) {
+            List<ProbeBatch> batches = search.takeProbes();
+            awaited.addAll(batches);
+            batches.forEach(this::send);
+            watch();
+        }
+    }
+
+    private void send(ProbeBatch batch) {
+        if (concluded) {
+            return;
+        }
+        byte[] probes = batch.request();
+        byte[] request = task.version()
+                .write(new ByteWriter(probes.length + 32))
+                .block(probes)
+                .toArray();
+        loop.when(
+                parts.peers().callRepeatable(batch.server(), Topic.PROBE, request, Timing.CALL),
+                (reply, failure) -> hear(
+                        batch, new ByteReader(failure == null ? reply : ProbeQueue.verdict(ProbeQueue.ASK_AGAIN))));
+    }
+
+    private void hear(ProbeBatch batch, ByteReader reply) {
+        int verdict = reply.unsignedInt();
+        if (verdict == ProbeQueue.ASK_AGAIN) {
+            loop.after(Timing.RECHECK, () -> send(batch));
+            return;
+        }
+        awaited.remove(batch);
+        if (verdict == ProbeQueue.ANSWERED) {
+            Objects.requireNonNull(search).accept(batch, reply.block());
+        }
+        watch();
+        onNews.run();
+    }
+
+    /** Has the ways to the awaited regions checked when nothing has happened for a while. */
+    private void watch() {
+        if (overdue != null) {
+            overdue.cancel();
+        }
+        overdue = concluded || awaited.isEmpty()
+                ? null
+                : loop.every(Timing.OVERDUE, () -> {
+                    if (jobs.idle()) {
+                        awaited.forEach(batch -> parts.peers().suspect(batch.server()));
+                    }
+                });
+    }
+}

@@ -1,0 +1,56 @@
+package io.tailwatch.region.tick;
+
+import io.tailwatch.control.steering.Progress;
+import org.jspecify.annotations.Nullable;
+
+/** How a region stands with the ticks, which it tells the other servers. For the loop. */
+final class Standing {
+    /** A start or a fault may leave work undone for a tick or two. More than that is too much work. */
+    private static final int OVERLOADED_TICKS = 3;
+
+    private final TickParts parts;
+    private long tick;
+    private long map;
+    private int shortTicks;
+    private int punctualRehearsals;
+    private long rehearsedMap;
+    private @Nullable Progress told;
+
+    Standing(TickParts parts) {
+        this.parts = parts;
+    }
+
+    /** The region has finished or skipped every tick before this one. */
+    void reached(long next) {
+        tick = next;
+        map = parts.control().layout().planFor(next).orElseThrow().map().number();
+    }
+
+    boolean hasPassed(Task task) {
+        return tick > task.tick();
+    }
+
+    void finished(Task task, boolean shortOfTime) {
+        tick = task.tick() + 1;
+        shortTicks = shortOfTime && !task.rehearsal() ? shortTicks + 1 : 0;
+        punctualRehearsals = task.rehearsal() && !shortOfTime ? punctualRehearsals + 1 : 0;
+        // More than an epoch, so that the planning at its end has been rehearsed too.
+        if (punctualRehearsals > parts.window().period()) {
+            rehearsedMap = task.map().number();
+        }
+    }
+
+    /** A replay waits for it on the manual clock. Nothing does in a healthy tick of the wall clock, so there it costs no message of its own. */
+    void tell() {
+        Progress progress = new Progress(tick, map, shortTicks >= OVERLOADED_TICKS, rehearsedMap);
+        if (progress.equals(told)) {
+            return;
+        }
+        told = progress;
+        if (parts.schedule().manual()) {
+            parts.liveness().announce(Progress.SUBJECT, progress.encode());
+        } else {
+            parts.liveness().mention(Progress.SUBJECT, progress.encode());
+        }
+    }
+}
