@@ -6,6 +6,7 @@ import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.simulation.clients.Crew;
 import io.tailwatch.simulation.cluster.SimulatedServer;
+import io.tailwatch.simulation.faults.Injector;
 import io.tailwatch.simulation.world.World;
 import io.tailwatch.tools.faults.history.Event;
 import io.tailwatch.tools.faults.history.Replies;
@@ -31,8 +32,8 @@ class OverloadTest {
 
     /** Fails if the load costs anything else, and tells whether it cost any results. */
     private static boolean costsOnlyResults(long seed, int servers, int factor) {
-        Simulation.Outcome outcome =
-                Simulation.pass(new Scenario(seed, servers, 4, 6, false, 40, (crew, _) -> overload(crew, factor)));
+        Simulation.Outcome outcome = Simulation.pass(
+                new Scenario(seed, servers, 4, 6, false, 40, (crew, injector) -> overload(crew, injector, factor)));
 
         assertThat(outcome.all(Event.Sent.class))
                 .filteredOn(sent -> sent.purpose() == Event.Purpose.PROBE
@@ -55,15 +56,13 @@ class OverloadTest {
         return events.stream().anyMatch(event -> event.data().contains("incomplete"));
     }
 
-    private static void overload(Crew crew, int factor) {
+    private static void overload(Crew crew, Injector injector, int factor) {
         List<SimulatedServer> servers = crew.cluster.servers();
         crew.world.run(1000.0 * (FROM - crew.tick()));
-        for (SimulatedServer server : servers) {
-            server.host.overload = factor;
-            server.running().liveness().onVerdict(() -> crew.world.fail("a verdict changed", null));
-        }
+        servers.forEach(
+                server -> server.running().liveness().onVerdict(() -> crew.world.fail("a verdict changed", null)));
+        injector.overload(factor, 1000.0 * (UNTIL - FROM));
         crew.world.run(1000.0 * (UNTIL - FROM));
-        servers.forEach(server -> server.host.overload = 1);
         crew.world.run(5000);
     }
 }

@@ -8,6 +8,7 @@ import io.tailwatch.consensus.Machine;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.model.Outcome;
+import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.simulation.cluster.Seams;
 import io.tailwatch.simulation.world.Jvm;
 import io.tailwatch.tools.faults.check.Rule;
@@ -17,6 +18,7 @@ import io.tailwatch.transport.Topic;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -92,6 +94,25 @@ class PlantedBugsTest {
     }
 
     @Test
+    void everyFourthTickRefusesAllPositions() {
+        Seams bug = plant(PositionLog.class, "save", (_, _, arguments, real) -> {
+            byte[] refused = new byte[((long[]) arguments[1]).length];
+            Arrays.fill(refused, Outcome.UNAVAILABLE.code());
+            return (Long) arguments[0] % 4 == 0 ? CompletableFuture.completedFuture(refused) : real.get();
+        });
+        assertCaughtAtOnce(bug, "positions were not accepted");
+    }
+
+    @Test
+    void everyFourthTickIsIncomplete() {
+        Seams bug = plant(Peers.class, "callRepeatable", (_, _, arguments, real) -> {
+            boolean lost = arguments[1] == Topic.RESULTS && new ByteReader((byte[]) arguments[2]).unsigned() % 4 == 0;
+            return lost ? CompletableFuture.completedFuture(new byte[0]) : real.get();
+        });
+        assertCaughtAtOnce(bug, "incomplete");
+    }
+
+    @Test
     void aServerThatTrustsItsOwnClock() {
         assertCaught(
                 plant(Liveness.class, "nowMillis", (jvm, _, _, _) -> jvm.wall().millis()),
@@ -134,6 +155,17 @@ class PlantedBugsTest {
                 counting,
                 "checkpoint",
                 (_, _, _, _) -> machine.checkpoint().map(real -> new Machine.Checkpoint(applied.get(), real.state())));
+    }
+
+    /** A bug that needs no fault must not pass any seed. */
+    private static void assertCaughtAtOnce(Seams bug, String symptom) {
+        assertThat(LongStream.range(0, SEEDS)
+                        .mapToObj(Scenario::of)
+                        .filter(scenario -> scenario.servers() <= 5 && !scenario.manual())
+                        .limit(8)
+                        .map(scenario -> Simulation.run(scenario, bug, null)))
+                .allMatch(outcome -> outcome.broken().contains(Rule.UNAVAILABLE)
+                        && outcome.report().contains(symptom));
     }
 
     private static void assertCaught(Seams bug, Rule... anyOf) {

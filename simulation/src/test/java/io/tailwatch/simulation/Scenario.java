@@ -56,7 +56,8 @@ record Scenario(long seed, int servers, int shards, int window, boolean manual, 
                 seed,
                 servers,
                 random.nextInt(1, Math.max(5, servers / 2)),
-                List.of(1, 2, 3, 4, 6, 6, 12).get(random.nextInt(7)),
+                // An epoch is a sixth of the window.
+                List.of(1, 2, 3, 6, 12, 12, 13, 18, 18, 24, 30, 60).get(random.nextInt(12)),
                 random.nextInt(5) == 0,
                 random.nextInt(8, 40),
                 new RandomFaults(

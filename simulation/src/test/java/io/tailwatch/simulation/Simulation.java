@@ -38,6 +38,9 @@ final class Simulation {
 
     private static final double RECOVERY_MILLIS = (double) Health.RECOVERY_LIMIT.toMillis();
 
+    /** Long enough after the last fault for some ticks to be calm. */
+    private static final double CALM_MILLIS = 6000;
+
     private final Scenario scenario;
     private final World world;
     private final SimulatedCluster cluster;
@@ -68,8 +71,9 @@ final class Simulation {
     static Outcome run(Scenario scenario, Seams seams, Consumer<String> trace) {
         Simulation simulation = new Simulation(scenario, seams, trace);
         try {
-            simulation.play();
+            List<String> lapses = simulation.play();
             Findings findings = Checker.check(simulation.evidence, SimulatedCluster.ROADS.graph());
+            lapses.forEach(lapse -> findings.breach(Rule.UNAVAILABLE, "%s", lapse));
             return new Outcome(
                     scenario, findings.broken(), findings.report(), simulation.history, simulation.world.digest());
         } catch (World.Broken | RuntimeException | AssertionError failure) {
@@ -84,7 +88,8 @@ final class Simulation {
         }
     }
 
-    private void play() {
+    /** Returns the lapses of availability. */
+    private List<String> play() {
         record(new Event.Setup(History.FORMAT, cluster.config.schedule(), scenario.window(), true));
         Clients clients = new Clients(crew, scenario.vehicles());
         Injector injector = new Injector(crew);
@@ -97,6 +102,7 @@ final class Simulation {
 
         long healedMillis = world.millis();
         long healed = crew.tick();
+        world.run(CALM_MILLIS);
         world.runUntil(
                 () -> health.firstWell(Math.max(healed, crew.tick() - 10), crew.tick(), cluster.ids())
                         .isPresent(),
@@ -105,10 +111,12 @@ final class Simulation {
         world.runUntil(() -> cluster.unsettled().isEmpty(), 2 * RECOVERY_MILLIS);
         cluster.unsettled().ifPresent(this::complain);
 
+        long lastTick = crew.tick();
         clients.finish();
         if (!world.runUntil(() -> crew.unfinished().isEmpty(), RECOVERY_MILLIS)) {
             clients.giveUp();
         }
+        return Availability.check(cluster.config.schedule(), history, injector.disturbances(), lastTick);
     }
 
     private void complain(String what) {

@@ -76,6 +76,11 @@ public final class Clients {
             }
         }
         if (!crew.isFinishing()) {
+            // The others may all be waiting for a server that has lost power.
+            crew.during(
+                    tick,
+                    world.between(0, 1),
+                    new Subscriber(crew, Topic.ofFeed(BUSY), Habit.RESTLESS, tick).until(tick)::start);
             crew.during(tick, world.between(0, 1), world.chance(0.6) ? () -> askers.addBrief(BUSY) : askers::audit);
             if (world.chance(0.15)) {
                 long from = Math.max(feedsFrom, tick - world.random().nextInt(Schedule.RESUMABLE_TICKS - 2));

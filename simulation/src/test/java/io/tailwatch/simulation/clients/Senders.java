@@ -32,7 +32,7 @@ final class Senders {
             // One part is never sent again once refused, to show that a refusal saved nothing.
             sendAt(tick, world.between(0, 0.9), Purpose.TRAFFIC, batch, part > 0);
             // A position that was lost would by then be refused as late.
-            sendAt(tick, world.between(2, 2 * crew.cluster.config.window()), Purpose.RESEND, batch, false);
+            sendAt(tick, world.spread(2, 2 * crew.cluster.config.window()), Purpose.RESEND, batch, false);
         }
         PositionBatch.Builder rivals = new PositionBatch.Builder(tick);
         for (int n = 0; n < ODD_POSITIONS; n++) {

@@ -26,5 +26,13 @@ public enum Fault {
     /** Every path changes owner, as often as maps can follow each other. */
     FORCED_MAPS,
     ADD_SERVER,
-    RETIRE_SERVER
+    RETIRE_SERVER;
+
+    /** Whether it may cost any position or result while it lasts. A crash at work is injected as a crash. */
+    boolean disturbs() {
+        return switch (this) {
+            case WRONG_CLOCK, FORCED_MAPS, ADD_SERVER, RETIRE_SERVER, CRASH_AT_WORK -> false;
+            default -> true;
+        };
+    }
 }

@@ -37,8 +37,8 @@ public final class Injector {
         cluster = crew.cluster;
         world = cluster.world;
         wires = cluster.wires;
-        operator = new Operator(crew);
         witness = new Witness(crew);
+        operator = new Operator(crew, witness);
         handoffs = new Handoffs(crew);
     }
 
@@ -51,10 +51,14 @@ public final class Injector {
             return;
         }
         world.trace("FAULT %s at server %d for %.0f ms".formatted(fault, target.host.id, millis));
+        Disturbance period = fault.disturbs() ? witness.disturbance(fault.name(), Disturbance.EVERY_SERVER) : null;
         Runnable undo = begin(fault, target);
         Runnable cure = () -> {
             world.trace("CURED %s at server %d".formatted(fault, target.host.id));
             undo.run();
+            if (period != null) {
+                period.toMs = world.millis();
+            }
             witness.look();
         };
         cures.add(cure);
@@ -66,10 +70,20 @@ public final class Injector {
         });
     }
 
+    /** Makes matching so many times dearer on every server. */
+    public void overload(double factor, double millis) {
+        witness.disturbance("overload", Disturbance.EVERY_SERVER).toMs = world.millis() + (long) millis;
+        world.after(millis, set(cluster.servers(), host -> host.overload = factor, host -> host.overload = 1));
+    }
+
     public void heal() {
         healed = true;
         cures.forEach(Runnable::run);
         cures.clear();
+    }
+
+    public List<Disturbance> disturbances() {
+        return witness.disturbances;
     }
 
     /** Whether the servers that were being added or retired have been. */
@@ -177,9 +191,12 @@ public final class Injector {
         List<SimulatedServer> stopped =
                 servers.stream().filter(server -> server.host.isRunning()).toList();
         stopped.forEach(server -> server.stop(losesPower));
-        long fromMillis = world.millis();
+        Disturbance down = witness.disturbance("a restart", Disturbance.EVERY_SERVER);
+        down.stopped = ids(stopped);
+        down.toMs = down.fromMs;
         return () -> stopped.forEach(server -> world.after(world.spread(1, 1000), () -> {
-            crew.record(new Event.Outage(List.of(server.host.id), fromMillis, world.millis()));
+            down.toMs = world.millis();
+            crew.record(new Event.Outage(List.of(server.host.id), down.fromMs, down.toMs));
             if (cluster.ids().contains(server.host.id)) {
                 server.start();
                 witness.look();

@@ -12,10 +12,12 @@ import java.util.function.Function;
 final class Operator {
     private final Crew crew;
     private final SimulatedCluster cluster;
+    private final Witness witness;
     private int nextId;
     private boolean busy;
 
-    Operator(Crew crew) {
+    Operator(Crew crew, Witness witness) {
+        this.witness = witness;
         this.crew = crew;
         cluster = crew.cluster;
         nextId = cluster.ids().size();
@@ -30,6 +32,7 @@ final class Operator {
             int id = nextId++;
             ask(server -> server.core().addMember(SimulatedCluster.member(id)), () -> {
                 cluster.add(id);
+                witness.disturbance("joining", id).toMs = crew.world.millis();
                 busy = false;
             });
         }
@@ -37,6 +40,7 @@ final class Operator {
 
     void retire(int id) {
         if (!busy && cluster.ids().size() > 3) {
+            witness.disturbance("retiring", id);
             ask(server -> server.core().retireMember(id), () -> stopWhenRemoved(id));
         }
     }

@@ -5,6 +5,7 @@ import io.tailwatch.simulation.cluster.SimulatedCluster;
 import io.tailwatch.simulation.cluster.SimulatedServer;
 import io.tailwatch.tools.faults.history.Event;
 import io.tailwatch.transport.Member;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -18,13 +19,21 @@ final class Witness {
     private final Crew crew;
     private final SimulatedCluster cluster;
     private final Map<Integer, CutOff> cutOff = new TreeMap<>();
+    final List<Disturbance> disturbances = new ArrayList<>();
     private long lookedMillis;
 
     Witness(Crew crew) {
         this.crew = crew;
         cluster = crew.cluster;
+        disturbance("the start", Disturbance.EVERY_SERVER).toMs = crew.world.millis();
         // Lists of members change without a fault.
         crew.world.every(100, this::look);
+    }
+
+    /** It lasts until its end is set. */
+    Disturbance disturbance(String name, int server) {
+        disturbances.add(new Disturbance(name, server, crew.world.millis()));
+        return disturbances.getLast();
     }
 
     /** Returns what to run when the pause ends. */

@@ -19,7 +19,7 @@ public final class Findings {
     private final List<String> table = new ArrayList<>();
 
     @SuppressWarnings("AnnotateFormatMethod")
-    synchronized void breach(Rule rule, String format, Object... arguments) {
+    public synchronized void breach(Rule rule, String format, Object... arguments) {
         breaches.computeIfAbsent(rule, _ -> new Faults()).add(() -> String.format(Locale.ROOT, format, arguments));
     }
 

@@ -20,6 +20,7 @@ public enum Rule {
     LATE_AS_EXACT(4, "a result after its deadline was not marked stale"),
     WRONG_TIME(4, "a tick closed early, or had the wrong deadline"),
     NO_RECOVERY(4, "the cluster did not become exact again by itself"),
+    UNAVAILABLE(4, "away from faults a position was refused or a result was stale"),
     MINORITY_ANSWERED(5, "a server without a majority did not refuse within 2 s"),
     MINORITY_STREAM(5, "a server without a majority kept a stream open"),
     UNEXPECTED(0, "something happened that the contract does not allow for");
