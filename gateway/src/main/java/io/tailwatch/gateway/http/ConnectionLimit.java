@@ -5,7 +5,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.util.concurrent.EventExecutor;
 import io.tailwatch.model.BadInputException;
 import java.lang.management.ManagementFactory;
@@ -22,7 +21,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     private static final int MOST = 80_000;
 
-    /** For libraries, the logs' files and the links to other servers. A small cluster's server uses about half. */
+    /** For libraries, the logs' files and the links to other servers. An idle server of three uses 150. */
     private static final int KEPT_DESCRIPTORS = 512;
 
     /** Their handshakes take the loops some tens of milliseconds. With fewer, a new sender waits long in the kernel. */
@@ -31,6 +30,7 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     private final int max;
     private final EventLoopGroup eventLoops;
     private final AtomicInteger open = new AtomicInteger();
+    private int acceptedInTurn;
 
     ConnectionLimit(int max, EventLoopGroup eventLoops) {
         this.max = max;
@@ -50,16 +50,12 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     }
 
     @Override
-    public void handlerAdded(ChannelHandlerContext listener) {
-        listener.channel()
-                .config()
-                .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
-                .maxMessagesPerRead(ACCEPTED_A_TURN);
-    }
-
-    @Override
     public void channelRead(ChannelHandlerContext listener, Object accepted) {
         Channel connection = (Channel) accepted;
+        if (++acceptedInTurn == ACCEPTED_A_TURN) {
+            acceptedInTurn = 0;
+            awaitTurns(listener);
+        }
         if (open.get() >= max) {
             connection.unsafe().closeForcibly();
             return;
@@ -70,8 +66,7 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
         connection.closeFuture().addListener(_ -> open.decrementAndGet());
     }
 
-    @Override
-    public void channelReadComplete(ChannelHandlerContext listener) {
+    private void awaitTurns(ChannelHandlerContext listener) {
         listener.channel().config().setAutoRead(false);
         List<EventExecutor> loops = new ArrayList<>();
         eventLoops.forEach(loops::add);
@@ -87,6 +82,5 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
                 var _ = loop.schedule(hadTurn, 1, TimeUnit.MILLISECONDS);
             });
         }
-        listener.fireChannelReadComplete();
     }
 }

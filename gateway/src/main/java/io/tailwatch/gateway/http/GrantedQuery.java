@@ -114,6 +114,11 @@ final class GrantedQuery {
         }
 
         @Override
+        public boolean isSubscriber() {
+            return false;
+        }
+
+        @Override
         public void keepAlive(byte[] bytes) {}
 
         @Override

@@ -94,12 +94,16 @@ final class StreamRoutes {
         Replies.whenDone(
                 context,
                 sync ? queries.sync().thenApply(_ -> true) : CompletableFuture.completedFuture(true),
-                _ -> start(new Subscription(subject.get(), format, fromTick, keepAliveMillis), request));
+                _ -> start(new Subscription(subject.get(), format, fromTick, keepAliveMillis), context));
     }
 
-    private void start(Subscription subscription, HttpServerRequest request) {
+    private void start(Subscription subscription, RoutingContext context) {
+        HttpServerRequest request = context.request();
         HttpServerResponse response = request.response();
         if (parts.streams().openCount() >= maxStreams) {
+            // Refused subscribers would otherwise hold the connections that are kept for senders.
+            response.putHeader("Connection", "close");
+            context.addEndHandler(_ -> request.connection().close());
             throw new Refusal(429, "this server has too many open streams; use a feed, or another server");
         }
         if (response.closed()) {

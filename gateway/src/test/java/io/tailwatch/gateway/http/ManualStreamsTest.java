@@ -123,7 +123,15 @@ class ManualStreamsTest {
                 .mapToObj(_ -> api.stream("/v1/feeds/a/results"))
                 .toList();
         api.get("/v1/feeds/a/results").assertRefused(429, "too many open streams");
+        try (java.net.Socket refused = api.sendRaw("GET /v1/feeds/a/results", new byte[0], 1)) {
+            assertThat(refused.getInputStream().readAllBytes())
+                    .as("its connection is left to senders")
+                    .asString()
+                    .contains("429");
+        }
 
+        // This connection stays open for the close below.
+        api.get("/healthz");
         List<java.net.Socket> idle = new ArrayList<>();
         while (idle.size() < TestGateway.MAX_CONNECTIONS) {
             idle.add(new java.net.Socket(

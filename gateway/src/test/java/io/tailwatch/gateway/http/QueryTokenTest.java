@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tailwatch.gateway.http.Tokens.Right;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.Status;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.net.http.HttpClient;
@@ -91,6 +92,9 @@ class QueryTokenTest {
         api.cluster.book.close(7).join();
         api.get("/v1/vehicles/2/path" + token).assertRefused(403, "latest matches");
         TestGateway.await("no stream is left", () -> api.parts.streams().openCount() == 0);
+        assertThat(Status.values())
+                .as("no subscriber got a result")
+                .allMatch(status -> api.parts.streams().delivered(status) == 0);
     }
 
     @Test
