@@ -124,7 +124,7 @@ final class ResumeCheck {
         if (delivery.atMs() - stalledMs <= dueMs + PAST_MS) {
             return;
         }
-        if (isAway(connection.head().server(), dueMs, delivery.atMs()) || twoAway(dueMs, delivery.atMs())) {
+        if (isAway(connection.head().server(), dueMs, delivery.atMs()) || mayLackAQuorum(dueMs, delivery.atMs())) {
             findings.count("events held up by a fault of their own server, or of several", 1);
         } else {
             findings.breach(
@@ -134,6 +134,16 @@ final class ResumeCheck {
 
     private boolean isAway(int server, long fromMs, long toMs) {
         return absences.stream().anyMatch(absence -> absence.server == server && absence.touches(fromMs, toMs));
+    }
+
+    /** One that returns with an empty disk cannot vote until the other is back too. */
+    private boolean mayLackAQuorum(long fromMs, long toMs) {
+        return !evidence.setup().faultsKnown()
+                || absences.stream()
+                        .filter(one -> one.touches(fromMs, toMs))
+                        .anyMatch(one -> absences.stream()
+                                .filter(other -> other.fromMs <= toMs)
+                                .anyMatch(other -> one.coincidesWith(other) || other.coincidesWith(one)));
     }
 
     private boolean twoAway(long fromMs, long toMs) {
