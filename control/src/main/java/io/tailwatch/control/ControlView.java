@@ -1,7 +1,6 @@
 package io.tailwatch.control;
 
 import io.tailwatch.consensus.Groups;
-import io.tailwatch.log.ManualTicks;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
@@ -29,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * any       -> Idle       something failed, or there is a better voter to ask
  * </pre>
  */
-public final class ControlView implements ManualTicks, AutoCloseable {
+public final class ControlView implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ControlView.class);
     private static final int NOBODY = -1;
 
@@ -101,18 +100,15 @@ public final class ControlView implements ManualTicks, AutoCloseable {
         return versions.whenReached(version);
     }
 
-    @Override
     public long closed() {
         return layout().fixedThrough();
     }
 
-    @Override
     public long published() {
         return layout().published();
     }
 
     /** Called when the layout has changed, which a change of queries alone does not do. */
-    @Override
     public void onChange(Runnable listener) {
         listeners.add(listener);
     }

@@ -21,7 +21,7 @@ final class Forwarder {
     private static final int MOST_HELD = 500_000;
 
     private final Liveness liveness;
-    private final CloseSource closes;
+    private final TickClock clock;
     private final Loop loop;
     private final Rounds rounds;
     private final Splitter splitter;
@@ -31,27 +31,27 @@ final class Forwarder {
     private final Lane timely = new Lane(true);
     private final Lane late = new Lane(false);
 
-    Forwarder(Shards shards, CloseSource closes, Peers peers, Loop loop, LongSupplier nanos) {
-        this.closes = closes;
+    Forwarder(Shards shards, TickClock clock, Peers peers, Loop loop, LongSupplier nanos) {
+        this.clock = clock;
         this.loop = loop;
         liveness = shards.liveness();
-        rounds = new Rounds(closes.schedule());
+        rounds = new Rounds(clock.schedule());
         splitter = new Splitter(shards);
         leaders = IntStream.range(0, shards.count())
-                .mapToObj(shard -> new LeaderCalls(shard, shards, closes, peers, loop, nanos))
+                .mapToObj(shard -> new LeaderCalls(shard, shards, clock, peers, loop, nanos))
                 .toList();
     }
 
     /** From any thread. */
     CompletableFuture<Outcomes> save(Save save) {
-        if (closes.isEarly(save.tick())) {
+        if (clock.isEarly(save.tick())) {
             return CompletableFuture.completedFuture(Outcomes.all(Outcome.EARLY.code()));
         }
         if (!liveness.hasMajority()) {
             return CompletableFuture.completedFuture(Outcomes.NOT_PROPOSED);
         }
         long sendBy = rounds.sendByMillis(save.tick(), liveness.nowMillis());
-        Lane lane = save.tick() > closes.closed() ? timely : late;
+        Lane lane = save.tick() > clock.closed() ? timely : late;
         return Futures.on(loop, () -> lane.hold(save, sendBy));
     }
 

@@ -26,7 +26,7 @@ final class LeaderCalls {
 
     private final int shard;
     private final Shards shards;
-    private final CloseSource closes;
+    private final TickClock clock;
     private final Peers peers;
     private final Loop loop;
     private final LongSupplier nanos;
@@ -36,10 +36,10 @@ final class LeaderCalls {
 
     private long failingSince;
 
-    LeaderCalls(int shard, Shards shards, CloseSource closes, Peers peers, Loop loop, LongSupplier nanos) {
+    LeaderCalls(int shard, Shards shards, TickClock clock, Peers peers, Loop loop, LongSupplier nanos) {
         this.shard = shard;
         this.shards = shards;
-        this.closes = closes;
+        this.clock = clock;
         this.peers = peers;
         this.loop = loop;
         this.nanos = nanos;
@@ -55,7 +55,7 @@ final class LeaderCalls {
     private void deliver(List<Part> parts, boolean timely, long startedAt, int tries, CompletableFuture<Void> done) {
         var request = new SaveRequest(
                 shard,
-                closes.toldClosed(),
+                clock.toldClosed(),
                 timely,
                 parts.stream().map(part -> part.batch).toList());
         loop.then(new Attempt(request, likelyLeader(tries)).start(), outcomes -> {

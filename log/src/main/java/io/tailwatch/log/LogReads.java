@@ -26,7 +26,7 @@ final class LogReads {
 
     LogReads(
             Shards shards,
-            CloseSource closes,
+            TickClock clock,
             LocalReplicas replicas,
             VehicleReads.Barrier barrier,
             Peers peers,
@@ -37,9 +37,9 @@ final class LogReads {
         this.platform = platform;
         this.loop = loop;
         reader = new PathReader(shards, peers, loop);
-        service = new PathService(replicas, closes, platform, loop);
-        standby = new Standby(shards, replicas, closes, platform, loop);
-        vehicles = new VehicleReads(shards, closes, replicas, barrier, peers, platform, loop, window);
+        service = new PathService(replicas, clock, platform, loop);
+        standby = new Standby(shards, replicas, clock, platform, loop);
+        vehicles = new VehicleReads(shards, clock, replicas, barrier, peers, platform, loop, window);
     }
 
     void start() {

@@ -68,7 +68,7 @@ final class PathService {
     }
 
     private final LocalReplicas replicas;
-    private final CloseSource closes;
+    private final TickClock clock;
     private final Platform platform;
     private final Loop loop;
 
@@ -80,9 +80,9 @@ final class PathService {
     private final List<Read> held = new ArrayList<>();
     private final Map<LaneKey, Lane> lanes = new HashMap<>();
 
-    PathService(LocalReplicas replicas, CloseSource closes, Platform platform, Loop loop) {
+    PathService(LocalReplicas replicas, TickClock clock, Platform platform, Loop loop) {
         this.replicas = replicas;
-        this.closes = closes;
+        this.clock = clock;
         this.platform = platform;
         this.loop = loop;
         for (Priority priority : Priority.values()) {
@@ -126,7 +126,7 @@ final class PathService {
             return;
         }
         long now = platform.nanos();
-        long closed = closes.closed();
+        long closed = clock.closed();
         var filled = new ArrayList<Lane>();
         held.removeIf(read -> {
             read.lastSeenOpenAt = read.question.tick() > closed ? now : read.lastSeenOpenAt;

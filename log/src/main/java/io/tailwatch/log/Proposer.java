@@ -16,21 +16,21 @@ final class Proposer {
 
     private final List<ShardLeader> shards;
     private final Liveness liveness;
-    private final CloseSource closes;
+    private final TickClock clock;
     private final Loop loop;
 
     private Loop.Timer nextLook = () -> {};
     private volatile boolean stopped;
 
-    Proposer(List<ShardLeader> shards, Liveness liveness, CloseSource closes, Loop loop) {
+    Proposer(List<ShardLeader> shards, Liveness liveness, TickClock clock, Loop loop) {
         this.shards = shards;
         this.liveness = liveness;
-        this.closes = closes;
+        this.clock = clock;
         this.loop = loop;
     }
 
     void start() {
-        closes.onUnscheduledClose(() -> loop.execute(this::watchCloses));
+        clock.onUnscheduledClose(() -> loop.execute(this::watchCloses));
         loop.execute(this::watchCloses);
     }
 
@@ -41,9 +41,9 @@ final class Proposer {
     /** From any thread. */
     CompletableFuture<byte[]> serve(byte[] message) {
         SaveRequest request = SaveRequest.read(message);
-        closes.hearOfClose(request.toldClosed());
+        clock.hearOfClose(request.toldClosed());
         // The time is read first: if the majority holds after that, the reading was the majority's.
-        long closed = closes.closed();
+        long closed = clock.closed();
         if (!liveness.hasMajority()) {
             return CompletableFuture.completedFuture(
                     Outcomes.writeAll(Collections.nCopies(request.batches().size(), Outcomes.NOT_PROPOSED)));
@@ -59,8 +59,8 @@ final class Proposer {
 
     /** Commits an entry, after which this replica holds every position acknowledged before the call. From any thread. */
     CompletableFuture<byte[]> barrier(int shard, long toldClosed) {
-        closes.hearOfClose(toldClosed);
-        return Futures.on(loop, () -> shards.get(shard).barrier(closes.closed()));
+        clock.hearOfClose(toldClosed);
+        return Futures.on(loop, () -> shards.get(shard).barrier(clock.closed()));
     }
 
     /** Runs at each close, and then often until every replica here is sealed, as it may come to lead meanwhile. */
@@ -68,12 +68,12 @@ final class Proposer {
         if (stopped) {
             return;
         }
-        long closed = closes.closed();
+        long closed = clock.closed();
         boolean waiting = shards.stream().anyMatch(shard -> shard.awaitsSeal(closed));
         long pause = (waiting ? Rounds.POLL : IDLE_POLL).toMillis();
         nextLook.cancel();
         nextLook = loop.after(
-                Duration.ofMillis(Math.clamp(closes.millisUntilCloseOf(closed + 1), 0, pause)), this::watchCloses);
+                Duration.ofMillis(Math.clamp(clock.millisUntilCloseOf(closed + 1), 0, pause)), this::watchCloses);
         // Queued behind the messages that came before the close.
         loop.execute(() -> shards.forEach(shard -> shard.sealIfOwed(closed)));
     }

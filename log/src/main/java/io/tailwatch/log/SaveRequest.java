@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * A message to a shard's leader. Its reply is the {@link Outcomes} of each batch.
  *
- * @param toldClosed see {@link CloseSource#toldClosed}
+ * @param toldClosed see {@link TickClock#toldClosed}
  * @param timely whether the positions reached their gateway before their ticks closed
  */
 record SaveRequest(int shard, long toldClosed, boolean timely, List<PackedPositions> batches) {

@@ -26,7 +26,7 @@ final class ShardLeader {
     /** What the leaders of one server share. */
     record Parts(
             Shards shards,
-            CloseSource closes,
+            TickClock clock,
             LocalReplicas replicas,
             DiskWatch disks,
             Loop loop,
@@ -92,7 +92,7 @@ final class ShardLeader {
         this.shard = shard;
         this.parts = parts;
         this.admission = admission;
-        rounds = new Rounds(parts.closes().schedule());
+        rounds = new Rounds(parts.clock().schedule());
     }
 
     boolean awaitsSeal(long closed) {
@@ -105,7 +105,7 @@ final class ShardLeader {
         if (mayPropose()
                 && parts.nanos().getAsLong() - leadingSince >= rounds.grace().toNanos()
                 && ((awaitsSeal(closed) && sealed < closed)
-                        || parts.closes().published(closed) - RELEASE_TICKS >= published)) {
+                        || parts.clock().published() - RELEASE_TICKS >= published)) {
             proposeEntry();
             var _ = commit(closed, List.of());
         }
@@ -159,7 +159,7 @@ final class ShardLeader {
     private CompletableFuture<byte[]> commit(long closed, List<PackedPositions> batches) {
         long sealedBefore = sealed;
         CompletableFuture<byte[]> reply = CompletableFuture.completedFuture(batches)
-                .thenCompose(_ -> propose(new Entry(closed, parts.closes().published(closed), batches)))
+                .thenCompose(_ -> propose(new Entry(closed, parts.clock().published(), batches)))
                 .whenCompleteAsync(
                         (_, failure) -> {
                             if (failure != null) {

@@ -51,7 +51,7 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
 
     private final LocalReplicas replicas = new LocalReplicas();
     private final Shards shards;
-    private final CloseSource closes;
+    private final TickClock clock;
     private final DiskWatch disks;
     private final Forwarder forwarder;
     private final Proposer proposer;
@@ -67,7 +67,7 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
             Peers peers,
             Liveness liveness,
             Groups groups,
-            ManualTicks manual,
+            TickClock clock,
             LongSupplier shardVehicles,
             Storage storage) {
         this.config = config;
@@ -78,15 +78,15 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
         refusals = platform.newLoop("log-refusals");
         plane = roads.plane();
         shards = new Shards(config.shards(), groups, liveness);
-        closes = CloseSource.of(config.schedule(), liveness, manual);
+        this.clock = clock;
         disks = new DiskWatch(shards, replicas, storage.disk(), platform::nanos);
-        forwarder = new Forwarder(shards, closes, peers, loop, platform::nanos);
-        var parts = new ShardLeader.Parts(shards, closes, replicas, disks, loop, platform::nanos, refusals);
+        forwarder = new Forwarder(shards, clock, peers, loop, platform::nanos);
+        var parts = new ShardLeader.Parts(shards, clock, replicas, disks, loop, platform::nanos, refusals);
         List<ShardLeader> leaders = IntStream.range(0, config.shards())
                 .mapToObj(shard -> new ShardLeader(shard, parts, new ShardAdmission(shardVehicles, platform::nanos)))
                 .toList();
-        proposer = new Proposer(leaders, liveness, closes, loop);
-        reads = new LogReads(shards, closes, replicas, proposer::barrier, peers, platform, loop, config.window());
+        proposer = new Proposer(leaders, liveness, clock, loop);
+        reads = new LogReads(shards, clock, replicas, proposer::barrier, peers, platform, loop, config.window());
     }
 
     /** A fresh replica of the shard, which is group {@code shard + 1}. It takes the place of any earlier one. */
@@ -162,7 +162,7 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
 
     /** Whether a replica here has yet to apply ticks that its leader should have sealed a while ago. */
     public boolean isBehind() {
-        long recent = closes.closed() - BEHIND_TICKS;
+        long recent = clock.closed() - BEHIND_TICKS;
         return IntStream.range(0, shards.count())
                 .filter(shards::canCommit)
                 .anyMatch(shard -> shards.replicas(shard).contains(peers.self()) && sealedThrough(shard) < recent);

@@ -16,30 +16,30 @@ import java.util.stream.IntStream;
 final class Standby {
     private final Shards shards;
     private final LocalReplicas replicas;
-    private final CloseSource closes;
+    private final TickClock clock;
     private final Platform platform;
     private final Loop loop;
     private long practised = -1;
     private boolean busy;
 
-    Standby(Shards shards, LocalReplicas replicas, CloseSource closes, Platform platform, Loop loop) {
+    Standby(Shards shards, LocalReplicas replicas, TickClock clock, Platform platform, Loop loop) {
         this.shards = shards;
         this.replicas = replicas;
-        this.closes = closes;
+        this.clock = clock;
         this.platform = platform;
         this.loop = loop;
     }
 
     /** Every few milliseconds. */
     void tend() {
-        long tick = closes.closed();
+        long tick = clock.closed();
         if (busy || tick == practised || !isNeeded()) {
             return;
         }
         practised = tick;
         busy = true;
         // By then the tick's matching is over, and the next close is far off.
-        loop.after(Duration.ofMillis(closes.schedule().tickMillis() / 4), () -> {
+        loop.after(Duration.ofMillis(clock.schedule().tickMillis() / 4), () -> {
             List<ShardMachine> followers = followersAt(tick);
             if (followers.isEmpty()) {
                 busy = false;
@@ -56,7 +56,7 @@ final class Standby {
     }
 
     private boolean isNeeded() {
-        return !closes.schedule().manual() && shards.liveness().members().size() > shards.count();
+        return !clock.manual() && shards.liveness().members().size() > shards.count();
     }
 
     /** One that is behind has better things to do, and one whose leader is missing is about to be read. */

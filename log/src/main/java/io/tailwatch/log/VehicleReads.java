@@ -27,7 +27,7 @@ final class VehicleReads {
     private static final int MAX_SERVED_AT_ONCE = 32;
 
     private final Shards shards;
-    private final CloseSource closes;
+    private final TickClock clock;
     private final LocalReplicas replicas;
     private final Barrier barrier;
     private final Peers peers;
@@ -38,7 +38,7 @@ final class VehicleReads {
 
     VehicleReads(
             Shards shards,
-            CloseSource closes,
+            TickClock clock,
             LocalReplicas replicas,
             Barrier barrier,
             Peers peers,
@@ -46,7 +46,7 @@ final class VehicleReads {
             Loop loop,
             int window) {
         this.shards = shards;
-        this.closes = closes;
+        this.clock = clock;
         this.replicas = replicas;
         this.barrier = barrier;
         this.peers = peers;
@@ -99,7 +99,7 @@ final class VehicleReads {
 
     private CompletableFuture<byte[]> ask(long vehicle, long giveUpAt) {
         byte[] request =
-                new ByteWriter(16).unsigned(vehicle).signed(closes.toldClosed()).toArray();
+                new ByteWriter(16).unsigned(vehicle).signed(clock.toldClosed()).toArray();
         int leader = shards.leader(shards.of(vehicle));
         CompletableFuture<byte[]> call = leader == Shards.NOBODY
                 ? CompletableFuture.failedFuture(new NotSentException("the vehicle's shard has no leader within reach"))

@@ -32,35 +32,8 @@ import java.util.stream.IntStream;
 
 /** Servers in this process that run the log alone, on real sockets and disks. */
 final class LogCluster implements AutoCloseable {
-    /** One server's view of the manual clock. */
-    static final class Ticks implements ManualTicks {
-        private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
-        private volatile long closed = -1;
-        private volatile long published = -1;
 
-        void set(long closedTick, long publishedTick) {
-            closed = closedTick;
-            published = publishedTick;
-            listeners.forEach(Runnable::run);
-        }
-
-        @Override
-        public long closed() {
-            return closed;
-        }
-
-        @Override
-        public long published() {
-            return published;
-        }
-
-        @Override
-        public void onChange(Runnable listener) {
-            listeners.add(listener);
-        }
-    }
-
-    record Server(Liveness liveness, RatisGroups groups, ShardedLog log, Ticks ticks, AtomicLong freeBytes) {}
+    record Server(Liveness liveness, RatisGroups groups, ShardedLog log, TickClock clock, AtomicLong freeBytes) {}
 
     /** The control group needs a machine too. */
     private static final class Idle implements Machine {
@@ -112,7 +85,7 @@ final class LogCluster implements AutoCloseable {
     }
 
     void closeTicks(long closed, long published) {
-        running.values().forEach(server -> server.ticks().set(closed, published));
+        running.values().forEach(server -> server.clock().advance(closed, published));
     }
 
     void awaitLeaders() {
@@ -130,7 +103,7 @@ final class LogCluster implements AutoCloseable {
         Member self = config.members().get(id);
         Network network = networks.start(config, self);
         var groups = new RatisGroups(config, self, networks.dataDir(id), network.peers(), network.liveness());
-        var ticks = new Ticks();
+        var clock = new TickClock(config.schedule(), network.liveness());
         var free = new AtomicLong(DISK_BYTES);
         var log = new ShardedLog(
                 config,
@@ -139,14 +112,14 @@ final class LogCluster implements AutoCloseable {
                 network.peers(),
                 network.liveness(),
                 groups,
-                ticks,
+                clock,
                 () -> Long.MAX_VALUE,
                 new ShardedLog.Storage(
                         () -> new DiskWatch.Disk(free.get(), DISK_BYTES),
                         _ -> new ScratchFiles(() -> openScratch(id))));
         groups.start(group -> group == Groups.CONTROL ? new Idle() : log.newMachine(group - 1));
         log.start();
-        running.put(id, new Server(network.liveness(), groups, log, ticks, free));
+        running.put(id, new Server(network.liveness(), groups, log, clock, free));
     }
 
     /** Puts zeros in the place of all that the server has in scratch files, as failed writebacks would. */

@@ -64,7 +64,7 @@ class ShardedLogTest {
             long[] many = LongStream.range(10, 40).toArray();
             assertThat(read).isNotDone();
             // Only this gateway knows of the close.
-            cluster.server(0).ticks().set(5, -1);
+            cluster.server(0).clock().advance(5, -1);
             assertThat(save(cluster.log(0), 5, many, Town.points(new SplittableRandom(1), many.length)))
                     .containsOnly(LATE);
             assertThat(save(cluster.log(1), 5, new long[] {1, 2, 3}, HERE, THERE, HERE))

@@ -48,7 +48,6 @@ final class SimulatedLog {
     final Loop world;
     final SplittableRandom random;
     final ClusterConfig config;
-    final LogCluster.Ticks ticks = new LogCluster.Ticks();
     final List<Server> servers = new ArrayList<>();
     final List<Place> planted = new ArrayList<>();
     Duration commitTime = Duration.ofMillis(5);
@@ -137,7 +136,7 @@ final class SimulatedLog {
                     this,
                     this,
                     this,
-                    ticks,
+                    new TickClock(config.schedule(), this),
                     () -> shardVehicles,
                     new ShardedLog.Storage(
                             () -> new DiskWatch.Disk(LogCluster.DISK_BYTES, LogCluster.DISK_BYTES), _ -> Scratch.NONE));

@@ -19,6 +19,7 @@ import io.tailwatch.gateway.http.Admin;
 import io.tailwatch.gateway.streams.Streams;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.ShardedLog;
+import io.tailwatch.log.TickClock;
 import io.tailwatch.paths.Window;
 import io.tailwatch.region.results.ResultCollector;
 import io.tailwatch.region.results.ResultSpace;
@@ -75,11 +76,13 @@ public final class Core implements Admin, AutoCloseable {
         view.onChange(this::applyMembership);
         memory = new MemoryAccount(liveness, config, roads.graph().edgeCount(), platform.heapBytes());
         accounting = platform.newLoop("memory");
-        log = new ShardedLog(config, roads, platform, peers, liveness, groups, view, memory::shardVehicles, storage);
+        TickClock clock = new TickClock(config.schedule(), liveness);
+        view.onChange(() -> clock.advance(view.closed(), view.published()));
+        log = new ShardedLog(config, roads, platform, peers, liveness, groups, clock, memory::shardVehicles, storage);
         log.onShortOfDisk(groups::setAvoided);
         steering = new Steering(new Steering.Parts(
                 platform,
-                config.schedule(),
+                clock,
                 roads,
                 new Window(config.window()),
                 peers,
@@ -89,7 +92,7 @@ public final class Core implements Admin, AutoCloseable {
                 control::submit));
         results = new ResultStore(platform, peers, liveness, resultSpace);
         ticks = new TickDriver(
-                new TickParts(platform, config, roads, peers, liveness, log, view, results), this::report);
+                new TickParts(platform, config, roads, peers, liveness, clock, log, view, results), this::report);
         queries = new ReplicatedQueryBook(platform, config.schedule(), liveness, control, memory::queryLimit);
         Gauge.builder("tailwatch.kept.results.bytes", results::heapBytes)
                 .tag("in", "heap")

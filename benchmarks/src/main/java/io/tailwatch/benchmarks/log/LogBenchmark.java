@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.RatisGroups;
-import io.tailwatch.log.ManualTicks;
 import io.tailwatch.log.ShardedLog;
+import io.tailwatch.log.TickClock;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.roads.Point;
@@ -45,11 +45,6 @@ public final class LogBenchmark implements Callable<Integer> {
     private record Batch(long[] vehicles, long[] points) {}
 
     private record Due(long nanos, long tick, Batch batch) {}
-
-    private record WallClock(long closed, long published) implements ManualTicks {
-        @Override
-        public void onChange(Runnable listener) {}
-    }
 
     private static final int ORDERS = 3;
 
@@ -168,7 +163,7 @@ public final class LogBenchmark implements Callable<Integer> {
                     counting(Peers.class, network.peers(), "callRepeatable", calls),
                     network.liveness(),
                     counting(Groups.class, groups, "propose", entries),
-                    new WallClock(-1, -1),
+                    new TickClock(config.schedule(), network.liveness()),
                     () -> Long.MAX_VALUE,
                     ShardedLog.Storage.in(data));
             groups.start(group -> log.newMachine(group == Groups.CONTROL ? shards : group - 1));

@@ -4,6 +4,7 @@ import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.Command;
 import io.tailwatch.control.MapPlan;
 import io.tailwatch.engine.partition.Cadence;
+import io.tailwatch.log.TickClock;
 import io.tailwatch.paths.RegionMap;
 import io.tailwatch.paths.Window;
 import io.tailwatch.transport.Liveness;
@@ -39,7 +40,7 @@ final class MapPlanner {
     private final Liveness liveness;
     private final MapMaker maker;
     private final Window window;
-    private final Clocking clock;
+    private final TickClock clock;
 
     private final Map<Integer, RegionReport> reports = new TreeMap<>();
     private final Map<Integer, Long> upSinceNanos = new HashMap<>();
@@ -47,7 +48,7 @@ final class MapPlanner {
     private long rehearsedMap;
     private long rehearsedSinceTick;
 
-    MapPlanner(Liveness liveness, MapMaker maker, Window window, Clocking clock) {
+    MapPlanner(Liveness liveness, MapMaker maker, Window window, TickClock clock) {
         this.liveness = liveness;
         this.maker = maker;
         this.window = window;
@@ -74,7 +75,7 @@ final class MapPlanner {
                     || Arrays.stream(up).allMatch(server -> isSteady(server, nowNanos));
             return waitedEnough ? Optional.of(() -> plan(layout, 0, maker.guess(up), true)) : Optional.empty();
         }
-        long tick = clock.loadedTick(layout);
+        long tick = loadedTick(layout);
         MapPlan settled = layout.planFor(MapPlan.REHEARSAL - 1).orElseThrow();
         Set<Integer> silent = silentRegions(layout, tick);
         if (silent.stream().anyMatch(this::isLost)) {
@@ -114,6 +115,13 @@ final class MapPlanner {
         return Optional.of(new Command.Plan(new MapPlan(fromTick, map.renumbered(number)), recovery));
     }
 
+    /** The newest closed tick that a region may hold. */
+    private long loadedTick(ClusterState layout) {
+        return clock.manual()
+                ? Progress.finishedByRegion(liveness, layout).reduce(layout.firstUnfinished() - 1, Math::max)
+                : clock.closed();
+    }
+
     private boolean isLost(int server) {
         return liveness.verdict(server) == Liveness.Verdict.LOST;
     }
@@ -131,7 +139,7 @@ final class MapPlanner {
 
     /** With nothing at stake, or results stale already, a rehearsal would only hold up balancing. */
     private boolean joinsAtOnce(MapPlan inForce) {
-        return !clock.hasDeadlines()
+        return clock.manual()
                 || MapMaker.isEmpty(inForce.map(), reports)
                 || Progress.countOverloaded(liveness, inForce.map()) > 0;
     }

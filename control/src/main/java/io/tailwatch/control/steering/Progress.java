@@ -1,10 +1,12 @@
 package io.tailwatch.control.steering;
 
+import io.tailwatch.control.ClusterState;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.RegionMap;
 import io.tailwatch.transport.Liveness;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 
 /**
  * How far a server's region has got. It travels with heartbeats, so a new control leader knows it at once.
@@ -27,11 +29,15 @@ public record Progress(long tick, long map, boolean overloaded, long rehearsedMa
                 .toArray();
     }
 
-    public long finishedThrough() {
-        return tick - 1;
+    /** Manual clock: the last tick that each region has finished since the last recovery or rewind, or -1. */
+    static LongStream finishedByRegion(Liveness liveness, ClusterState state) {
+        return state.planFor(state.firstUnfinished()).stream()
+                .flatMapToInt(plan -> Arrays.stream(plan.map().servers()))
+                .mapToObj(server -> of(liveness, server))
+                .mapToLong(progress -> state.isSuperseded(progress.map) ? -1 : progress.tick - 1);
     }
 
-    public static long countOverloaded(Liveness liveness, RegionMap map) {
+    static long countOverloaded(Liveness liveness, RegionMap map) {
         return Arrays.stream(map.servers())
                 .filter(server -> of(liveness, server).overloaded())
                 .count();

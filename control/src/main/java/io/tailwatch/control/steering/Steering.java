@@ -5,7 +5,7 @@ import io.tailwatch.consensus.HostedGroups;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.Command;
 import io.tailwatch.control.QueryBook.ChangeException;
-import io.tailwatch.model.Schedule;
+import io.tailwatch.log.TickClock;
 import io.tailwatch.paths.Window;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.runtime.Loop;
@@ -32,7 +32,7 @@ public final class Steering {
     /** {@code commit} completes once this server's {@code layout} shows the command. */
     public record Parts(
             Platform platform,
-            Schedule schedule,
+            TickClock clock,
             RoadIndex roads,
             Window window,
             Peers peers,
@@ -70,7 +70,6 @@ public final class Steering {
 
     private final Parts parts;
     private final Loop loop;
-    private final Clocking clock;
     private final MapPlanner maps;
     private final Set<Duty> busy = EnumSet.noneOf(Duty.class);
     private Role role = Role.FOLLOWING;
@@ -78,13 +77,13 @@ public final class Steering {
     public Steering(Parts parts) {
         this.parts = parts;
         loop = parts.platform.newLoop("steering");
-        clock = Clocking.of(parts.schedule, parts.liveness);
-        maps = new MapPlanner(parts.liveness, new MapMaker(parts.roads, parts.window), parts.window, clock);
+        maps = new MapPlanner(parts.liveness, new MapMaker(parts.roads, parts.window), parts.window, parts.clock);
         parts.peers.serve(Topic.REGION_REPORT, (server, report) -> note(() -> maps.report(server, report)));
     }
 
     public void start() {
         loop.every(PERIOD, this::step);
+        parts.liveness.onVerdict(() -> loop.execute(this::step));
     }
 
     /** Every voter gets the report, so that one which takes over from a dead leader can share out its region well. */
@@ -119,8 +118,26 @@ public final class Steering {
 
     private void lead(ClusterState layout) {
         attend(Duty.MAPS, () -> maps.next(layout, nanos()).map(this::makeMap));
-        attend(Duty.TICKS, () -> clock.advance(layout).map(this::commit));
+        attend(Duty.TICKS, () -> nextTick(layout).map(this::commit));
         attend(Duty.MEMBERS, () -> retired(layout).map(this::commit));
+    }
+
+    /**
+     * What moves the control state on with the ticks, if it is due. Fixing a tick of the wall clock as it starts leaves more than a tick for an
+     * election before regions need its queries.
+     */
+    private Optional<Command> nextTick(ClusterState layout) {
+        if (!parts.clock.manual()) {
+            long now = parts.clock.schedule().tickAt(parts.liveness.nowMillis());
+            return layout.fixedThrough() < now ? Optional.of(new Command.Fix(now)) : Optional.empty();
+        }
+        long finished = Math.min(
+                layout.fixedThrough(),
+                Progress.finishedByRegion(parts.liveness, layout).min().orElse(-1));
+        return finished < layout.firstUnfinished()
+                ? Optional.empty()
+                : Optional.of(new Command.Publish(
+                        finished, layout.plans().getFirst().map().number()));
     }
 
     private void attend(Duty duty, Supplier<Optional<CompletableFuture<Void>>> decide) {
@@ -170,7 +187,7 @@ public final class Steering {
         return layout.membership().retiring().stream()
                 .sorted()
                 .filter(server -> !parts.groups.holdsReplicas(server)
-                        && layout.planFor(clock.newestTick(layout) - MapPlanner.LAGGING_TICKS)
+                        && layout.planFor(parts.clock.published() - MapPlanner.LAGGING_TICKS)
                                 .filter(plan -> !plan.includes(server))
                                 .isPresent()
                         && !layout.plans().getLast().includes(server))

@@ -5,6 +5,7 @@ import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.Command;
 import io.tailwatch.control.Control;
 import io.tailwatch.engine.partition.CostProfile;
+import io.tailwatch.log.TickClock;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.Cut;
 import io.tailwatch.paths.RegionMap;
@@ -50,7 +51,15 @@ final class SteeredCluster {
         ClusterConfig config = new ClusterConfig(1, "test", network.members, 1, 60, Schedule.WALL, "cost");
         control = new Control(time, config, self, self, groups);
         steering = new Steering(new Steering.Parts(
-                time, Schedule.WALL, ROADS, new Window(60), self, self, groups, this::layout, this::commit));
+                time,
+                new TickClock(Schedule.WALL, self),
+                ROADS,
+                new Window(60),
+                self,
+                self,
+                groups,
+                this::layout,
+                this::commit));
         groups.start(_ -> control.newMachine());
         control.start();
         steering.start();

@@ -22,7 +22,7 @@ final class Itinerary {
     long tickAfter(@Nullable Task held) {
         ClusterState state = parts.control().layout();
         boolean startsOver = held == null
-                || (parts.schedule().manual() && state.isSuperseded(held.map().number()));
+                || (parts.clock().manual() && state.isSuperseded(held.map().number()));
         return skipFrom(held == null || startsOver ? Long.MIN_VALUE : held.tick() + (isReplanned(held, state) ? 0 : 1));
     }
 
@@ -53,7 +53,7 @@ final class Itinerary {
 
     /** Whether the manual clock has left an unfinished task's tick behind. On the wall clock its paths are needed all the same. */
     boolean isSkipped(Task task) {
-        return parts.schedule().manual() && skipFrom(task.tick()) != task.tick();
+        return parts.clock().manual() && skipFrom(task.tick()) != task.tick();
     }
 
     /** What to hold for the tick after the task's, before that closes. */
@@ -63,9 +63,9 @@ final class Itinerary {
     }
 
     private long skipFrom(long tick) {
-        return parts.schedule().manual()
+        return parts.clock().manual()
                 ? silences.skipFrom(Math.max(tick, parts.control().layout().firstUnfinished()))
-                : Math.max(tick, parts.schedule().lastClosedAt(parts.liveness().nowMillis()));
+                : Math.max(tick, parts.clock().closed());
     }
 
     /** Whether the held tick was given a new map, as after a server's loss, and so has to be searched again. */

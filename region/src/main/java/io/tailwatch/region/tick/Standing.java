@@ -47,7 +47,7 @@ final class Standing {
             return;
         }
         told = progress;
-        if (parts.schedule().manual()) {
+        if (parts.clock().manual()) {
             parts.liveness().announce(Progress.SUBJECT, progress.encode());
         } else {
             parts.liveness().mention(Progress.SUBJECT, progress.encode());

@@ -23,7 +23,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class TickDriver implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TickDriver.class);
-    private static final long NEVER = Long.MAX_VALUE;
 
     /** A tick's exact results here. They stand under any map, so a recovery searches only for the rest. */
     private record Found(long tick, List<Result> results) {}
@@ -50,7 +49,7 @@ public final class TickDriver implements AutoCloseable {
     private boolean shortOfTime;
     private long loadedMs;
     private long handoverMillis;
-    private long alarmMillis = NEVER;
+    private long alarmMillis;
     private boolean resting;
     private boolean closed;
 
@@ -198,7 +197,7 @@ public final class TickDriver implements AutoCloseable {
         if (region.pathCount() > 0) {
             busy.complete(null);
         }
-        loadedMs = sinceClose(now);
+        loadedMs = parts.clock().millisSinceClose(now.tick());
         shortOfTime = hasCome(stopMillis(now));
         if (shortOfTime) {
             probes.closeUntil(now.version().next());
@@ -232,10 +231,10 @@ public final class TickDriver implements AutoCloseable {
         if (!jobs.idle()) {
             return phase;
         }
-        boolean nextIsWaiting = hasCome(closeMillis(now.tick() + 1));
+        boolean nextIsWaiting = isNextWaiting(now);
         standing.finished(now, shortOfTime || (now.rehearsal() && nextIsWaiting));
-        meter.searched(new TickMeter.Timeline(loadedMs, sinceClose(now), shortOfTime));
-        boolean delivers = !shortOfTime && !parts.schedule().manual();
+        meter.searched(new TickMeter.Timeline(loadedMs, parts.clock().millisSinceClose(now.tick()), shortOfTime));
+        boolean delivers = !shortOfTime && !parts.clock().manual();
         handoverMillis =
                 delivers ? parts.liveness().nowMillis() + parts.timing().deliveryMillis() : 0;
         return nextIsWaiting || feed.region().holds(itinerary.handoverAfter(now))
@@ -265,7 +264,7 @@ public final class TickDriver implements AutoCloseable {
 
     /** Whether a job that can be hurried has ended. */
     private boolean awaitJob(Task now) {
-        if (hasCome(closeMillis(now.tick() + 1))) {
+        if (isNextWaiting(now)) {
             jobs.cancel();
         }
         return jobs.idle();
@@ -309,18 +308,12 @@ public final class TickDriver implements AutoCloseable {
         return parts.control().querySetAt(Math.min(tick, parts.control().closed()));
     }
 
-    private long closeMillis(long tick) {
-        return parts.schedule().manual() ? NEVER : parts.schedule().closeMillis(tick);
-    }
-
     private long stopMillis(Task now) {
-        return parts.schedule().manual()
-                ? NEVER
-                : closeMillis(now.tick()) + parts.timing().searchMillis();
+        return parts.clock().afterClose(now.tick(), parts.timing().searchMillis());
     }
 
-    private long sinceClose(Task now) {
-        return parts.schedule().manual() ? 0 : parts.liveness().nowMillis() - closeMillis(now.tick());
+    private boolean isNextWaiting(Task now) {
+        return hasCome(parts.clock().afterClose(now.tick() + 1, 0));
     }
 
     /** The region is stepped often, so an alarm is set only for a time that may come before it next is. */

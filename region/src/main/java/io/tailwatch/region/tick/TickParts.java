@@ -2,7 +2,7 @@ package io.tailwatch.region.tick;
 
 import io.tailwatch.control.ControlView;
 import io.tailwatch.log.PositionLog;
-import io.tailwatch.model.Schedule;
+import io.tailwatch.log.TickClock;
 import io.tailwatch.paths.Window;
 import io.tailwatch.region.results.ResultStore;
 import io.tailwatch.roads.distance.RoadIndex;
@@ -18,12 +18,10 @@ public record TickParts(
         RoadIndex roads,
         Peers peers,
         Liveness liveness,
+        TickClock clock,
         PositionLog log,
         ControlView control,
         ResultStore results) {
-    Schedule schedule() {
-        return config.schedule();
-    }
 
     Window window() {
         return new Window(config.window());
