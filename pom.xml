@@ -31,6 +31,7 @@
 
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
+    <compiler.modules>jdk.incubator.vector</compiler.modules>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Records carry primitive arrays on purpose: they are messages, never map keys. -->
     <errorprone>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-.*sources/.* -Xep:ArrayRecordComponent:OFF -XepOpt:NullAway:OnlyNullMarked=true -XepOpt:NullAway:JSpecifyMode=true -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.Spec</errorprone>
@@ -63,7 +64,7 @@
       <dependency>
         <groupId>io.netty</groupId>
         <artifactId>netty-bom</artifactId>
-        <version>4.2.21.Final</version>
+        <version>4.2.22.Final</version>
         <type>pom</type>
         <scope>import</scope>
       </dependency>
@@ -241,7 +242,7 @@
         <version>3.16.0</version>
         <configuration>
           <compilerArgs>
-            <arg>--add-modules=jdk.incubator.vector</arg>
+            <arg>--add-modules=${compiler.modules}</arg>
           </compilerArgs>
         </configuration>
       </plugin>
@@ -314,6 +315,45 @@
                 </configuration>
               </execution>
             </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <!-- mvn -Ppublish -pl client -am deploy -Drepository=URL publishes the client library, its model and this file. -->
+    <profile>
+      <id>publish</id>
+      <properties>
+        <repository.id>tailwatch</repository.id>
+        <altDeploymentRepository>${repository.id}::${repository}</altDeploymentRepository>
+        <maven.install.skip>true</maven.install.skip>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-source-plugin</artifactId>
+            <version>3.4.0</version>
+            <executions>
+              <execution><goals><goal>jar-no-fork</goal></goals></execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-javadoc-plugin</artifactId>
+            <version>3.12.0</version>
+            <executions>
+              <execution><goals><goal>jar</goal></goals></execution>
+            </executions>
+            <configuration>
+              <doclint>all,-missing</doclint>
+              <detectOfflineLinks>false</detectOfflineLinks>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-install-plugin</artifactId>
+            <version>3.1.4</version>
+          </plugin>
+          <plugin>
+            <artifactId>maven-deploy-plugin</artifactId>
+            <version>3.1.4</version>
           </plugin>
         </plugins>
       </build>

@@ -9,6 +9,12 @@
   <artifactId>tailwatch-client</artifactId>
   <description>The Java client library</description>
 
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
+    <compiler.modules>java.base</compiler.modules>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.tailwatch</groupId>

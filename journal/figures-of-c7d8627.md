@@ -268,5 +268,5 @@ The map and the queries are the nearest limits. Beyond ten cities, the tested wa
   briefly doubles a region, so take 32 GiB for ten cities if you can.
 - **Network and disk:** for 500,000 vehicles a server, about 29 MB/s in, 22 MB/s out and 1 GB of log.
 - **Shards** are fixed by `init`. If the cluster will grow, give `--shards` a third of its final number of servers.
-- **Relays:** servers [take turns](replication.md#the-way-of-a-position) to forward each other's positions, so that messages do not grow with
+- **Relays:** servers [take turns](../docs/replication.md) to forward each other's positions, so that messages do not grow with
   the square of the cluster. There is nothing to set.

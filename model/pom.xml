@@ -9,6 +9,12 @@
   <artifactId>tailwatch-model</artifactId>
   <description>The values and formats that clients and servers share</description>
 
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
+    <compiler.modules>java.base</compiler.modules>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

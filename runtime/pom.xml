@@ -28,21 +28,24 @@
       </resource>
     </resources>
     <plugins>
-      <!-- Fills in the commit of version.properties. -->
       <plugin>
-        <groupId>io.github.git-commit-id</groupId>
-        <artifactId>git-commit-id-maven-plugin</artifactId>
-        <version>9.2.0</version>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>exec-maven-plugin</artifactId>
+        <version>3.5.0</version>
         <executions>
-          <execution><goals><goal>revision</goal></goals></execution>
+          <execution>
+            <phase>process-resources</phase>
+            <goals><goal>exec</goal></goals>
+            <configuration>
+              <executable>sh</executable>
+              <arguments>
+                <argument>-c</argument>
+                <argument>git describe --always --dirty --exclude '*' 2>/dev/null || echo unknown</argument>
+              </arguments>
+              <outputFile>${project.build.outputDirectory}/io/tailwatch/runtime/commit.txt</outputFile>
+            </configuration>
+          </execution>
         </executions>
-        <configuration>
-          <useNativeGit>true</useNativeGit>
-          <failOnNoGitDirectory>false</failOnNoGitDirectory>
-          <failOnUnableToExtractRepoInfo>false</failOnUnableToExtractRepoInfo>
-          <includeOnlyProperties><property>git.commit.id.describe</property></includeOnlyProperties>
-          <gitDescribe><match>no-tag</match><dirty>-dirty</dirty></gitDescribe>
-        </configuration>
       </plugin>
     </plugins>
   </build>

@@ -25,10 +25,11 @@ final class Backoff {
 
     /** Sleeps and returns true, or returns false if it is time to give up. An overloaded server gets the longest pause. */
     boolean pauseAfter(Reply reply) throws InterruptedException {
-        if (!left().isPositive()) {
+        if (left().compareTo(Duration.ZERO) <= 0) {
             return false;
         }
-        long millis = reply.isOverload() ? MAX_MILLIS : Math.clamp(spent().toMillis() / 2, MIN_MILLIS, MAX_MILLIS);
+        long millis =
+                reply.isOverload() ? MAX_MILLIS : Math.max(MIN_MILLIS, Math.min(spent().toMillis() / 2, MAX_MILLIS));
         Thread.sleep(ThreadLocalRandom.current().nextLong(millis / 2, millis + 1));
         return true;
     }

@@ -40,7 +40,7 @@ final class Bundle {
 
     /** All positions in the order added. The bundle lets go of them, so that settled ones take no memory. */
     PositionBatch takePositions() {
-        PositionBatch all = batches.size() == 1 ? batches.getFirst() : joined();
+        PositionBatch all = batches.size() == 1 ? batches.get(0) : joined();
         batches.clear();
         return all;
     }

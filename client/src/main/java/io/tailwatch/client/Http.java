@@ -31,7 +31,11 @@ final class Http implements AutoCloseable {
     /** One for all streams, so that they can resume each other's TLS sessions. */
     private final SSLSocketFactory streamSockets;
 
+    /** Far beyond the silence at which a subscription turns to another server. */
+    private final Duration readTimeout;
+
     Http(ClientOptions options) {
+        readTimeout = Duration.ofSeconds(30).plus(options.patience().multipliedBy(4));
         client = newClient(options);
         token = options.token();
         streamSockets = client.sslContext().getSocketFactory();
@@ -82,7 +86,7 @@ final class Http implements AutoCloseable {
     }
 
     StreamConnection open(URI target, String accept, OptionalLong lastEventId) throws IOException {
-        return new StreamConnection(target, accept, lastEventId, token, streamSockets);
+        return new StreamConnection(target, accept, lastEventId, token, streamSockets, readTimeout);
     }
 
     private HttpRequest.Builder request(URI server, String path) {
@@ -92,6 +96,6 @@ final class Http implements AutoCloseable {
 
     @Override
     public void close() {
-        client.shutdownNow();
+        NewerJava.shutDown(client);
     }
 }

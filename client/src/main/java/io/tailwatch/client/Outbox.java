@@ -77,7 +77,8 @@ final class Outbox {
         try {
             CompletableFuture<Receipt> receipt = board(batch);
             // On a copy, so that a caller who cancels it frees no room.
-            return receipt.whenComplete((_, _) -> room.release(lasting)).copy();
+            return receipt.whenComplete((outcomes, failure) -> room.release(lasting))
+                    .copy();
         } catch (ClientException shut) {
             room.release(lasting + batch.size());
             return CompletableFuture.failedFuture(shut);
@@ -90,7 +91,7 @@ final class Outbox {
             return waiting.add(batch);
         }
         Bundle bundle = new Bundle(batch.tick());
-        Future<?> _ = router.start(() -> deliver(bundle));
+        Future<?> unused = router.start(() -> deliver(bundle));
         boarding.put(batch.tick(), bundle);
         return bundle.add(batch);
     }
@@ -106,7 +107,7 @@ final class Outbox {
             boolean hasLane;
             try {
                 if (lanes.free() <= LANES / 2) {
-                    Thread.sleep(LINGER);
+                    Thread.sleep(LINGER.toMillis());
                 }
                 hasLane = lanes.enter(bundle.tick(), backoff.left());
             } finally {
@@ -148,7 +149,7 @@ final class Outbox {
     /** Gives up if old requests would leave too little room for new ones. */
     private void repeatInTurn(Delivery delivery, Backoff backoff) throws InterruptedException {
         int positions = delivery.unsettled();
-        int weight = Math.clamp(positions, OLD_POSITIONS_AT_ONCE / OLD_REQUESTS_AT_ONCE, OLD_POSITIONS_AT_ONCE);
+        int weight = Math.max(OLD_POSITIONS_AT_ONCE / OLD_REQUESTS_AT_ONCE, Math.min(positions, OLD_POSITIONS_AT_ONCE));
         try {
             boolean again = oldPositions.addAndGet(positions) <= MAX_OLD_POSITIONS;
             while (again && turns.tryAcquire(weight, backoff.left().toNanos(), TimeUnit.NANOSECONDS)) {

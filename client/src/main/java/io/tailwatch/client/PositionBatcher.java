@@ -42,7 +42,7 @@ public final class PositionBatcher implements AutoCloseable {
 
     private synchronized void send(long tick, Pending pending) {
         if (byTick.remove(tick, pending)) {
-            var _ = client.send(pending.positions().build()).whenComplete((receipt, failure) -> {
+            var unused = client.send(pending.positions().build()).whenComplete((receipt, failure) -> {
                 if (failure == null) {
                     pending.receipt().complete(receipt);
                 } else {

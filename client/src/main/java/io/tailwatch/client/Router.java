@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -44,7 +43,7 @@ final class Router implements AutoCloseable {
     private final List<Endpoint> endpoints;
     private final AtomicInteger turn = new AtomicInteger();
     private final AtomicLong usualReplyNanos = new AtomicLong();
-    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private final ExecutorService threads = NewerJava.threadPerTask();
 
     Router(ClientOptions options) {
         this.options = options;
@@ -96,13 +95,13 @@ final class Router implements AutoCloseable {
     void suspect(Endpoint endpoint) {
         endpoint.suspect();
         if (!threads.isShutdown() && endpoint.beingProbed.compareAndSet(false, true)) {
-            Future<?> _ = start(() -> probe(endpoint));
+            Future<?> unused = start(() -> probe(endpoint));
         }
     }
 
     private void probe(Endpoint endpoint) throws InterruptedException {
         do {
-            Thread.sleep(PROBE_PERIOD);
+            Thread.sleep(PROBE_PERIOD.toMillis());
             if (endpoint.isSuspect()
                     && http.send(endpoint.url, Call.of("GET", "/readyz"), PROBE_TIMEOUT)
                             .isSuccess()) {
@@ -166,13 +165,13 @@ final class Router implements AutoCloseable {
                     Endpoint endpoint = next.get();
                     tried.add(endpoint);
                     triedNanos = System.nanoTime();
-                    Future<?> _ = start(() -> attempt(endpoint, call, wanted, replies));
+                    Future<?> unused = start(() -> attempt(endpoint, call, wanted, replies));
                 }
                 Reply reply = replies.poll(patienceNanos / 4, TimeUnit.NANOSECONDS);
                 if (reply != null) {
                     return tried.size() > 1 ? reply.hidingOutcome() : reply;
                 }
-                Endpoint latest = tried.getLast();
+                Endpoint latest = tried.get(tried.size() - 1);
                 if (latest.silentNanos(triedNanos)
                         >= Math.max(patienceNanos, USUAL_REPLIES_OF_SILENCE * usualReplyNanos.get())) {
                     suspect(latest);

@@ -5,27 +5,35 @@ import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.time.Duration;
 import java.util.OptionalLong;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A result stream's own socket, which its virtual thread reads directly. {@link HttpClient} would pass every event through
- * one selector thread and a pool, and a tick's thousands of events all come at once. An interrupt closes the socket.
+ * A result stream's own socket, which its thread reads directly. {@link HttpClient} would pass every event through
+ * one selector thread and a pool, and a tick's thousands of events all come at once.
  */
 final class StreamConnection implements AutoCloseable {
     private final HttpURLConnection connection;
     private final int status;
 
     /** Sends the request, and waits for the reply's status. */
-    StreamConnection(URI target, String accept, OptionalLong lastEventId, @Nullable String token, SSLSocketFactory tls)
+    StreamConnection(
+            URI target,
+            String accept,
+            OptionalLong lastEventId,
+            @Nullable String token,
+            SSLSocketFactory tls,
+            Duration readTimeout)
             throws IOException {
         connection = (HttpURLConnection) target.toURL().openConnection();
         if (connection instanceof HttpsURLConnection secure) {
             secure.setSSLSocketFactory(tls);
         }
         connection.setConnectTimeout((int) Http.CONNECT_TIMEOUT.toMillis());
+        connection.setReadTimeout((int) Math.min(Integer.MAX_VALUE, readTimeout.toMillis()));
         connection.setInstanceFollowRedirects(false);
         connection.setUseCaches(false);
         connection.setRequestProperty("Accept", accept);

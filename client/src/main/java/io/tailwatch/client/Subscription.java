@@ -121,8 +121,8 @@ public final class Subscription implements AutoCloseable {
         }
         if (legs.isEmpty()) {
             open(router.best(), now);
-        } else if (now - legs.getLast().heardMillis >= silenceMillis) {
-            Endpoint silent = legs.getLast().endpoint;
+        } else if (now - newest().heardMillis >= silenceMillis) {
+            Endpoint silent = newest().endpoint;
             router.suspect(silent);
             lastFailure = Reply.problem(silent.url, ClientException.NO_REPLY, "its stream is silent", false);
             open(router.healthy(endpointsInUse()).orElseGet(router::best), now);
@@ -131,7 +131,11 @@ public final class Subscription implements AutoCloseable {
             overdueAtMillis = Long.MAX_VALUE;
             router.healthy(endpointsInUse()).ifPresent(other -> open(other, now));
         }
-        return Math.min(legs.getLast().heardMillis + silenceMillis, overdueAtMillis) - now;
+        return Math.min(newest().heardMillis + silenceMillis, overdueAtMillis) - now;
+    }
+
+    private Leg newest() {
+        return legs.get(legs.size() - 1);
     }
 
     private List<Endpoint> endpointsInUse() {
@@ -140,7 +144,7 @@ public final class Subscription implements AutoCloseable {
 
     private void open(Endpoint endpoint, long now) {
         if (legs.size() == MAX_LEGS) {
-            legs.removeLast().drop();
+            legs.remove(MAX_LEGS - 1).drop();
         }
         String from = nextTick == FROM_NOW ? "" : "&from=" + nextTick;
         Leg leg = new Leg(endpoint, path + "?keepalive_ms=" + keepAliveMillis + from, lastDelivered, now);
@@ -225,7 +229,10 @@ public final class Subscription implements AutoCloseable {
             heardMillis = now;
         }
 
-        /** Interrupting the reader closes its connection. */
+        /**
+         * Interrupting a virtual thread closes its connection. On Java 17 the reader goes on to the next keep-alive, or to its
+         * read timeout if the server is silent.
+         */
         void drop() {
             Objects.requireNonNull(reader).cancel(true);
         }
@@ -267,7 +274,7 @@ public final class Subscription implements AutoCloseable {
         }
 
         private void readEvents(EventReader events) throws IOException {
-            for (byte[] bytes = events.next(); !done.isDone(); bytes = events.next()) {
+            for (byte[] bytes = events.next(); !done.isDone() && !Thread.interrupted(); bytes = events.next()) {
                 long receivedMillis = System.currentTimeMillis();
                 keptAlive(this);
                 if (bytes.length > 0) {

@@ -69,7 +69,7 @@ public final class TailwatchClient implements AutoCloseable {
     }
 
     public StandingQuery addQuery(Query query) throws InterruptedException {
-        return addQueries(List.of(query)).getFirst();
+        return addQueries(List.of(query)).get(0);
     }
 
     private static Map<String, Object> body(Query query) {
@@ -121,7 +121,7 @@ public final class TailwatchClient implements AutoCloseable {
     }
 
     private Subscription supervised(Subscription subscription) {
-        Future<?> _ = router.start(subscription::supervise);
+        Future<?> unused = router.start(subscription::supervise);
         return subscription;
     }
 

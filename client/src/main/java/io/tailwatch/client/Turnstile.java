@@ -2,6 +2,7 @@ package io.tailwatch.client;
 
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -55,7 +56,7 @@ final class Turnstile {
         if (waiting.isEmpty()) {
             free++;
         } else {
-            waiting.removeLast().turn.countDown();
+            Objects.requireNonNull(waiting.pollLast()).turn.countDown();
         }
     }
 

@@ -13,7 +13,7 @@ public final class Decimals {
             // Java also parses 12d, Infinity and 0x1p3, which no writer means as numbers.
             boolean plain = text.charAt(text.length() - 1) <= '9' && text.indexOf('x') < 0 && text.indexOf('X') < 0;
             return plain ? value : Double.NaN;
-        } catch (NumberFormatException _) {
+        } catch (NumberFormatException ignored) {
             return Double.NaN;
         }
     }

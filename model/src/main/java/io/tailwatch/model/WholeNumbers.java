@@ -36,7 +36,7 @@ public final class WholeNumbers {
                     : !THOUSANDS.matcher(text).matches()) {
                 return value;
             }
-        } catch (ArithmeticException _) {
+        } catch (ArithmeticException ignored) {
             // Reported below.
         }
         throw new NumberFormatException(text + " is not certainly a whole number");

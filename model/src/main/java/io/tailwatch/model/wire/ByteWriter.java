@@ -24,7 +24,7 @@ public final class ByteWriter {
     }
 
     public static int unsignedBytes(long value) {
-        return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(value | 1), 7);
+        return (Long.SIZE - Long.numberOfLeadingZeros(value | 1) + 6) / 7;
     }
 
     public static int signedBytes(long value) {

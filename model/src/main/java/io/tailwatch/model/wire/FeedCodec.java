@@ -68,9 +68,9 @@ public final class FeedCodec {
         long tick = in.unsigned();
         long deadlineMillis = in.unsigned();
         Result[] results = new Result[in.unsignedInt()];
-        Arrays.setAll(results, _ -> ResultCodec.read(tick, in));
+        Arrays.setAll(results, i -> ResultCodec.read(tick, in));
         Long[] started = new Long[in.unsignedInt()];
-        Arrays.setAll(started, _ -> in.unsigned());
+        Arrays.setAll(started, i -> in.unsigned());
         return new FeedEvent(tick, deadlineMillis, List.of(results), List.of(started));
     }
 }

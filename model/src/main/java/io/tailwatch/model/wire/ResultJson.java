@@ -46,7 +46,7 @@ public final class ResultJson {
     /** The data of a single query's event: its one result, with {@code deadline_ms}. */
     public static byte[] writeQueryEvent(FeedEvent event) {
         return object((out, scratch) -> {
-            resultFields(event.results().getFirst(), out, scratch);
+            resultFields(event.results().get(0), out, scratch);
             eventFields(event, out);
         });
     }
@@ -66,7 +66,7 @@ public final class ResultJson {
     }
 
     public static Result readResult(byte[] json) {
-        return readEvent(json).results().getFirst();
+        return readEvent(json).results().get(0);
     }
 
     /** Reads a feed's event, or a single query's as an event with one result. */
