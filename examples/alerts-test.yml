@@ -197,6 +197,17 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: 'Only 10% of the room for vehicles or queries is left: add servers'}
+  - name: a flood of new ids fills the room
+    interval: 1m
+    input_series:
+      - {series: 'tailwatch_room_vehicles{instance="a"}', values: 900x5 0x3 900x5}
+    alert_rule_test:
+      - {alertname: TailwatchVehiclesRefused, eval_time: 5m}
+      - alertname: TailwatchVehiclesRefused
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: 'Memory is full, so most new vehicles are refused and cannot be matched'}
   - name: positions arrive near their close
     interval: 1m
     input_series:

@@ -92,6 +92,10 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: 'Only {{ $value | humanizePercentage }} of the room for vehicles or queries is left: add servers'}
+      - alert: TailwatchVehiclesRefused
+        expr: min(tailwatch_room_vehicles) == 0
+        labels: {severity: page}
+        annotations: {summary: 'Memory is full, so most new vehicles are refused and cannot be matched'}
       - alert: TailwatchUnbalanced
         expr: >
           max(tailwatch_region_match_cpu_seconds) / avg(tailwatch_region_match_cpu_seconds) > 1.5

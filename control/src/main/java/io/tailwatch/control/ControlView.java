@@ -92,6 +92,11 @@ public final class ControlView implements AutoCloseable {
         return shown.queries().load();
     }
 
+    /** Of any query that is still stored, whatever its ticks. */
+    public boolean isRider(long vehicle) {
+        return shown.queries().hasRider(vehicle);
+    }
+
     public CompletableFuture<Void> whenFixed(long tick) {
         return fixedTicks.whenReached(tick);
     }

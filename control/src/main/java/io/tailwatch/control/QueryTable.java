@@ -177,6 +177,12 @@ final class QueryTable implements QuerySet.History {
         return found;
     }
 
+    boolean hasRider(long rider) {
+        var found = new ArrayList<StoredQuery>(0);
+        byRider.forEachIn(query -> Long.compare(query.rider(), rider), found::add);
+        return !found.isEmpty();
+    }
+
     @Override
     public void forEachRider(long tick, LongConsumer riders) {
         byRider.forEachIn(_ -> 0, query -> {

@@ -3,6 +3,7 @@ package io.tailwatch.log;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.paths.TickSpans;
 import io.tailwatch.transport.ClusterConfig;
 import java.util.ArrayDeque;
 
@@ -22,6 +23,13 @@ final class Retention {
         sealsRemembered = config.schedule().manual()
                 ? 1
                 : Math.toIntExact(Math.ceilDiv(OUTCOME_MILLIS, config.schedule().tickMillis()) + 1);
+    }
+
+    /** At most how long a vehicle counts after its last position. The manual clock is taken to run at the usual speed. */
+    static long secondsKept(ClusterConfig config) {
+        long tickMillis = (config.schedule().manual() ? Schedule.WALL : config.schedule()).tickMillis();
+        long afterTheWindows = Math.max(Schedule.KEPT_TICKS * tickMillis, OUTCOME_MILLIS);
+        return ((2L * config.window() + 2 * TickSpans.TICKS) * tickMillis + afterTheWindows) / 1000;
     }
 
     long keepFrom() {

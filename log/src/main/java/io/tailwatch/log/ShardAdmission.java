@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Decides, at one shard's leader, which positions are refused: new vehicles that memory has no room for, and a flood of
- * repeats. A known vehicle's next position always passes. Telling these apart takes a lookup for each position, so it is
+ * repeats. A known vehicle's next position always passes, and so does a rider's. Telling these apart takes a lookup for each position, so it is
  * done only within reach of a limit. On its loop only.
  */
 final class ShardAdmission {
@@ -21,18 +21,28 @@ final class ShardAdmission {
     /** So many of a batch's first repeats are always answered. They are those of its smallest requests. */
     private static final int FEW_REPEATS = 64;
 
-    private final LongSupplier mostVehicles;
+    /** What newcomers have not taken of the reserve's flow is kept for them this long. */
+    private static final int SECONDS_SAVED_UP = 30;
+
+    private final VehicleRoom room;
+    private final long secondsKept;
     private final LongSupplier nanos;
 
     /** Positions in flight that may each bring a vehicle. */
     private long maybeNew;
 
+    /** How many vehicles the reserve allows by now. */
+    private long ceiling;
+
     private long second;
     private long unexamined;
     private long repeats;
 
-    ShardAdmission(LongSupplier mostVehicles, LongSupplier nanos) {
-        this.mostVehicles = mostVehicles;
+    /** A vehicle that reports once holds its room for {@code secondsKept}. */
+    ShardAdmission(VehicleRoom room, long secondsKept, LongSupplier nanos) {
+        this.room = room;
+        this.secondsKept = secondsKept;
+        second = TimeUnit.NANOSECONDS.toSeconds(nanos.getAsLong());
         this.nanos = nanos;
     }
 
@@ -55,11 +65,11 @@ final class ShardAdmission {
             Function<PackedPositions, CompletableFuture<Outcomes>> save) {
         long vehicles = table.vehicleCount();
         long ration = LEAST_REPEATS + 2 * vehicles;
-        long room = mostVehicles.getAsLong() - vehicles;
         int count = batch.count();
-        renewRation();
+        renewRations(vehicles);
+        long free = Math.max(room.perShard().getAsLong(), ceiling) - vehicles;
         // Half of the room stays for what has been examined, so that a guess never keeps a vehicle out.
-        if (unexamined < ration && (sealed || 2 * (maybeNew + count) <= room)) {
+        if (unexamined < ration && (sealed || 2 * (maybeNew + count) <= free)) {
             unexamined += count;
             return withRoomFor(sealed ? 0 : count, save.apply(batch));
         }
@@ -73,7 +83,9 @@ final class ShardAdmission {
         int repeated = 0;
         for (int i = 0; i < count; i++) {
             Novelty novelty = sealed ? Novelty.REPEAT : novelties[i];
-            if (novelty == Novelty.NEW_VEHICLE && maybeNew + fresh >= room) {
+            if (novelty == Novelty.NEW_VEHICLE
+                    && maybeNew + fresh >= free
+                    && !room.isRider().test(positions.vehicles()[i])) {
                 codes[i] = Refusal.NO_MEMORY.code();
             } else if (novelty == Novelty.REPEAT && repeated >= repeatsAllowed) {
                 codes[i] = Refusal.TOO_MANY_REPEATS.code();
@@ -102,9 +114,16 @@ final class ShardAdmission {
         return verdict.whenComplete((_, _) -> maybeNew -= vehicles);
     }
 
-    private void renewRation() {
+    /** The reserve flows so slowly that the first to take from it have left the log before it is empty. */
+    private void renewRations(long vehicles) {
         long now = TimeUnit.NANOSECONDS.toSeconds(nanos.getAsLong());
         if (now != second) {
+            long limit = room.perShard().getAsLong();
+            long reserve = (long) (VehicleRoom.RESERVE * (double) limit);
+            long flow = Math.max(1, reserve / secondsKept);
+            long flowed = Math.clamp(ceiling - vehicles, 0, flow * SECONDS_SAVED_UP)
+                    + flow * Math.min(now - second, SECONDS_SAVED_UP);
+            ceiling = Math.min(limit + reserve, vehicles + Math.min(flowed, flow * SECONDS_SAVED_UP));
             second = now;
             unexamined = 0;
             repeats = 0;

@@ -18,7 +18,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -59,7 +58,6 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
     private volatile Consumer<Set<Integer>> shortOfDisk = _ -> {};
     private volatile Loop.Timer diskChecks = () -> {};
 
-    /** {@code shardVehicles} says how many vehicles one shard may hold. It is asked often. */
     public ShardedLog(
             ClusterConfig config,
             RoadIndex roads,
@@ -68,7 +66,7 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
             Liveness liveness,
             Groups groups,
             TickClock clock,
-            LongSupplier shardVehicles,
+            VehicleRoom room,
             Storage storage) {
         this.config = config;
         this.platform = platform;
@@ -83,7 +81,8 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
         forwarder = new Forwarder(shards, clock, peers, loop, platform::nanos);
         var parts = new ShardLeader.Parts(shards, clock, replicas, disks, loop, platform::nanos, refusals);
         List<ShardLeader> leaders = IntStream.range(0, config.shards())
-                .mapToObj(shard -> new ShardLeader(shard, parts, new ShardAdmission(shardVehicles, platform::nanos)))
+                .mapToObj(shard -> new ShardLeader(
+                        shard, parts, new ShardAdmission(room, Retention.secondsKept(config), platform::nanos)))
                 .toList();
         proposer = new Proposer(leaders, liveness, clock, loop);
         reads = new LogReads(shards, clock, replicas, proposer::barrier, peers, platform, loop, config.window());

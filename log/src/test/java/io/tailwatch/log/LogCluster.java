@@ -113,7 +113,7 @@ final class LogCluster implements AutoCloseable {
                 network.liveness(),
                 groups,
                 clock,
-                () -> Long.MAX_VALUE,
+                VehicleRoom.UNLIMITED,
                 new ShardedLog.Storage(
                         () -> new DiskWatch.Disk(free.get(), DISK_BYTES),
                         _ -> new ScratchFiles(() -> openScratch(id))));

@@ -49,6 +49,31 @@ class ShardAdmissionTest {
     }
 
     @Test
+    void aRiderGetsInAmidAFloodAndOthersAsSoonAsItEnds() {
+        cluster.shardVehicles = FLEET;
+        long next = 0;
+        for (int request = 0; request < 100; request++, next += FLEET) {
+            cluster.riders.add(next + FLEET - 1);
+            assertThat(save(next, FLEET).getLast()).isEqualTo(ACCEPTED);
+        }
+        cluster.advance(1000);
+        assertThat(save(next, 20)).containsOnly(ACCEPTED);
+        cluster.advance(20_000);
+        assertThat(save(next + 20, 1000)).containsOnly(ACCEPTED);
+    }
+
+    @Test
+    void aFloodThatNeverEndsStaysWithinTheReserveAndNeverEmptiesIt() {
+        cluster.shardVehicles = 4000;
+        for (int second = 0; second < 400; second++) {
+            var flood = start(cluster.tick(), second * 10_000L, 5000);
+            cluster.advance(1000);
+            assertThat(accepted(flood)).isPositive();
+            assertThat(cluster.log(0).fullestShard()).isLessThanOrEqualTo(5000);
+        }
+    }
+
+    @Test
     void theLastRoomGoesToSmallRequestsFirst() {
         cluster.shardVehicles = FLEET;
         var requests = List.of(

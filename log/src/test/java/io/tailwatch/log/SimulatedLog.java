@@ -57,7 +57,8 @@ final class SimulatedLog {
     /** Whether each call to another server is copied by a detour, whose reply is the one that gets lost. */
     boolean detours;
 
-    long shardVehicles = Long.MAX_VALUE;
+    final Set<Long> riders = new TreeSet<>();
+    long shardVehicles = Integer.MAX_VALUE;
     int calls;
     int entries;
     long entryBytes;
@@ -137,7 +138,7 @@ final class SimulatedLog {
                     this,
                     this,
                     new TickClock(config.schedule(), this),
-                    () -> shardVehicles,
+                    new VehicleRoom(() -> shardVehicles, riders::contains),
                     new ShardedLog.Storage(
                             () -> new DiskWatch.Disk(LogCluster.DISK_BYTES, LogCluster.DISK_BYTES), _ -> Scratch.NONE));
             IntStream.range(0, config.shards())

@@ -5,7 +5,7 @@ package io.tailwatch.paths;
  * 5% of its bytes, but the log is kept from the start of a span. Part of the stored format.
  */
 public final class TickSpans {
-    private static final int TICKS = 16;
+    public static final int TICKS = 16;
 
     private TickSpans() {}
 

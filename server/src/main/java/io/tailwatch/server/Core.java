@@ -20,6 +20,7 @@ import io.tailwatch.gateway.streams.Streams;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.ShardedLog;
 import io.tailwatch.log.TickClock;
+import io.tailwatch.log.VehicleRoom;
 import io.tailwatch.paths.Window;
 import io.tailwatch.region.results.ResultCollector;
 import io.tailwatch.region.results.ResultSpace;
@@ -78,7 +79,8 @@ public final class Core implements Admin, AutoCloseable {
         accounting = platform.newLoop("memory");
         TickClock clock = new TickClock(config.schedule(), liveness);
         view.onChange(() -> clock.advance(view.closed(), view.published()));
-        log = new ShardedLog(config, roads, platform, peers, liveness, groups, clock, memory::shardVehicles, storage);
+        var room = new VehicleRoom(memory::shardVehicles, view::isRider);
+        log = new ShardedLog(config, roads, platform, peers, liveness, groups, clock, room, storage);
         log.onShortOfDisk(groups::setAvoided);
         steering = new Steering(new Steering.Parts(
                 platform,
@@ -157,7 +159,8 @@ public final class Core implements Admin, AutoCloseable {
     }
 
     public List<String> problems() {
-        return Stream.concat(groups.problems().stream(), log.problems().stream())
+        return Stream.of(groups.problems(), log.problems(), memory.problems())
+                .flatMap(List::stream)
                 .toList();
     }
 

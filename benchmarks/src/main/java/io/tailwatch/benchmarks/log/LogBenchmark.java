@@ -6,6 +6,7 @@ import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.RatisGroups;
 import io.tailwatch.log.ShardedLog;
 import io.tailwatch.log.TickClock;
+import io.tailwatch.log.VehicleRoom;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.roads.Point;
@@ -164,7 +165,7 @@ public final class LogBenchmark implements Callable<Integer> {
                     network.liveness(),
                     counting(Groups.class, groups, "propose", entries),
                     new TickClock(config.schedule(), network.liveness()),
-                    () -> Long.MAX_VALUE,
+                    VehicleRoom.UNLIMITED,
                     ShardedLog.Storage.in(data));
             groups.start(group -> log.newMachine(group == Groups.CONTROL ? shards : group - 1));
             log.start();

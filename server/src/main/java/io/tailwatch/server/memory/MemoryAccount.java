@@ -2,6 +2,7 @@ package io.tailwatch.server.memory;
 
 import io.tailwatch.control.QueryLimit;
 import io.tailwatch.control.QueryLoad;
+import io.tailwatch.log.VehicleRoom;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.transport.ClusterConfig;
@@ -89,10 +90,11 @@ public final class MemoryAccount {
         QueryLimit queryLimit =
                 new QueryLimit((long) Math.max(0, forQueries), footprint.bytesPerQuery(), footprint.bytesPerK());
         double forVehicles = pool - Math.max(KEPT_FOR_QUERIES * pool, (double) queryLimit.bytesOf(queries));
-        long vehicleLimit = (long) Math.max(0, forVehicles) / footprint.bytesPerVehicle();
+        double withReserve = Math.max(0, forVehicles) / (double) footprint.bytesPerVehicle();
+        long vehicleLimit = (long) (withReserve / (1 + VehicleRoom.RESERVE)) / config.shards() * config.shards();
         return new Limits(
                 vehicleLimit / config.shards(),
-                (long) ((double) vehicleLimit * footprint.regionShare()),
+                (long) (withReserve * footprint.regionShare()),
                 queryLimit,
                 new Headroom(
                         vehicles,
@@ -114,6 +116,14 @@ public final class MemoryAccount {
 
     public QueryLimit queryLimit() {
         return limits.queries();
+    }
+
+    /** The same on every server, since all know the fullest shard. */
+    public List<String> problems() {
+        return headroom().roomForVehicles() > 0
+                ? List.of()
+                : List.of(
+                        "memory is full, so most new vehicles are refused and cannot be matched: add servers, or stop the source of new ids");
     }
 
     public Headroom headroom() {

@@ -41,6 +41,13 @@ class MemoryAccountTest {
         Headroom crowded =
                 account(0, SMALL_MACHINE, mostVehicles, QueryLoad.NONE).headroom();
         assertThat(crowded.roomForVehicles()).isLessThan(SHARDS);
+        assertThat(account(0, SMALL_MACHINE, mostVehicles, QueryLoad.NONE).problems())
+                .singleElement()
+                .asString()
+                .contains("new vehicles are refused");
+        assertThat(account(0, SMALL_MACHINE, mostVehicles * 95 / 100, QueryLoad.NONE)
+                        .problems())
+                .isEmpty();
         assertThat(crowded.roomForQueries()).isGreaterThan(20_000);
 
         long most = account(0, SMALL_MACHINE, 0, QueryLoad.NONE).headroom().roomForQueries();

@@ -1,0 +1,17 @@
+package io.tailwatch.log;
+
+import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
+
+/**
+ * Which new vehicles the log may take. Both are asked often, from any thread.
+ *
+ * @param perShard how many vehicles one shard may hold, beside its reserve
+ * @param isRider a query's rider gets in whatever the room. The queries' own limit bounds their number.
+ */
+public record VehicleRoom(LongSupplier perShard, LongPredicate isRider) {
+    /** A full shard has this much more, which it gives out too slowly for any flood to use up. */
+    public static final double RESERVE = 0.25;
+
+    public static final VehicleRoom UNLIMITED = new VehicleRoom(() -> Long.MAX_VALUE / 2, _ -> false);
+}
