@@ -1,6 +1,7 @@
-// Calls to the server that served this page.
+// Calls and streams that outlast the server that they began on.
 
-const TOKEN = 'tailwatch-token';
+import { findStatus, isPassing, parse, pause, send } from './servers.js';
+
 const RETRY_MS = 500;
 const KEEP_ALIVE_MS = 1000;
 export const LONGEST_SILENCE_MS = 5000;
@@ -9,41 +10,52 @@ export const LONGEST_SILENCE_MS = 5000;
 // connection up, and joins the back of the queue, when a call is kept waiting or when it has nothing to carry.
 const CROWDED_MS = 250;
 const IDLE_MS = 3000;
+const PAST_TIMEOUT_MS = 3000;
 let streaming = new AbortController();
 
-export class Refusal extends Error {
-  constructor(status, message) {
-    super(message);
-    this.status = status;
-  }
+async function makingRoom(request) {
+  const crowded = setTimeout(() => streaming.abort(), CROWDED_MS);
+  return request.finally(() => clearTimeout(crowded));
 }
 
-export const setToken = (token) => sessionStorage.setItem(TOKEN, token);
-
-export const pause = (millis) => new Promise((resolve) => setTimeout(resolve, millis));
-
-/** Ids have 63 bits and JavaScript's numbers 53, so ids are read as strings. */
-const parse = (json) => JSON.parse(json.replace(/"(query|rider|vehicle)":(\d+)/g, '"$1":"$2"'));
-
-async function send(path, options = {}) {
-  const token = sessionStorage.getItem(TOKEN);
-  const headers = { ...options.headers, ...(token && { Authorization: `Bearer ${token}` }) };
-  // A browser's cache makes a request wait for another tab's of the same address, and a stream never ends.
-  const response = await fetch(path, { cache: path.startsWith('v1/map/') ? 'default' : 'no-store', ...options, headers });
-  if (!response.ok) {
-    throw new Refusal(response.status, (await response.json()).error);
-  }
-  return response;
-}
+export const status = () => makingRoom(findStatus());
 
 export async function call(path, options) {
-  const crowded = setTimeout(() => streaming.abort(), CROWDED_MS);
-  try {
-    const response = await send(path, { signal: AbortSignal.timeout(2 * LONGEST_SILENCE_MS), ...options });
-    return parse(await response.text());
-  } finally {
-    clearTimeout(crowded);
+  const signal = AbortSignal.timeout(2 * LONGEST_SILENCE_MS);
+  return parse(await makingRoom(send(path, { signal, ...options }).then((response) => response.text())));
+}
+
+/** Repeats an attempt, on a live server, until it succeeds, is refused for good or the signal aborts. */
+export async function persist(attempt, signal, onFailure = () => {}) {
+  for (;;) {
+    signal?.throwIfAborted();
+    try {
+      return await attempt();
+    } catch (error) {
+      if (!isPassing(error) || signal?.aborted) throw error;
+      onFailure(error);
+      await Promise.all([pause(2 * RETRY_MS), status().catch(() => {})]);
+    }
   }
+}
+
+/** As many of a query's results for these ticks as come promptly. The server does not count them as late ones. */
+export async function pastResults(query, fromTick, throughTick, signal) {
+  const past = [];
+  const done = new AbortController();
+  try {
+    const response = await send(`v1/queries/${query}/results?from=${fromTick}&counted=false`, {
+      signal: AbortSignal.any([signal, done.signal, AbortSignal.timeout(PAST_TIMEOUT_MS)]),
+    });
+    for await (const result of events(response)) {
+      if (result && result.tick <= throughTick) past.push(result);
+      if (result?.tick >= throughTick) break;
+    }
+  } catch {
+    // The live stream will say what is wrong.
+  }
+  done.abort();
+  return past;
 }
 
 /**
@@ -65,36 +77,34 @@ export async function* results(query, fromTick, signal) {
       });
       if (response.status === 204) return;
       let busyAt = Date.now();
-      for await (const line of lines(response)) {
-        if (line.startsWith('data: ')) {
-          const result = parse(line.slice('data: '.length));
+      for await (const result of events(response)) {
+        if (result) {
           headers['Last-Event-ID'] = result.tick;
           busyAt = Date.now();
-          yield result;
-        } else {
-          yield null;
-          if (Date.now() - busyAt > IDLE_MS) break;
         }
+        yield result;
+        if (Date.now() - busyAt > IDLE_MS) connection.abort();
       }
     } catch (error) {
-      if (error instanceof Refusal && error.status < 429) throw error;
+      if (!isPassing(error)) throw error;
     }
     if (!connection.signal.aborted) {
       connection.abort();
-      await pause(RETRY_MS);
+      await Promise.all([pause(RETRY_MS), findStatus().catch(() => {})]);
     }
   }
 }
 
-async function* lines(response) {
+/** Each result, and null for any other line. It ends if the server falls silent. */
+async function* events(response) {
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   let rest = '';
   for (;;) {
     const watchdog = setTimeout(() => reader.cancel(), LONGEST_SILENCE_MS);
     const { value, done } = await reader.read().finally(() => clearTimeout(watchdog));
     if (done) return;
-    const parts = (rest + value).split('\n');
-    rest = parts.pop();
-    yield* parts;
+    const lines = (rest + value).split('\n');
+    rest = lines.pop();
+    yield* lines.map((line) => (line.startsWith('data: ') ? parse(line.slice('data: '.length)) : null));
   }
 }

@@ -1,35 +1,89 @@
-// Starts the page: signs in if need be, and switches between the two views.
+// Starts the page, and shows what its address names.
 
-import { setToken } from './api.js';
+import { persist, status } from './api.js';
 import { ClusterView } from './cluster.js';
 import { byId, showError } from './dom.js';
-import { RiderView } from './rider.js';
+import { isId, RiderView } from './rider.js';
 import { createMap } from './roads.js';
+import { hasToken, setToken } from './servers.js';
+
+let views = null;
+let roads = null;
+let starting = new AbortController();
 
 async function start() {
-  const { map, bounds } = await createMap();
-  const views = { rider: new RiderView(map), cluster: new ClusterView(map, bounds) };
-  const show = (shown) => Object.entries(views).forEach(([name, view]) => {
+  starting.abort();
+  const { signal } = (starting = new AbortController());
+  await persist(status, signal, showError);
+  if (views) {
+    roads.redraw();
+  } else {
+    const base = await createMap(signal);
+    roads = base.roads;
+    views = { rider: new RiderView(base.map, go), cluster: new ClusterView(base.map, base.bounds) };
+  }
+  showError(null);
+  views.rider.suggest();
+  showAddress(true);
+}
+
+function showAddress(afresh) {
+  const parameters = new URLSearchParams(location.search);
+  const shown = parameters.get('view') === 'cluster' ? 'cluster' : 'rider';
+  for (const name of ['rider', 'cluster']) {
     byId(`${name}-view`).hidden = name !== shown;
     byId(`show-${name}`).ariaPressed = name === shown;
-    view.setVisible(name === shown);
-  });
-  Object.keys(views).forEach((name) => byId(`show-${name}`).addEventListener('click', () => show(name)));
-
-  const parameters = new URLSearchParams(location.search);
-  show(parameters.get('view') === 'cluster' ? 'cluster' : 'rider');
-  if (parameters.has('query')) views.rider.watchQuery(parameters.get('query'));
-  else if (parameters.has('rider')) views.rider.watchRider(parameters.get('rider'));
+    views?.[name].setVisible(name === shown);
+  }
+  const kind = ['query', 'rider'].find((name) => parameters.has(name));
+  views?.rider.watch(kind, parameters.get(kind), afresh);
 }
+
+/** Changes the address as a link would, so that Back and a reload come to the same place. Null removes a parameter. */
+function go(changes) {
+  const parameters = new URLSearchParams(location.search);
+  Object.entries(changes).forEach(([name, value]) => (value === null ? parameters.delete(name) : parameters.set(name, value)));
+  const search = parameters.size > 0 ? `?${parameters}` : '';
+  const same = search === location.search;
+  if (!same) history.pushState(null, '', search || location.pathname);
+  showAddress(same && !('view' in changes));
+}
+
+function complain(input, message) {
+  byId(`${input}-problem`).textContent = message;
+  byId(input).ariaInvalid = message !== '';
+}
+
+byId('show-rider').onclick = () => go({ view: null });
+byId('show-cluster').onclick = () => go({ view: 'cluster' });
+addEventListener('popstate', () => showAddress(false));
+
+byId('pick').onsubmit = (event) => {
+  event.preventDefault();
+  const rider = byId('rider').value.trim();
+  complain('rider', isId(rider) ? '' : `“${rider}” is not a vehicle id. Give a whole number of up to 19 digits.`);
+  if (isId(rider)) go({ query: null, rider: String(BigInt(rider)) });
+};
+
+byId('change-token').hidden = !hasToken();
+byId('change-token').onclick = () => {
+  byId('sign-in').hidden = false;
+  byId('token').focus();
+};
 
 byId('sign-in').onsubmit = (event) => {
   event.preventDefault();
-  setToken(byId('token').value.trim());
-  location.reload();
+  // Tokens are pasted from files and chats, with the quotes and the header that stood round them.
+  const token = byId('token').value.replace(/^\s*Bearer\s|["'‘’“”\s]|,\s*$/gi, '');
+  const usable = /^[!-~]+$/.test(token);
+  complain('token', usable ? '' : 'That is not a token: it has characters that no token has.');
+  if (!usable) return;
+  setToken(token);
+  byId('token').value = '';
+  byId('sign-in').hidden = true;
+  byId('change-token').hidden = false;
+  start().catch(showError);
 };
 
-start().catch((error) => {
-  byId('rider-view').hidden = true;
-  byId('sign-in').hidden = error.status !== 401 && error.status !== 403;
-  showError(error);
-});
+showAddress(false);
+start().catch(showError);

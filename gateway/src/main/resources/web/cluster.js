@@ -1,12 +1,14 @@
 // The cluster view: regions, each server's load, and the share of results on time.
 
-import { call, pause } from './api.js';
-import { badge, byId, colour, element, keepChecking, meter, showError } from './dom.js';
+import { call, status } from './api.js';
+import { badge, byId, colour, element, keepChecking, meter, setText, showError } from './dom.js';
+import { pause } from './servers.js';
 
 const REFRESH_MS = 1000;
 const TRUSTED_MS = 3 * REFRESH_MS;
 const UNKNOWN = '–';
-const SILENT = "This page's server does not answer, so the cluster's state is unknown. Try another server's address.";
+const SILENT = "No server answers, so the cluster's state is unknown.";
+const COUNTED_MS = 60_000;
 
 const sum = (loads, field) => loads.reduce((total, load) => total + load[field], 0);
 
@@ -23,7 +25,9 @@ export class ClusterView {
   #layer = L.layerGroup();
   #mapNumber;
   #trustedUntil = Infinity;
-  #showing = new AbortController();
+  #showing = null;
+  /** By server. One that dies takes its counts with it, which must not make the last minute look better. */
+  #lastLoads = new Map();
 
   constructor(map, bounds) {
     this.#map = map;
@@ -32,7 +36,9 @@ export class ClusterView {
   }
 
   async setVisible(visible) {
-    this.#showing.abort();
+    if (visible === (this.#showing !== null)) return;
+    this.#showing?.abort();
+    this.#showing = null;
     this.#layer[visible ? 'addTo' : 'removeFrom'](this.#map);
     this.#forget();
     if (!visible) return;
@@ -40,23 +46,29 @@ export class ClusterView {
     this.#map.fitBounds(this.#bounds, { animate: false });
     const { signal } = (this.#showing = new AbortController());
     while (!signal.aborted) {
-      await this.#refresh().then(() => showError(null), showError);
+      await this.#refresh(signal).catch((error) => [401, 403].includes(error.status) && showError(error));
       await pause(REFRESH_MS);
     }
   }
 
-  async #refresh() {
-    const { servers, loads, problems = [], majority, map } = await call('v1/status');
+  async #refresh(signal) {
+    const { server: self, servers, loads, problems = [], majority, map, version } = await status();
+    if (signal.aborted) return;
+    loads.forEach((load) => this.#lastLoads.set(load.server, { ...load, at: Date.now() }));
+    const counted = [...this.#lastLoads.values()].filter(({ at }) => Date.now() - at < COUNTED_MS);
+    const uncounted = servers.some(({ id }) => !counted.some((load) => load.server === id));
     this.#trustedUntil = Date.now() + TRUSTED_MS;
     const busiest = Math.max(...loads.map((load) => load.match_cpu_ms));
     const mean = sum(loads, 'match_cpu_ms') / loads.length;
-    byId('on-time').textContent = shareOnTime(loads);
+    byId('on-time').textContent = shareOnTime(counted);
+    setText('on-time-scope', uncounted ? 'on time, at the servers in reach' : 'on time, last minute');
+    setText('speaker', `As server ${self} sees it. Tailwatch ${version}.`);
     byId('servers-up').textContent = `${servers.filter(({ up }) => up).length} of ${servers.length}`;
     byId('balance').textContent = mean > 0 ? `${(busiest / mean).toFixed(2)}×` : UNKNOWN;
-    const worries = majority === false ? ['This server cannot reach a majority.', ...problems] : problems;
+    const worries = majority === false ? [`Server ${self} cannot reach a majority.`, ...problems] : problems;
     byId('problems').replaceChildren(...worries.map((text) => element('li', '', text)));
     byId('servers').replaceChildren(
-      ...servers.map((server) => row(server, loads.find((load) => load.server === server.id), busiest)));
+      ...servers.map((server) => row(server, loads.find((load) => load.server === server.id), busiest, majority)));
     if (map && map.number !== this.#mapNumber) {
       this.#drawRegions((await call('v1/map/regions')).owners);
       this.#mapNumber = map.number;
@@ -68,6 +80,7 @@ export class ClusterView {
     this.#trustedUntil = Infinity;
     ['on-time', 'servers-up', 'balance'].forEach((id) => { byId(id).textContent = UNKNOWN; });
     byId('problems').replaceChildren(...problems.map((text) => element('li', '', text)));
+    setText('speaker', '');
     byId('servers').replaceChildren();
     this.#layer.clearLayers();
     this.#mapNumber = undefined;
@@ -86,13 +99,14 @@ export class ClusterView {
   }
 }
 
-function row({ id, url, up }, load, busiest) {
+function row({ id, url, up }, load, busiest, majority) {
+  const lost = majority === false ? 'out of reach' : 'DOWN';
   const cells = up && load
     ? [
       element('td', '', meter(load.match_cpu_ms / (busiest || 1), colour(id), `${load.match_cpu_ms.toFixed(0)} ms`)),
       element('td', 'number', load.cores.toFixed(2)),
       element('td', 'number', shareOnTime([load])),
     ]
-    : [Object.assign(element('td', up ? '' : 'down', up ? 'starting' : 'DOWN'), { colSpan: 3 })];
+    : [Object.assign(element('td', up ? '' : 'down', up ? 'starting' : lost), { colSpan: 3 })];
   return Object.assign(element('tr', '', element('td', '', badge(id, colour(id))), ...cells), { title: url });
 }

@@ -108,6 +108,10 @@ paths:
         - $ref: '#/components/parameters/lastEventId'
         - $ref: '#/components/parameters/from'
         - $ref: '#/components/parameters/keepAlive'
+        - name: counted
+          in: query
+          description: With false, the stream is left out of the metrics. That suits a read of past results, which are all late.
+          schema: {type: boolean, default: true}
       responses:
         '200':
           description: Each event's id is its tick. The schema is that of its data.

@@ -1,35 +1,48 @@
 // The rider view: one query's live list.
 
-import { call, LONGEST_SILENCE_MS, results } from './api.js';
-import { badge, byId, colour, element, keepChecking, meter, setText, showError } from './dom.js';
+import { call, LONGEST_SILENCE_MS, pastResults, persist, results, status as askStatus } from './api.js';
+import { byId, element, keepChecking, setText, showError } from './dom.js';
+import { MatchTable, Stays } from './list.js';
+import { pause, Refusal } from './servers.js';
 import { Trails } from './trails.js';
-import { duration, ENDED, OLD_PATHS, OVERDUE, verdictOn, WAITING } from './verdict.js';
+import { ALARMING_SILENCE_TICKS, ENDED, OLD_PATHS, OVERDUE, REFUSED, timeOf, unless, verdictOn, WAITING } from './verdict.js';
 
 /** A query that this page adds ends by itself, in case the page dies before it can delete it. */
 const OWN_QUERY_TICKS = 8 * 3600;
+const OWN_K = 10;
 const SUGGESTIONS = 4;
+const KNOWN_QUERIES = 1000;
+/** How far back servers keep results. */
+const PAST_TICKS = 60;
+const STATUS_MS = 2000;
+const LAST_SEEN = 'tailwatch-last-seen';
+
+export const isId = (text) => /^\d{1,19}$/.test(text) && BigInt(text) < 2n ** 63n;
 
 export class RiderView {
   #trails;
+  #table;
+  #go;
   #visible = false;
+  #subject = [];
+  #watch = new AbortController();
+  #standing = Promise.resolve([]);
   /** The latest verdict, and the times at which it lapses without another result or without any word from the server. */
   #claim = null;
-  #restart = () => {};
-  #watch = new AbortController();
+  /** The rider's latest tick with a position, and the list as it was then. It is kept for a reload. */
+  #seen = null;
 
-  constructor(map) {
+  constructor(map, go) {
+    this.#go = go;
     this.#trails = new Trails(map);
-    byId('pick').onsubmit = (event) => {
-      event.preventDefault();
-      this.watchRider(byId('rider').value.trim());
-    };
+    this.#table = new MatchTable((rider) => go({ query: null, rider }), (vehicle) => this.#trails.highlight(vehicle));
     addEventListener('pagehide', () => {
       this.#watch.abort();
-      this.#say(this.#claim && OVERDUE);
+      this.#say(this.#claim && unless(this.#claim.verdict, OVERDUE));
+      this.#remember();
     });
-    addEventListener('pageshow', ({ persisted }) => persisted && this.#restart());
+    addEventListener('pageshow', ({ persisted }) => persisted && this.watch(...this.#subject, true));
     keepChecking(() => this.#showVerdict());
-    this.#suggest().catch(showError);
   }
 
   setVisible(visible) {
@@ -38,89 +51,119 @@ export class RiderView {
     this.#showVerdict();
   }
 
-  watchQuery(id) {
-    this.#start({ query: id }, () => call(`v1/queries/${encodeURIComponent(id)}`));
-  }
-
-  watchRider(rider) {
-    this.#start({ rider }, async (status, signal) => {
-      const query = String(crypto.getRandomValues(new BigUint64Array(1))[0] >> 1n);
-      const until = status.clock === 'manual' ? null : status.fixed_through + OWN_QUERY_TICKS;
-      const body = JSON.stringify({ rider, feed: 'map', until_tick: until });
-      await call(`v1/queries/${query}`, { method: 'PUT', body });
-      const end = () => call(`v1/queries/${query}`, { method: 'DELETE', keepalive: true }).catch(showError);
-      if (signal.aborted) end();
-      signal.addEventListener('abort', end);
-      return { query, rider };
-    });
-  }
-
-  async #suggest() {
-    const queries = await call('v1/feeds/default/queries');
+  async suggest() {
+    this.#standing = persist(() => call(`v1/feeds/default/queries?limit=${KNOWN_QUERIES}`)).catch(() => []);
+    const queries = await this.#standing;
     byId('known-riders').replaceChildren(...queries.map(({ rider }) => new Option(rider)));
     const buttons = queries.slice(0, SUGGESTIONS).map(({ query, rider }) =>
-      Object.assign(element('button', '', rider), { type: 'button', onclick: () => this.watchQuery(query) }));
+      Object.assign(element('button', '', rider), { type: 'button', onclick: () => this.#go({ rider: null, query }) }));
     byId('suggestions').replaceChildren(buttons.length > 0 ? 'Riders with a query:' : '', ...buttons);
   }
 
-  async #start(parameters, findQuery) {
+  /** Watches a `query` or a `rider`, or with no kind nothing. A watch that is already running goes on, unless `afresh`. */
+  async watch(kind, id, afresh) {
+    const same = this.#subject[0] === kind && this.#subject[1] === id;
+    if (same && !afresh) return;
+    this.#subject = [kind, id];
     this.#watch.abort();
     const { signal } = (this.#watch = new AbortController());
-    this.#restart = () => this.#start(parameters, findQuery);
-    history.replaceState(null, '', `?${new URLSearchParams(parameters)}`);
     showError(null);
+    this.#trails.tryAgain();
+    if (!same) this.#clear();
+    if (!kind) return;
+    try {
+      if (!isId(id)) throw new Refusal(400, `The address names the ${kind} “${id}”, but an id is a whole number.`);
+      this.#say(unless(this.#claim?.verdict, WAITING));
+      const status = await persist(askStatus, signal, showError);
+      const query = await (kind === 'query' ? findQuery(id, signal) : addQuery(id, status, signal));
+      signal.throwIfAborted();
+      showError(null);
+      keepInTouch(signal);
+      await this.#run(query, status, signal);
+      if (!signal.aborted) this.#say(unless(this.#claim.verdict, ENDED));
+    } catch (error) {
+      if (signal.aborted) return;
+      showError(error);
+      this.#say(byId('watching').hidden ? null : unless(this.#claim.verdict, REFUSED));
+    }
+  }
+
+  #clear() {
+    this.#remember();
+    this.#seen = null;
     byId('watching').hidden = true;
-    byId('matches').replaceChildren();
+    setText('copied', '');
+    this.#table.show([]);
     this.#trails.clear();
     this.#say(null);
-    try {
-      const status = await call('v1/status');
-      const query = await findQuery(status, signal);
-      if (!signal.aborted) await this.#run(query, status, signal);
-    } catch (error) {
-      if (!signal.aborted) showError(error);
-    }
   }
 
-  async #run({ query, rider }, status, signal) {
+  #remember() {
+    if (!this.#seen) return;
+    const last = { ...this.#seen, paths: this.#trails.paths() };
+    sessionStorage.setItem(`${LAST_SEEN}-${this.#seen.rider}`, JSON.stringify(last));
+  }
+
+  async #run({ query, rider, own }, status, signal) {
     byId('watching').hidden = false;
-    byId('rider-name').textContent = `Rider ${rider}`;
-    byId('query-name').textContent = `query ${query}`;
+    setText('rider-name', `Rider ${rider}`);
+    setText('query-name', own ? '' : `query ${query}`);
     const manual = status.clock === 'manual';
-    const stays = new Stays();
     const inTicks = (ticks) => (manual ? Infinity : Date.now() + ticks * status.tick_ms);
-    this.#say(WAITING, inTicks(6));
-    try {
-      const from = manual && status.fixed_through >= 0 ? status.fixed_through : undefined;
-      for await (const result of results(query, from, signal)) {
-        if (signal.aborted) break;
-        this.#claim.silentAt = Date.now() + LONGEST_SILENCE_MS;
-        if (result === null) continue;
-        const matches = stays.update(result);
-        // The next result is due a tick after this one, and late a tick after that.
-        this.#say(verdictOn(result, status), inTicks(2));
-        byId('matches').replaceChildren(...matches.map((match) => this.#row(match, status)));
-        this.#trails.show(rider, matches, result.tick).then(() => showError(null), showError);
-      }
-    } finally {
-      if (!signal.aborted) this.#say(ENDED);
+    this.#seen ??= JSON.parse(sessionStorage.getItem(`${LAST_SEEN}-${rider}`));
+    this.#say(this.#claim.verdict, inTicks(6));
+    const stays = new Stays();
+    const from = await this.#readPast(own ? await this.#likeQuery(rider) : query, status, signal, (result) =>
+      this.#note(rider, result, stays.update(own ? { ...result, matches: result.matches.slice(0, OWN_K) } : result)));
+    for await (const result of results(query, from, signal)) {
+      if (signal.aborted) break;
+      this.#claim.silentAt = Date.now() + LONGEST_SILENCE_MS;
+      if (result === null) continue;
+      const matches = stays.update(result);
+      this.#note(rider, result, matches);
+      const verdict = verdictOn(result, this.#seen, status);
+      // The next result is due a tick after this one, and late a tick after that.
+      this.#say(result.reason === 'incomplete' ? unless(this.#claim.verdict, verdict) : verdict, inTicks(2));
+      this.#show(rider, matches, result.tick, status);
     }
   }
 
-  #row(match, status) {
-    const stay = (match.sinceStart ? '≥ ' : '') + duration(match.ticks, status);
-    const row = element(
-      'tr',
-      '',
-      element('td', '', badge(match.rank, match.colour)),
-      element('td', 'id', match.vehicle),
-      element('td', 'number', `${Math.round(match.score_m / status.window).toLocaleString('en')} m`),
-      element('td', '', meter(match.ticks / status.window, match.colour, stay)),
-    );
-    row.title = `Score ${match.score_m} m`;
-    row.onmouseenter = () => this.#trails.highlight(match.vehicle);
-    row.onmouseleave = () => this.#trails.highlight(null);
-    return row;
+  /** A query of the page's own has no past, but another for the same rider may. */
+  async #likeQuery(rider) {
+    const queries = await Promise.race([this.#standing, pause(STATUS_MS)]) ?? [];
+    return queries.find((other) => other.rider === rider && other.k >= OWN_K && !other.exclude?.length)?.query;
+  }
+
+  /** Takes in the results that the servers still have, and returns the tick at which the live ones should start. */
+  async #readPast(query, status, signal, take) {
+    const manual = status.clock === 'manual';
+    const closed = manual ? status.fixed_through : Math.floor((status.now_ms - status.close_delay_ms) / status.tick_ms) - 1;
+    if (query !== undefined && closed > 0) {
+      const past = await pastResults(query, Math.max(0, closed - PAST_TICKS + 1), closed - 1, signal);
+      if (!signal.aborted) past.forEach(take);
+    }
+    return manual && closed >= 0 ? closed : undefined;
+  }
+
+  #note(rider, result, matches) {
+    const silence = result.rider_silent_ticks;
+    if (silence === null || result.reason === 'incomplete') return;
+    const tick = result.tick - silence;
+    if (silence < ALARMING_SILENCE_TICKS || this.#seen?.tick !== tick) {
+      this.#seen = { rider, tick, listTick: result.tick, matches };
+    }
+  }
+
+  /** Once the rider is silent, later lists only say who passes the spot, so the last one from the ride stays. */
+  #show(rider, matches, tick, status) {
+    const held = this.#claim.verdict.state === 'silent' && this.#seen;
+    setText('list-age', held ? `OLD: the list at ${timeOf(held.listTick, status)}` : '');
+    this.#table.show(held ? held.matches : matches, status);
+    if (held) {
+      this.#trails.hold(rider, held.matches, held.listTick, held.paths);
+    } else {
+      this.#trails.show(rider, matches, tick);
+    }
   }
 
   /** Without a time at which it is overdue, the verdict is final. */
@@ -132,45 +175,40 @@ export class RiderView {
 
   #verdictNow() {
     const { verdict, overdueAt, silentAt } = this.#claim;
-    if (Date.now() > Math.min(overdueAt, silentAt)) return OVERDUE;
+    if (Date.now() > Math.min(overdueAt, silentAt)) return unless(verdict, OVERDUE);
     return verdict.state === 'exact' && this.#trails.isBehind() ? OLD_PATHS : verdict;
   }
 
+  /** The tab's title and an alarm are for an agent who is looking elsewhere, as at the cluster view. */
   #showVerdict() {
-    const shown = this.#visible && this.#claim ? this.#verdictNow() : null;
+    const verdict = this.#claim && this.#verdictNow();
+    const shown = this.#visible || verdict?.state === 'silent' ? verdict : null;
     document.body.dataset.state = shown?.state ?? '';
     byId('banner').hidden = !shown;
     setText('headline', shown?.headline ?? '');
     setText('explanation', shown?.explanation ?? '');
+    const doubt = ['stale', 'silent', 'unseen'].includes(verdict?.state) && verdict.headline;
+    document.title = [doubt, !byId('watching').hidden && byId('rider-name').textContent, 'Tailwatch'].filter(Boolean).join(' · ');
   }
 }
 
-/** Remembers when each vehicle entered the list, and keeps its colour while it stays. */
-class Stays {
-  #byVehicle = new Map();
-  #firstTick;
+const findQuery = (id, signal) => persist(() => call(`v1/queries/${id}`), signal, showError);
 
-  update({ tick, reason, matches }) {
-    this.#firstTick ??= tick;
-    // An incomplete list is no evidence that a vehicle has left.
-    if (reason !== 'incomplete') {
-      const listed = new Set(matches.map(({ vehicle }) => vehicle));
-      this.#byVehicle = new Map([...this.#byVehicle].filter(([vehicle]) => listed.has(vehicle)));
-    }
-    return matches.map((match, index) => {
-      if (!this.#byVehicle.has(match.vehicle)) {
-        this.#byVehicle.set(match.vehicle, { since: tick, shade: this.#freeShade() });
-      }
-      const { since, shade } = this.#byVehicle.get(match.vehicle);
-      const sinceStart = since === this.#firstTick;
-      return { ...match, rank: index + 1, colour: colour(shade), ticks: tick - since + 1, sinceStart };
-    });
-  }
+async function addQuery(rider, status, signal) {
+  const query = String(crypto.getRandomValues(new BigUint64Array(1))[0] >> 1n);
+  const until = status.clock === 'manual' ? null : status.fixed_through + OWN_QUERY_TICKS;
+  const body = JSON.stringify({ rider, k: OWN_K, feed: 'map', until_tick: until });
+  await persist(() => call(`v1/queries/${query}`, { method: 'PUT', body }), signal, showError);
+  const end = () => persist(() => call(`v1/queries/${query}`, { method: 'DELETE', keepalive: true })).catch(() => {});
+  if (signal.aborted) end();
+  signal.addEventListener('abort', end);
+  return { query, rider, own: true };
+}
 
-  #freeShade() {
-    const taken = new Set([...this.#byVehicle.values()].map(({ shade }) => shade));
-    let shade = 0;
-    while (taken.has(shade)) shade++;
-    return shade;
+/** Keeps the clock and the list of servers fresh, and leaves a server that has frozen with its connections open. */
+async function keepInTouch(signal) {
+  while (!signal.aborted) {
+    await pause(STATUS_MS);
+    await askStatus().catch(() => {});
   }
 }

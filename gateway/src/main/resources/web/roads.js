@@ -1,6 +1,6 @@
 // The base map: the graph's own roads, so the page needs no outside tiles.
 
-import { call } from './api.js';
+import { call, persist } from './api.js';
 import { byId, showError } from './dom.js';
 
 const MAX_ZOOM = 19;
@@ -9,7 +9,8 @@ const RoadLayer = L.GridLayer.extend({
   createTile({ z, x, y }, done) {
     const canvas = document.createElement('canvas');
     canvas.width = canvas.height = this.getTileSize().x * devicePixelRatio;
-    call(`v1/map/roads/${z}/${x}/${y}`)
+    canvas.wanted = new AbortController();
+    persist(() => call(`v1/map/roads/${z}/${x}/${y}`), canvas.wanted.signal)
       .then((tile) => draw(canvas, tile, z))
       .catch(showError)
       .finally(() => done(null, canvas));
@@ -31,13 +32,15 @@ function draw(canvas, { side, lines }, zoom) {
   pen.stroke();
 }
 
-export async function createMap() {
-  const { south, west, north, east } = await call('v1/map/bounds');
+export async function createMap(signal) {
+  const { south, west, north, east } = await persist(() => call('v1/map/bounds'), signal, showError);
+  signal.throwIfAborted();
   const bounds = L.latLngBounds([south, west], [north, east]);
   const map = L.map(byId('map'), { maxZoom: MAX_ZOOM, zoomControl: false, attributionControl: false });
   map.fitBounds(bounds);
   L.control.zoom({ position: 'bottomright' }).addTo(map);
   L.control.scale({ imperial: false }).addTo(map);
-  new RoadLayer({ bounds: bounds.pad(0.01), maxZoom: MAX_ZOOM, noWrap: true, updateWhenZooming: false }).addTo(map);
-  return { map, bounds };
+  const roads = new RoadLayer({ bounds: bounds.pad(0.01), maxZoom: MAX_ZOOM, noWrap: true, updateWhenZooming: false });
+  roads.on('tileunload', ({ tile }) => tile.wanted.abort()).addTo(map);
+  return { map, bounds, roads };
 }

@@ -1,11 +1,13 @@
 // Draws a rider's path and the paths of the vehicles in their list.
 
 import { call } from './api.js';
-import { badge, byId, element } from './dom.js';
+import { badge, byId, element, showError } from './dom.js';
+import { Refusal } from './servers.js';
 
 const CLOSEST_ZOOM = 17;
 const WEIGHT = 3;
 const LONGEST_LAG_MS = 2000;
+const NO_PATHS = new Refusal(403, 'The list is shown without paths: they need a token with the right “vehicles” too.');
 
 export class Trails {
   #map;
@@ -17,6 +19,8 @@ export class Trails {
   #waiting = null;
   /** When the oldest result that the picture does not show came. */
   #behindSince = Infinity;
+  #shownTick = null;
+  #forbidden = false;
 
   constructor(map) {
     this.#map = map;
@@ -25,17 +29,26 @@ export class Trails {
   }
 
   setVisible(visible) {
+    if (visible === this.#map.hasLayer(this.#layer)) return;
     this.#layer[visible ? 'addTo' : 'removeFrom'](this.#map);
-    this.clear();
+    this.#follow(true);
+    const [riderPath] = [...this.#drawn.values()].filter(({ isRider }) => isRider).map(({ path }) => path);
+    if (visible && riderPath) this.#frame(riderPath, true);
   }
 
   clear() {
     this.#generation++;
     this.#waiting = null;
     this.#behindSince = Infinity;
+    this.#shownTick = null;
     this.#layer.clearLayers();
     this.#drawn.clear();
     this.#follow(true);
+  }
+
+  /** For a new watch, which may have a new token. */
+  tryAgain() {
+    this.#forbidden = false;
   }
 
   highlight(vehicle) {
@@ -46,13 +59,26 @@ export class Trails {
   }
 
   isBehind() {
-    return Date.now() - this.#behindSince > LONGEST_LAG_MS;
+    return !this.#forbidden && Date.now() - this.#behindSince > LONGEST_LAG_MS;
   }
 
-  /** While one result loads only the newest waits, so that a slow link never builds a queue. */
-  async show(rider, matches, tick) {
-    if (!this.#map.hasLayer(this.#layer)) return;
-    this.#waiting = { rider, matches, tick, since: this.#waiting?.since ?? Date.now() };
+  /** What is drawn, by vehicle. */
+  paths() {
+    return Object.fromEntries([...this.#drawn].map(([vehicle, { path }]) => [vehicle, path]));
+  }
+
+  /** Shows an old result once. The servers forget its paths, so `kept` has those of an earlier visit. */
+  hold(rider, matches, tick, kept = {}) {
+    if (tick !== this.#shownTick) this.show(rider, matches, tick, { ...kept, ...this.paths() });
+  }
+
+  /**
+   * While one result loads only the newest waits, so that a slow link never builds a queue. Paths are loaded behind the
+   * cluster view too, so that a rider who falls silent meanwhile has a last position.
+   */
+  async show(rider, matches, tick, kept = {}) {
+    if (this.#forbidden) return;
+    this.#waiting = { rider, matches, tick, kept, since: this.#waiting?.since ?? Date.now() };
     this.#behindSince = Math.min(this.#behindSince, Date.now());
     if (this.#loading) return;
     this.#loading = true;
@@ -62,17 +88,23 @@ export class Trails {
         this.#waiting = null;
         await this.#load(next);
       }
+    } catch (error) {
+      this.#forbidden = error.status === 403;
+      if (this.#forbidden) showError(NO_PATHS);
+      if (error.status === 401) showError(error);
     } finally {
       this.#loading = false;
     }
   }
 
-  async #load({ rider, matches, tick }) {
+  async #load({ rider, matches, tick, kept }) {
     const generation = this.#generation;
     const wanted = [{ vehicle: rider }, ...matches];
-    const paths = await Promise.all(wanted.map(({ vehicle }) => pathOf(vehicle, tick)));
+    const loaded = await Promise.all(wanted.map(({ vehicle }) => pathOf(vehicle, tick)));
+    const paths = loaded.map((path, i) => (kept[wanted[i].vehicle]?.length > path.length ? kept[wanted[i].vehicle] : path));
     if (generation !== this.#generation) return;
     this.#behindSince = this.#waiting?.since ?? Infinity;
+    this.#shownTick = tick;
     const first = this.#drawn.size === 0;
     this.#drawn.forEach(({ line, marker }, vehicle) => {
       if (!wanted.some((trail, i) => trail.vehicle === vehicle && paths[i].length > 0)) {
@@ -83,17 +115,17 @@ export class Trails {
     wanted.forEach((trail, i) => paths[i].length > 0 && this.#draw(trail, paths[i], i === 0));
     // Where paths share a road, the best match lies on top, and the rider's wide line under all of them.
     [...matches, wanted[0]].forEach(({ vehicle }) => this.#drawn.get(vehicle)?.line.bringToBack());
-    if (paths[0].length > 0) this.#frame(paths[0], first);
+    if (paths[0].length > 0 && this.#map.hasLayer(this.#layer)) this.#frame(paths[0], first);
   }
 
   #draw({ vehicle, rank, colour }, path, isRider) {
     if (!this.#drawn.has(vehicle)) {
       const style = isRider ? { color: '#fff', weight: 9, opacity: 0.85 } : { color: colour, weight: WEIGHT };
       const line = L.polyline(path, { ...style, interactive: false }).addTo(this.#layer);
-      const marker = L.marker(path.at(-1), { icon: L.divIcon(), title: `Vehicle ${vehicle}` }).addTo(this.#layer);
+      const marker = L.marker(path.at(-1), { icon: L.divIcon(), title: `Vehicle ${vehicle}`, keyboard: false }).addTo(this.#layer);
       this.#drawn.set(vehicle, { line, marker, isRider });
     }
-    const { line, marker } = this.#drawn.get(vehicle);
+    const { line, marker } = Object.assign(this.#drawn.get(vehicle), { path });
     const html = isRider ? element('span', 'rider-dot') : badge(rank, colour);
     line.setLatLngs(path);
     marker.setLatLng(path.at(-1)).setZIndexOffset(isRider ? 2000 : 1000 - 10 * rank);

@@ -1,7 +1,9 @@
 // Says in words how far a result can be trusted.
 
+import { serverNow } from './servers.js';
+
 /** Many vehicles skip a tick or two, so a shorter silence is mentioned without an alarm. */
-const ALARMING_SILENCE_TICKS = 3;
+export const ALARMING_SILENCE_TICKS = 3;
 
 export function duration(ticks, status) {
   if (status.clock === 'manual') return ticks === 1 ? '1 tick' : `${ticks} ticks`;
@@ -9,31 +11,45 @@ export function duration(ticks, status) {
   return seconds < 120 ? `${seconds} s` : `${Math.floor(seconds / 60)} min`;
 }
 
+export const timeOf = (tick, status) =>
+  (status.clock === 'manual' ? `tick ${tick}` : new Date(tick * status.tick_ms).toLocaleTimeString());
+
 const stale = (headline, explanation) => ({ state: 'stale', headline: `STALE: ${headline}`, explanation });
 
 export const WAITING = { state: 'waiting', headline: 'Waiting', explanation: 'for the next result' };
-export const OVERDUE = stale('no new results', 'The server is late or out of reach. The list is old.');
+export const OVERDUE = stale('no new results', 'The servers are late or out of reach. The list is old.');
 export const OLD_PATHS = stale('old paths', 'The list is current, but the paths on the map could not be loaded.');
 export const ENDED = stale('the query has ended', 'No more results will come.');
+export const REFUSED = stale('no new results', 'The server refuses to send more. The list is old.');
 
-export function verdictOn(result, status) {
+/** Only a position ends the alarm over a silent rider. Any other news is added to it. */
+export function unless(earlier, news) {
+  if (earlier?.state !== 'silent') return news;
+  const alarm = earlier.alarm ?? earlier;
+  return { ...alarm, alarm, explanation: `${alarm.explanation} ${news.headline}.` };
+}
+
+/** `seen` has the rider's latest tick with a position, if the page knows of one. */
+export function verdictOn(result, seen, status) {
   const silence = result.rider_silent_ticks;
-  const late = result.reason === 'late' || (result.deadline_ms !== null && Date.now() > result.deadline_ms);
+  const late = result.reason === 'late' || (result.deadline_ms !== null && serverNow() > result.deadline_ms);
   const alsoLate = late ? ' The result is also late.' : '';
   if (result.reason === 'incomplete') {
     return stale('incomplete', 'Data was missing, so vehicles may be missing from the list.');
   }
-  if (silence === null) {
-    const explanation = `No position in the last ${duration(status.window, status)}. This is not an all-clear.`;
-    return { state: 'silent', headline: 'RIDER SILENT', explanation: explanation + alsoLate };
+  if (silence === null && !seen) {
+    const explanation = `None in the last ${duration(status.window, status)}, and none earlier that this page knows of. `
+      + 'Check the id. This is not an all-clear.';
+    return { state: 'unseen', headline: 'No positions from this id', explanation: explanation + alsoLate };
   }
-  if (silence >= ALARMING_SILENCE_TICKS) {
-    const explanation = `The list is about where the rider was last seen.${alsoLate}`;
-    return { state: 'silent', headline: `RIDER SILENT for ${duration(silence, status)}`, explanation };
+  if (silence === null || silence >= ALARMING_SILENCE_TICKS) {
+    const explanation = `Last seen at ${timeOf(seen.tick, status)}. The map and list are old. This is not an all-clear.`;
+    const headline = `RIDER SILENT for ${duration(result.tick - seen.tick, status)}`;
+    return { state: 'silent', headline, explanation: explanation + alsoLate };
   }
   if (late) {
     return stale('late', `This is the list for tick ${result.tick}, which came after its deadline.`);
   }
-  const seen = silence > 0 ? `, rider last seen ${duration(silence, status)} ago` : '';
-  return { state: 'exact', headline: '● Exact and on time', explanation: `tick ${result.tick}${seen}` };
+  const ago = silence > 0 ? `, rider last seen ${duration(silence, status)} ago` : '';
+  return { state: 'exact', headline: '● Exact and on time', explanation: `tick ${result.tick}${ago}` };
 }

@@ -57,8 +57,7 @@ record Identity(
     }
 
     String urlOf(Member member) {
-        String host = member.host().contains(":") ? "[" + member.host() + "]" : member.host();
-        return (keys == null ? "http://" : "https://") + host + ":" + member.httpPort();
+        return member.url(keys != null);
     }
 
     private static Path existing(Path file) {

@@ -6,6 +6,7 @@ import io.tailwatch.control.MapPlan;
 import io.tailwatch.gateway.http.TokenFile;
 import io.tailwatch.paths.RegionMap;
 import io.tailwatch.region.tick.TickStats;
+import io.tailwatch.runtime.Build;
 import io.tailwatch.server.memory.Headroom;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Liveness;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 /** The body of {@code /v1/status}: the cluster as this server sees it, and this server's own recent work. */
 record ServerStatus(
         int server,
+        String version,
+        String commit,
         boolean majority,
         long nowMs,
         List<Peer> servers,
@@ -47,13 +50,16 @@ record ServerStatus(
         ClusterConfig config = identity.config();
         return new ServerStatus(
                 identity.self().id(),
+                Build.VERSION,
+                Build.COMMIT,
                 liveness.hasMajority(),
                 liveness.nowMillis(),
                 liveness.members().stream()
                         .map(member -> new Peer(
                                 member.id(),
                                 identity.urlOf(member),
-                                liveness.isUp(member.id()),
+                                liveness.isUp(member.id())
+                                        || member.id() == identity.self().id(),
                                 layout.membership().retiring().contains(member.id())))
                         .toList(),
                 config.schedule().manual() ? "manual" : "wall",

@@ -59,7 +59,8 @@ final class LoadBoard {
     List<Load> read() {
         Liveness liveness = parts.liveness();
         return liveness.members().stream()
-                .filter(member -> liveness.isUp(member.id()))
+                .filter(member -> liveness.isUp(member.id())
+                        || member.id() == parts.self().id())
                 .flatMap(member -> liveness.announced(member.id(), SUBJECT).stream())
                 .map(json -> Json.read(json, Load.class))
                 .toList();

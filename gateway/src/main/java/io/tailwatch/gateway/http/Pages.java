@@ -19,6 +19,8 @@ final class Pages {
             "icon.svg",
             "app.js",
             "api.js",
+            "servers.js",
+            "list.js",
             "dom.js",
             "roads.js",
             "rider.js",
@@ -43,13 +45,14 @@ final class Pages {
         OWN_FILES.forEach(name -> load("/" + name, "/web/" + name));
     }
 
-    void addTo(Router router) {
+    void addTo(Router router, MemberPages members) {
         byPath.forEach((path, page) -> router.get(path)
                 .handler(request -> request.response()
                         .putHeader("Content-Type", page.mediaType() + "; charset=utf-8")
                         .putHeader(
                                 "Content-Security-Policy",
-                                "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'")
+                                "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'; connect-src 'self' "
+                                        + String.join(" ", members.origins()))
                         .putHeader("X-Content-Type-Options", "nosniff")
                         .putHeader("Cache-Control", "no-cache")
                         .end(page.content())));

@@ -19,6 +19,12 @@ final class ResponseSink implements Sink {
         response = request.response();
     }
 
+    /** A reader of past results says so, since they are bound to be late. */
+    @Override
+    public boolean isSubscriber() {
+        return !"false".equals(request.getParam("counted"));
+    }
+
     @Override
     public void write(Write write) {
         turns.execute(() -> {

@@ -62,6 +62,8 @@ final class Routes {
     Router router(Context eventLoop, int maxStreams) {
         StreamRoutes results = new StreamRoutes(parts, queries, granted, maxStreams, eventLoop);
         Router router = Router.router(eventLoop.owner());
+        MemberPages members = new MemberPages(parts);
+        router.route().handler(members::admit);
         if (parts.tokens() == null) {
             router.route().handler(new LocalOnly(parts.self().host())::check);
         }
@@ -94,7 +96,7 @@ final class Routes {
         router.get("/readyz").method(HttpMethod.HEAD).handler(json(_ -> operator.readiness()));
         router.errorHandler(
                 400, request -> refuse(request.request(), new Refusal(400, "the request's path or Host is malformed")));
-        pages.addTo(router);
+        pages.addTo(router, members);
         router.errorHandler(404, request -> refuse(request.request(), unrouted(404, "there is nothing at ", request)));
         router.errorHandler(
                 405, request -> refuse(request.request(), unrouted(405, "this method is not allowed: ", request)));

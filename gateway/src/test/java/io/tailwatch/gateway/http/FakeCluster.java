@@ -28,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Everything behind a gateway, in memory, with a clock that only the test moves. */
 public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
@@ -42,6 +43,10 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
     volatile boolean majority = true;
     volatile boolean ready = true;
     volatile long now;
+    volatile boolean tls;
+
+    /** A page takes the clock to run on from the status, but this one stands still. */
+    volatile long statusAheadMillis = -5000;
 
     /** Saves wait for this. */
     volatile CompletableFuture<Boolean> disk = CompletableFuture.completedFuture(true);
@@ -94,25 +99,22 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
     }
 
     Object status() {
-        return Map.of(
-                "server",
-                0,
-                "servers",
-                List.of(
-                        Map.of("id", 0, "url", "http://a", "up", true),
-                        Map.of("id", 1, "url", "http://b", "up", false)),
-                "clock",
-                schedule.manual() ? "manual" : "wall",
-                "tick_ms",
-                schedule.tickMillis(),
-                "window",
-                60,
-                "fixed_through",
-                book.fixedThrough(),
-                "map",
-                RegionMap.even(1, new int[] {0, 1}),
-                "ticks",
-                List.of(Map.of("tick", 1, "match_cpu_ms", 12, "process_cpu_ms", 80)));
+        Stream<Map<String, Object>> up =
+                members.stream().map(one -> Map.of("id", one.id(), "url", one.url(tls), "up", true));
+        Map<String, Object> down = Map.of("id", 9, "url", members.getFirst().url(tls), "up", false);
+        return Map.ofEntries(
+                Map.entry("server", members.getFirst().id()),
+                Map.entry("version", "1.2.3"),
+                Map.entry("majority", majority),
+                Map.entry("now_ms", now + statusAheadMillis),
+                Map.entry("servers", Stream.concat(up, Stream.of(down)).toList()),
+                Map.entry("clock", schedule.manual() ? "manual" : "wall"),
+                Map.entry("tick_ms", schedule.tickMillis()),
+                Map.entry("close_delay_ms", schedule.closeDelayMillis()),
+                Map.entry("window", 60),
+                Map.entry("fixed_through", book.fixedThrough()),
+                Map.entry("map", RegionMap.even(1, new int[] {0, 1})),
+                Map.entry("ticks", List.of(Map.of("tick", 1, "match_cpu_ms", 12, "process_cpu_ms", 80))));
     }
 
     @Override

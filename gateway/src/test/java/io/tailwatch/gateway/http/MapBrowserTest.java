@@ -8,74 +8,23 @@ import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.Status;
-import io.tailwatch.roads.Point;
-import java.io.File;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WindowType;
-import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
 
-/** The live map in a real browser. Run with {@code -Dbrowser}; it needs chromium and chromedriver on the PATH. */
+/** What the map claims, and when it stops claiming it. */
 @EnabledIfSystemProperty(named = "browser", matches = "true")
-class MapBrowserTest {
-    /** Above 2^53, where JavaScript's numbers lose digits. */
-    private static final long FOLLOWER = Long.MAX_VALUE - 2;
-
-    private static ChromeDriver browser;
-
-    private TestGateway api;
-    private long tick;
-
-    @BeforeAll
-    static void openBrowser() {
-        ChromeOptions options = new ChromeOptions()
-                .setBinary(onPath("chromium"))
-                .addArguments("--headless", "--disable-gpu", "--disable-quic", "--window-size=1280,800")
-                .addArguments("--disable-background-networking", "--disable-component-update", "--disable-sync");
-        options.setPageLoadTimeout(Duration.ofSeconds(30));
-        if (System.getProperty("user.name").equals("root")) {
-            options.addArguments("--no-sandbox");
-        }
-        browser = new ChromeDriver(
-                new ChromeDriverService.Builder()
-                        .usingDriverExecutable(onPath("chromedriver"))
-                        .build(),
-                options);
-    }
-
-    @AfterAll
-    static void closeBrowser() {
-        browser.quit();
-    }
-
-    @AfterEach
-    void stopGateway() {
-        while (browser.getWindowHandles().size() > 1) {
-            browser.close();
-            browser.switchTo().window(browser.getWindowHandles().iterator().next());
-        }
-        browser.get("about:blank");
-        api.close();
-    }
-
+class MapBrowserTest extends MapInBrowser {
     @Test
     void showsAQuerysListAndPathsAndEveryReasonToDoubtThem() {
         watchOnTheWallClock();
@@ -84,13 +33,8 @@ class MapBrowserTest {
         publish(Status.EXACT, 0, FOLLOWER, 9);
         awaitText("#matches tr:nth-child(2)", "2 9 20 m 1 s");
         awaitText("#matches tr:nth-child(1)", "1 " + FOLLOWER + " 10 m ≥ 2 s");
-        await(
-                "three paths are drawn",
-                () -> browser.findElements(By.cssSelector("#map svg path")).size() == 3);
-        await(
-                "roads are drawn",
-                () -> (Boolean) browser.executeScript("return [...document.querySelectorAll('#map canvas')].some("
-                        + "c => c.getContext('2d').getImageData(0, 0, c.width, c.height).data.some(v => v > 0))"));
+        awaitPaths(3);
+        awaitRoads();
 
         publish(Status.INCOMPLETE, Result.NOT_LIVE);
         awaitText("[data-state=stale] #headline", "STALE: incomplete");
@@ -151,11 +95,7 @@ class MapBrowserTest {
             followed.set(true);
             for (String window : browser.getWindowHandles()) {
                 browser.switchTo().window(window);
-                await(
-                        "three paths are drawn",
-                        () -> browser.findElements(By.cssSelector("#map svg path"))
-                                        .size()
-                                == 3);
+                awaitPaths(3);
             }
         }
     }
@@ -185,24 +125,17 @@ class MapBrowserTest {
         open("/?view=cluster");
         awaitText("#servers-up", "1 of 2");
         killTheServer();
-        awaitText("#problems", "does not answer");
+        awaitText("#problems", "No server answers");
         assertThat(browser.findElement(By.id("servers-up")).getText()).isEqualTo("–");
         assertThat(browser.findElements(By.cssSelector("#servers tr, .regions")))
                 .isEmpty();
-    }
-
-    /** Leaves a server on another port, for the test's end to close. */
-    private void killTheServer() {
-        TestGateway dying = api;
-        api = new TestGateway(Schedule.MANUAL);
-        dying.close();
     }
 
     @Test
     void addsAQueryForAPickedRiderAndEndsItOnLeaving() {
         api = new TestGateway(Schedule.MANUAL);
         open("/?rider=%3Cb%3Ex%3C/b%3E");
-        awaitText("#error", "not '<b>x</b>'");
+        awaitText("#error", "“<b>x</b>”");
         browser.findElement(By.id("rider")).sendKeys("5", Keys.ENTER);
         await("the page has subscribed", () -> api.gauge("tailwatch.streams") == 1);
         api.cluster.book.close(0).join();
@@ -249,71 +182,10 @@ class MapBrowserTest {
         open("/?view=cluster");
         awaitText("#error", "needs a token");
         browser.findElement(By.id("token")).sendKeys(secretFor(tokens, Tokens.Right.QUERY), Keys.ENTER);
-        awaitText("#servers", "0 12 ms 0.08 – 1 DOWN");
+        awaitText("#servers", "0 12 ms 0.08 – 9 DOWN");
         awaitText("#servers-up", "1 of 2");
         await(
                 "regions are drawn",
                 () -> !browser.findElements(By.className("regions")).isEmpty());
-    }
-
-    private void watchOnTheManualClock() {
-        api = new TestGateway(Schedule.MANUAL);
-        open("/?rider=5");
-        await("the page has subscribed", () -> api.gauge("tailwatch.streams") == 1);
-    }
-
-    /** The server's clock runs an hour ahead, so that no result is late by the browser's. */
-    private void watchOnTheWallClock() {
-        api = new TestGateway(Schedule.WALL);
-        tick = Schedule.WALL.tickAt(System.currentTimeMillis()) + 3600;
-        api.cluster.book.addNow(List.of(Query.of(7, 5, 10)));
-        api.cluster.publish(tick);
-        long[] vehicles = {5, 8, 9, FOLLOWER};
-        api.cluster
-                .save(
-                        tick - 1,
-                        vehicles,
-                        LongStream.range(0, 4)
-                                .map(i -> Point.of(0, 100 * (int) i))
-                                .toArray())
-                .join();
-        api.cluster
-                .save(
-                        tick,
-                        vehicles,
-                        LongStream.range(0, 4)
-                                .map(i -> Point.of(1, 100 * (int) i))
-                                .toArray())
-                .join();
-        open("/?query=7");
-        await("the page has subscribed", () -> api.gauge("tailwatch.streams") == 1);
-    }
-
-    private void publish(Status status, int silentTicks, long... vehicles) {
-        long[] scores = LongStream.rangeClosed(1, vehicles.length)
-                .map(rank -> rank * 6000)
-                .toArray();
-        api.cluster.answers = (query, at) ->
-                new Result(query.id(), at, status, silentTicks, vehicles, scores, new int[vehicles.length]);
-        api.cluster.publish(++tick);
-    }
-
-    private void open(String target) {
-        browser.get(api.uri(target).toString());
-    }
-
-    private static void awaitText(String selector, String text) {
-        await(selector + " says " + text, () -> {
-            Object shown = browser.executeScript("return document.querySelector(arguments[0])?.innerText", selector);
-            return String.valueOf(shown).replaceAll("\\s+", " ").contains(text);
-        });
-    }
-
-    private static File onPath(String program) {
-        return Stream.of(System.getenv("PATH").split(File.pathSeparator))
-                .map(folder -> new File(folder, program))
-                .filter(File::canExecute)
-                .findFirst()
-                .orElseThrow(() -> new AssertionError(program + " is not on the PATH"));
     }
 }

@@ -85,6 +85,7 @@ final class TestGateway implements AutoCloseable {
         cluster = new FakeCluster(schedule);
         parts = parts(new Member(0, "127.0.0.1", freePort(), 1), cluster, roads, keys, tokens);
         cluster.members.add(parts.self());
+        cluster.tls = keys != null;
         gateway = Gateway.start(parts, MAX_CONNECTIONS, new RequestMemory(MAX_REQUEST_BYTES));
         client = clientBuilder.build();
     }

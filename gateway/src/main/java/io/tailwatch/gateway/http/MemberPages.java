@@ -1,0 +1,41 @@
+package io.tailwatch.gateway.http;
+
+import io.vertx.core.http.HttpMethod;
+import io.vertx.ext.web.RoutingContext;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/** Lets a map that one member served call any other, for when that one dies. Tokens are needed as ever. */
+record MemberPages(Gateway.Parts parts) {
+    /** As browsers write them. People type localhost for 127.0.0.1. */
+    List<String> origins() {
+        return parts.liveness().members().stream()
+                .map(member -> member.url(parts.keys() != null).toLowerCase(Locale.ROOT))
+                .map(url -> url.replaceFirst("^(https:.*):443$|^(http:.*):80$", "$1$2"))
+                .flatMap(url -> Stream.of(url, url.replace("//127.0.0.1:", "//localhost:")))
+                .distinct()
+                .toList();
+    }
+
+    static boolean sent(RoutingContext request) {
+        return request.response().headers().contains("Access-Control-Allow-Origin");
+    }
+
+    void admit(RoutingContext request) {
+        String origin = request.request().getHeader("Origin");
+        if (origin != null && origins().contains(origin)) {
+            request.response().putHeader("Access-Control-Allow-Origin", origin).putHeader("Vary", "Origin");
+        }
+        if (sent(request) && request.request().method().equals(HttpMethod.OPTIONS)) {
+            request.response()
+                    .putHeader("Access-Control-Allow-Methods", "PUT, DELETE")
+                    .putHeader("Access-Control-Allow-Headers", "Authorization, Last-Event-ID")
+                    .putHeader("Access-Control-Max-Age", "600")
+                    .setStatusCode(204)
+                    .end();
+        } else {
+            request.next();
+        }
+    }
+}

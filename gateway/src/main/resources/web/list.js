@@ -1,0 +1,96 @@
+// The table of a rider's matches, and how long each has been in it.
+
+import { badge, byId, colour, element, meter } from './dom.js';
+import { ALARMING_SILENCE_TICKS, duration } from './verdict.js';
+
+/** Remembers when each vehicle entered the list, and keeps its colour while it stays. */
+export class Stays {
+  #byVehicle = new Map();
+  #seenWholeList = false;
+
+  update({ tick, reason, matches }) {
+    // An incomplete list is no evidence that a vehicle has left, or that it was not there before.
+    const whole = reason !== 'incomplete';
+    if (whole) {
+      const listed = new Set(matches.map(({ vehicle }) => vehicle));
+      this.#byVehicle = new Map([...this.#byVehicle].filter(([vehicle]) => listed.has(vehicle)));
+    }
+    const ranked = matches.map((match, index) => {
+      if (!this.#byVehicle.has(match.vehicle)) {
+        this.#byVehicle.set(match.vehicle, { since: tick, atLeast: !this.#seenWholeList, shade: this.#freeShade() });
+      }
+      const { since, atLeast, shade } = this.#byVehicle.get(match.vehicle);
+      return { ...match, rank: index + 1, colour: colour(shade), ticks: tick - since + 1, atLeast };
+    });
+    this.#seenWholeList ||= whole;
+    return ranked;
+  }
+
+  #freeShade() {
+    const taken = new Set([...this.#byVehicle.values()].map(({ shade }) => shade));
+    let shade = 0;
+    while (taken.has(shade)) shade++;
+    return shade;
+  }
+}
+
+/** A vehicle keeps its row while it stays, so that focus, a selection and a click survive each new result. */
+export class MatchTable {
+  #rows = new Map();
+  #lookUp;
+  #highlight;
+
+  constructor(lookUp, highlight) {
+    this.#lookUp = lookUp;
+    this.#highlight = highlight;
+  }
+
+  show(matches, status) {
+    const body = byId('matches');
+    const rows = new Map(matches.map(({ vehicle }) => [vehicle, this.#rows.get(vehicle) ?? this.#newRow(vehicle)]));
+    const inUse = [...body.rows].find((row) => row.contains(document.activeElement) || getSelection().containsNode(row, true));
+    const lostFocus = body.contains(document.activeElement) && ![...rows.values()].includes(inUse);
+    this.#rows.forEach((row, vehicle) => rows.has(vehicle) || row.remove());
+    this.#rows = rows;
+    matches.forEach((match) => fill(rows.get(match.vehicle), match, status));
+    // Moving a row takes its focus away, so the others move round the one in use.
+    const order = [...rows.values()];
+    const fixed = order.indexOf(inUse);
+    if (order.some((row, i) => body.rows[i] !== row)) {
+      body.prepend(...order.slice(0, Math.max(fixed, 0)));
+      body.append(...order.slice(fixed + 1));
+    }
+    if (lostFocus) byId('list').focus({ preventScroll: true });
+  }
+
+  #newRow(vehicle) {
+    const link = Object.assign(element('a', '', vehicle), { href: `?rider=${vehicle}`, title: 'Watch this vehicle' });
+    link.draggable = false;
+    link.onclick = (event) => {
+      if (event.ctrlKey || event.metaKey || event.shiftKey) return;
+      event.preventDefault();
+      this.#lookUp(vehicle);
+    };
+    const copy = Object.assign(element('button', 'copy'), { ariaLabel: `Copy the id ${vehicle}`, title: 'Copy the id' });
+    copy.onclick = () => navigator.clipboard.writeText(vehicle).then(
+      () => { byId('copied').textContent = `Copied ${vehicle}`; },
+      () => getSelection().selectAllChildren(link),
+    );
+    const id = element('td', 'id', element('div', '', link, copy), element('small', 'silent'));
+    const row = element('tr', '', element('td', ''), id, element('td', 'number'), element('td', ''));
+    ['mouseenter', 'focusin'].forEach((name) => row.addEventListener(name, () => this.#highlight(vehicle)));
+    ['mouseleave', 'focusout'].forEach((name) => row.addEventListener(name, () => this.#highlight(null)));
+    return row;
+  }
+}
+
+function fill(row, match, status) {
+  const [rank, id, gap, stay] = row.cells;
+  const silent = match.silent_ticks >= ALARMING_SILENCE_TICKS;
+  rank.replaceChildren(badge(match.rank, match.colour));
+  id.lastChild.textContent = silent ? `silent for ${duration(match.silent_ticks, status)}` : '';
+  gap.textContent = `${Math.round(match.score_m / status.window).toLocaleString('en')} m`;
+  gap.title = `Score ${match.score_m} m`;
+  const time = (match.atLeast ? '≥ ' : '') + duration(match.ticks, status);
+  stay.replaceChildren(meter(match.ticks / status.window, match.colour, time));
+}

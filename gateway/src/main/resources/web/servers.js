@@ -1,0 +1,89 @@
+// Which of the cluster's servers the page talks to, and what time it is there.
+
+const TOKEN = 'tailwatch-token';
+const STATUS_TIMEOUT_MS = 2500;
+const HEAD_START_MS = 300;
+const OTHERS_ASKED = 3;
+
+/** An address to put before a path. The empty one is the page's own, which may be a proxy's. */
+let current = '';
+let leaving = new AbortController();
+let members = [];
+let clockOffsetMs;
+let asking = null;
+
+export class Refusal extends Error {
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
+/** Whether the same request could succeed later, or on another server. */
+export const isPassing = (error) => !(error instanceof Refusal) || error.status >= 429 || error.status === 408;
+
+export const pause = (millis) => new Promise((resolve) => setTimeout(resolve, millis));
+export const hasToken = () => sessionStorage.getItem(TOKEN) !== null;
+export const setToken = (token) => sessionStorage.setItem(TOKEN, token);
+export const serverNow = () => Date.now() + (clockOffsetMs ?? 0);
+
+/** Ids have 63 bits and JavaScript's numbers 53, so ids are read as strings. */
+export const parse = (json) => JSON.parse(json.replace(/"(query|rider|vehicle)":(\d+)/g, '"$1":"$2"'));
+
+/** Sends a request to the current server. It is aborted if the page moves to another. */
+export const send = (path, options) =>
+  sendTo(current, path, { ...options, signal: AbortSignal.any([options.signal, leaving.signal]) });
+
+async function sendTo(server, path, options) {
+  const token = sessionStorage.getItem(TOKEN);
+  const headers = { ...options.headers, ...(token && { Authorization: `Bearer ${token}` }) };
+  // A browser's cache makes a request wait for another tab's of the same address, and a stream never ends.
+  const cache = path.startsWith('v1/map/') ? 'default' : 'no-store';
+  const response = await fetch(server + path, { cache, ...options, headers });
+  if (response.ok) return response;
+  const body = await response.json().catch(() => ({}));
+  throw new Refusal(response.status, body.error ?? `The server answered ${response.status}.`);
+}
+
+/**
+ * The cluster's status. If the current server is slow to give it or has no majority, others are asked too, and the page
+ * moves to the first that has one.
+ */
+export function findStatus() {
+  asking ??= askAround().finally(() => { asking = null; });
+  return asking;
+}
+
+async function askAround() {
+  const own = statusOf(current);
+  const inMajority = async (answer) => ((await answer).status.majority === false ? Promise.reject() : answer);
+  const others = async () => Promise.any(candidates().map((server) => inMajority(statusOf(server))));
+  const prompt = await Promise.race([inMajority(own).catch(() => null), pause(HEAD_START_MS)]);
+  const { server, status } = prompt ?? await Promise.any([inMajority(own), others()]).catch(() => own);
+  members = status.servers;
+  if (server !== current) {
+    current = server;
+    leaving.abort();
+    leaving = new AbortController();
+  }
+  return status;
+}
+
+/** A server that is cut off calls all others down, so those are tried too, after any that are up. */
+function candidates() {
+  const drawn = members
+    .map(({ url, up }) => ({ server: url === location.origin ? '' : `${url}/`, order: Math.random() + (up ? 0 : 1) }))
+    .filter(({ server }) => server !== current)
+    .sort((one, other) => one.order - other.order);
+  return [...new Set(['', ...drawn.slice(0, OTHERS_ASKED).map(({ server }) => server)])].filter((s) => s !== current);
+}
+
+async function statusOf(server) {
+  const sentAt = Date.now();
+  const response = await sendTo(server, 'v1/status', { signal: AbortSignal.timeout(STATUS_TIMEOUT_MS) });
+  const status = parse(await response.text());
+  // The server read its clock between the request and the reply, so a slow reply only widens what is possible.
+  const [least, most] = [status.now_ms - Date.now(), status.now_ms - sentAt];
+  clockOffsetMs = Math.min(Math.max(clockOffsetMs ?? least, least), most);
+  return { server, status };
+}

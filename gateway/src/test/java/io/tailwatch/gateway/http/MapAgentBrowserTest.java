@@ -1,0 +1,152 @@
+package io.tailwatch.gateway.http;
+
+import static io.tailwatch.gateway.http.TestGateway.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.model.Result;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.model.Status;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.interactions.Actions;
+
+/** The map as a safety agent uses it. */
+@EnabledIfSystemProperty(named = "browser", matches = "true")
+class MapAgentBrowserTest extends MapInBrowser {
+    @Test
+    void backForwardAndReloadKeepTheRiderAndTheViewAndBadInputChangesNothing() {
+        watchOnTheWallClock();
+        type("rider", "8");
+        awaitText("#rider-name", "Rider 8");
+        type("rider", "taxi 12");
+        awaitText("#rider-problem", "not a vehicle id");
+        type("rider", "9223372036854775808");
+        awaitText("#rider-problem", "808” is not");
+        browser.findElement(By.id("show-cluster")).click();
+        browser.navigate().refresh();
+        awaitText("#servers-up", "1 of 2");
+        await("the title names the rider", () -> browser.getTitle().contains("Rider 8"));
+        browser.navigate().back();
+        await(
+                "the rider is shown",
+                () -> browser.findElement(By.id("rider-name")).getText().equals("Rider 8"));
+        browser.navigate().back();
+        awaitText("#rider-name", "Rider 5");
+        browser.navigate().forward();
+        awaitText("#rider-name", "Rider 8");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "version"})
+    void anAddressWithoutAnIdIsExplained(String id) {
+        api = new TestGateway(Schedule.MANUAL);
+        open("/?query=" + id);
+        awaitText("#error", "names the query “" + id + "”, but an id is a whole number");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"query=7", "rider=5"})
+    void timeInTheListCountsFromPastResultsWhichAreNotMeteredAsLate(String subject) {
+        api = new TestGateway(Schedule.WALL);
+        prepare(api);
+        long strangerSince = tick + 480;
+        api.cluster.answers = (query, at) -> new Result(
+                query.id(),
+                at,
+                Status.EXACT,
+                0,
+                new long[] {FOLLOWER, at >= strangerSince ? 8 : 9},
+                new long[] {6000, 12000},
+                new int[] {0, 12});
+        tick += 499;
+        api.cluster.publish(tick - 1);
+        api.cluster.publish(tick);
+        watch("/?" + subject);
+        api.cluster.publish(++tick);
+        api.cluster.publish(++tick);
+        awaitText("#matches tr:nth-child(2)", "2 8 silent for 12 s 20 m 22 s");
+        awaitText("#matches tr:nth-child(1)", "10 m ≥ 63 s");
+        assertThat(api.parts.streams().delivered(Status.LATE)).isLessThan(3);
+    }
+
+    @Test
+    void anIdThatNeverReportedIsNoSilentRider() {
+        watchOnTheWallClock();
+        publish(Status.NO_PATH, Result.NOT_LIVE);
+        awaitText("[data-state=unseen] #banner", "No positions from this id");
+        awaitText("#explanation", "not an all-clear");
+    }
+
+    @Test
+    void aSilentRiderKeepsTheLastPictureAndTheAlarmThroughEverything() {
+        watchOnTheWallClock();
+        publish(Status.EXACT, 0, FOLLOWER, 8);
+        awaitPaths(3);
+        synchronized (api.cluster) {
+            api.cluster.saved.clear();
+        }
+        publish(Status.NO_PATH, Result.NOT_LIVE);
+        assertSilent("Last seen at");
+        publish(Status.INCOMPLETE, Result.NOT_LIVE);
+        assertSilent("STALE: incomplete");
+        browser.navigate().refresh();
+        await("the alarm is back", () -> {
+            publish(Status.NO_PATH, Result.NOT_LIVE);
+            return browser.getTitle().startsWith("RIDER SILENT");
+        });
+        killTheServer();
+        assertSilent("STALE: no new results");
+    }
+
+    private void assertSilent(String explanation) {
+        awaitText("[data-state=silent] #explanation", explanation);
+        awaitText("#list-age", "OLD");
+        awaitText("#matches", "1 " + FOLLOWER);
+        awaitPaths(3);
+        assertThat(browser.getTitle()).startsWith("RIDER SILENT").contains("Rider 5");
+    }
+
+    @Test
+    void aResultThatArrivesAfterItsDeadlineByTheServersClockIsLate() {
+        watchOnTheWallClock();
+        api.cluster.statusAheadMillis = 30_000;
+        await("it is late", () -> {
+            publish(Status.EXACT, 0, 8);
+            java.util.concurrent.locks.LockSupport.parkNanos(500_000_000);
+            return browser.getTitle().startsWith("STALE: late");
+        });
+    }
+
+    @Test
+    void onAPhoneTheListFitsAndTheKeyboardCopiesAndLooksUpARowThatMoves() {
+        browser.executeCdpCommand(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", 360, "height", 640, "deviceScaleFactor", 2, "mobile", true));
+        try {
+            watchOnTheWallClock();
+            publish(Status.EXACT, 0, FOLLOWER, 8);
+            awaitText("#matches", "2 8");
+            assertThat(browser.executeScript("return document.documentElement.scrollWidth"))
+                    .isEqualTo(360L);
+            browser.findElement(By.cssSelector("#suggestions button")).sendKeys(Keys.TAB);
+            publish(Status.EXACT, 0, 9, 8, FOLLOWER);
+            awaitText("#matches", "3 " + FOLLOWER);
+            new Actions(browser).sendKeys(Keys.TAB, Keys.ENTER).perform();
+            awaitText("#copied", "Copied " + FOLLOWER);
+            new Actions(browser)
+                    .keyDown(Keys.SHIFT)
+                    .sendKeys(Keys.TAB)
+                    .keyUp(Keys.SHIFT)
+                    .sendKeys(Keys.ENTER)
+                    .perform();
+            awaitText("#rider-name", "Rider " + FOLLOWER);
+        } finally {
+            browser.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+        }
+    }
+}
