@@ -28,8 +28,7 @@ All of these had passed the unit tests. The rates are for the mix of faults at t
 | 100 seeds of 40 servers and 13 shards, with 12 faults of any kind in 12 s | 7f0d8b5 | 0 | 550 s |
 
 A seed takes 0.15 to 0.18 s once the code is compiled, on a machine that was busy with other work. The rarest bug above showed once in 4,000 seeds, so
-200 are a smoke test, and a change of the coordination deserves a few thousand. One limit can still break the check, though no seed has: an overload that
-keeps a resumed tick from being computed again for 45 s.
+200 are a smoke test, and a change of the coordination deserves a few thousand. 
 
 Seven bugs are planted through the interfaces of the fakes, and each is caught by the ordinary seeds of at most five servers:
 
@@ -46,6 +45,18 @@ Seven bugs are planted through the interfaces of the fakes, and each is caught b
 Two more were tried and dropped. A replica that skipped five entries after a restore was never caught, and was harmless: a shard's checkpoint lies
 over 100 ticks back. That also means that only the long runs restore a shard from far into its log. A failed proposal reported as never made was caught, but only at seed
 113, probably because the gateway's retry usually hides it.
+
+## Demanding availability
+
+The checks asked only for three good ticks within a minute of the last fault. With every fourth tick made incomplete and refusing all positions, 197 of 197 seeds passed.
+Now every calm tick must be whole, and either half of that bug fails each of the eight seeds that it is tried on. Windows were at most 12 ticks, so six seeds in seven had epochs of one tick; two in three now have longer ones.
+
+We expected a flood of failures, and got none in 1,500 seeds. A simulated task costs the same whatever it does, so a region that is behind catches up for nothing. The check guards the
+logic of recovery, and only real machines show its cost.
+
+The rule for a reconnect had been "never `incomplete`". It is now "never `incomplete` if anyone has had the result", with a second rule that nothing waits. Both need to know who was away
+when, so the injectors record that. The second rule's first form blamed three seeds in 3,000 for a pause of the control group: a server that returns with an empty disk cannot vote
+until the other missing one is back too.
 
 ## Choices
 

@@ -1,0 +1,54 @@
+# Two copies of each result, and no waiting for the past
+
+## The problem
+
+A result lived only on the server that computed it. When that was lost, a resumed stream asked for a backfill and waited up to 45 s, with all its later events
+behind it. On 40 servers a pause of the control leader for 8 s made 18 ticks stale, some of them 12 s late. A rider needs this second's answer.
+
+Delivery had grown four kinds of round (live, recent, catching up, history) and two ways of collecting, nearly all to decide who waits for what. That code is at the tag `before-the-present`.
+
+## Where the second copy goes
+
+| Option | Verdict |
+| --- | --- |
+| Nowhere: a lost server's results are `incomplete` | Tried first, and it removed the waiting. But a subscriber that moves has most often just lost its server, and would lose a share of its results with it. |
+| The gateway keeps what it delivered | Free, but results with no subscriber have no copy, and gateway and region are often the same server. |
+| In the position log | Three synced copies of 7 MB a tick, for data that is worthless in a minute. |
+| A different twin for each tick | Spreads the repair, but then any two losses lose something. |
+| **The next server that is up** | Built. Two losses cost results only if they are neighbours. |
+
+Only the first was run; the rest were reasoned. The copy leaves just after the replies to the waiting gateways, so it delays nobody. The price is a few milliseconds in which
+a delivered result has one copy. A gateway's first request gets no copies, or a healthy tick would carry up to twice the bytes.
+
+One copy at birth is not enough, because a rolling restart loses both within the minute. So each holder knows its twin, and copies again when that is away. Repair was first
+paced at 20 parts a second. Three servers restarted 5 s apart then lost the oldest ticks, since the parts pile up on the two survivors. It is now paced by bytes.
+
+## One way to deliver
+
+A stream is a cursor. A batch takes the streams at one tick through one collection, which asks every server that is up and ends when nothing is missing, or nobody has more and the
+cutoff has passed. Live and past differ only in the clock. What went with that:
+
+- A region no longer tells its store which tick it has passed. The cutoff says so.
+- Reads of scratch files held their part by a count. Now one thread writes, reads and frees in order.
+- Streams that are behind had a pool of low priority, which overload starved. Now they have one batch at a time and 10 ms of rest after it.
+- A batch began 50 ms before the close, to be waiting at the regions. It begins at the close, since regions take longer than that to load.
+- Results of an unfinished search were encoded for each gateway and never kept, so a reconnect could miss what a subscriber had had. They are stored first.
+
+A past tick with a missing result waits for every server that is up. Going on without the slowest one looked safe, as everything is on two servers. It is not safe while a repair is
+under way, so the failure detector decides. A silent server holds nobody up when its twin has the results.
+
+A server that woke from a pause could regain its majority between two looks, and then served long-gone subscribers the ticks that they had missed. Now a gap of 2 s between looks ends its streams.
+
+The two packages went from 2,417 lines to 2,123, copies included. We had hoped for 700 fewer.
+
+## Measured
+
+Three servers shared 4 cores of a busy machine, with 200,000 vehicles and 5,000 queries from `bench`. Then `stress resume` opened 15,000 JSON streams, each 58 ticks back. One run each.
+
+| | 55da99f | This design |
+| --- | --- | --- |
+| Streams at the present after, p50 and p99 | 6.1 s, 10.7 s | 2.7 s, 4.6 s |
+| Resumed results that were `incomplete` | 0 | 0 |
+| Stale results of `bench` | 0 | 0 |
+
+In both, nearly all of that time went on opening the connections, so the run shows that nothing got slower and little else.
