@@ -75,6 +75,10 @@ final class MapPlanner {
                     || Arrays.stream(up).allMatch(server -> isSteady(server, nowNanos));
             return waitedEnough ? Optional.of(() -> plan(layout, 0, maker.guess(up), true)) : Optional.empty();
         }
+        // After a restart of all, the servers that are missing are likely to be back before the shards are.
+        if (Arrays.stream(up).noneMatch(server -> Progress.of(liveness, server).hasBegun())) {
+            return Optional.empty();
+        }
         long tick = loadedTick(layout);
         MapPlan settled = layout.planFor(MapPlan.REHEARSAL - 1).orElseThrow();
         Set<Integer> silent = silentRegions(layout, tick);

@@ -20,6 +20,11 @@ public record Progress(long tick, long map, boolean overloaded, long rehearsedMa
 
     public static final String SUBJECT = "tick";
 
+    /** Maps are numbered from 1. */
+    boolean hasBegun() {
+        return map > 0;
+    }
+
     public byte[] encode() {
         return new ByteWriter(24)
                 .signed(tick)

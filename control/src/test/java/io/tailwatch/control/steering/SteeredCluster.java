@@ -39,7 +39,7 @@ final class SteeredCluster {
     /** Such commands are not committed until {@link #release}. */
     Predicate<Command> stalls = _ -> false;
 
-    IntFunction<Progress> progress = _ -> new Progress(closedTick() + 1, 0, false, 0);
+    IntFunction<Progress> progress = _ -> new Progress(closedTick() + 1, 1, false, 0);
 
     private final SimulatedTime time = new SimulatedTime(1, Instant.ofEpochSecond(1000));
     private final CompletableFuture<Void> released = new CompletableFuture<>();

@@ -46,6 +46,18 @@ class SteeringTest {
     }
 
     @Test
+    void aRegionStaysWithAMissingServerUntilTheOthersHaveBegun() {
+        cluster.progress = _ -> new Progress(0, 0, false, 0);
+        cluster.advance(3000);
+        cluster.network.down.add(2);
+        cluster.advance(3000);
+        assertThat(latest().map().servers()).containsExactly(0, 1, 2, 3);
+        cluster.progress = _ -> new Progress(cluster.closedTick(), 1, false, 0);
+        cluster.advance(50);
+        assertThat(latest().map().servers()).containsExactly(0, 1, 3);
+    }
+
+    @Test
     void ticksAreFixedWhileAMapWaitsForItsCommit() {
         cluster.advance(3000);
         cluster.stalls = command -> command instanceof Command.Plan;
@@ -61,7 +73,7 @@ class SteeringTest {
         cluster.advance(10_000);
         assertThat(latest().rehearsal()).isTrue();
 
-        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 0, false, rehearsed.number());
+        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 1, false, rehearsed.number());
         cluster.advance(50);
         assertThat(latest().fromTick()).isBetween(cluster.closedTick() + 2, cluster.closedTick() + 4);
         assertThat(latest().map().owners()).isEqualTo(rehearsed.owners());
@@ -70,7 +82,7 @@ class SteeringTest {
     @Test
     void anOverloadedClusterDoesNotWaitForARehearsal() {
         rehearse(2);
-        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 0, server == 1, 0);
+        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 1, server == 1, 0);
         cluster.advance(50);
         assertThat(latest().rehearsal()).isFalse();
         assertThat(latest().includes(2)).isTrue();
@@ -79,12 +91,12 @@ class SteeringTest {
     @Test
     void workMovesOffAnOverloadedRegionUnlessMostAre() {
         cluster.advance(3000);
-        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 0, server > 0, 0);
+        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 1, server > 0, 0);
         cluster.reportCosts(server -> server == 3 ? 900 : 100);
         cluster.advance(5000);
         assertThat(latest().map().number()).isOne();
 
-        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 0, server == 3, 0);
+        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 1, server == 3, 0);
         cluster.reportCosts(server -> server == 3 ? 900 : 100);
         assertThat(latest().map().number()).isEqualTo(2);
     }

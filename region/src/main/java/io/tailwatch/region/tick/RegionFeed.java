@@ -21,6 +21,7 @@ final class RegionFeed {
     private final Runnable onReplies;
     private @Nullable Region region;
     private @Nullable Read read;
+    private @Nullable ShardReads<Long> rollCall;
 
     RegionFeed(TickParts parts, Loop loop, Runnable onReplies) {
         this.parts = parts;
@@ -38,6 +39,21 @@ final class RegionFeed {
                     loop.random().nextLong(Long.MAX_VALUE));
         }
         return region;
+    }
+
+    /**
+     * Whether every shard has been able to answer since this server started. After a restart of all they replay their logs first, and whole
+     * windows that were asked for meanwhile would be long out of date when the last came.
+     */
+    boolean shardsHaveStarted() {
+        if (rollCall == null) {
+            long closed = parts.clock().closed();
+            rollCall = new ShardReads<>(
+                    IntStream.range(0, parts.config().shards()),
+                    shard -> parts.log().firstNotSilent(shard, Math.max(0, closed), closed));
+            rollCall.whenEnded(loop, onReplies);
+        }
+        return rollCall.ended();
     }
 
     boolean canReach(long tick) {

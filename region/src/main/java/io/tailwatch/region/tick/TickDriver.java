@@ -165,7 +165,9 @@ public final class TickDriver implements AutoCloseable {
     }
 
     private Phase begin() {
-        if (parts.control().layout().plans().isEmpty() || !parts.liveness().hasMajority()) {
+        if (parts.control().layout().plans().isEmpty()
+                || !parts.liveness().hasMajority()
+                || !feed.shardsHaveStarted()) {
             return Phase.IDLE;
         }
         long tick = itinerary.tickAfter(loaded);
