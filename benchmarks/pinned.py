@@ -1,0 +1,260 @@
+#!/usr/bin/env python3
+"""Runs `bench` against servers that each have their own cores and network namespace, and breaks them meanwhile.
+
+    benchmarks/pinned.py --servers 12 --cores 2 --graph city --faults crash:shard,pause:control,cut:five,crash:all \\
+        -- --vehicles 600000 --queries 15000 --scenario everyday --mobile-delay
+
+A fault is crash, pause or cut, on a shard's leader, the control leader, five servers that hold a shard's majority, or all.
+A crashed server goes silent, as if it had lost power, but the page cache survives. Needs unshare, ip and taskset.
+"""
+import argparse
+import csv
+import json
+import os
+import random
+import re
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+FAULT_SECONDS = {"crash": 5, "pause": 8, "cut": 10}
+HEAP_MB_A_CORE = 2400
+
+
+@dataclass
+class Outage:
+    name: str
+    start: float
+    end: float
+
+
+def ip(commands: str, *namespace: str) -> None:
+    subprocess.run(["ip", *namespace, "-batch", "-"], input=commands, text=True, check=True)
+
+
+def address(host: int) -> str:
+    return f"10.0.0.{host + 1}"
+
+
+def lay_network(servers: int) -> None:
+    """The load is the last host. Neighbours are fixed, so that a cut loses packets and nothing else."""
+    macs = [f"02:00:00:00:00:{host + 1:02x}" for host in range(servers + 1)]
+    neighbours = "".join(f"neigh add {address(host)} lladdr {mac} dev eth0\n" for host, mac in enumerate(macs))
+    subprocess.run(["mount", "-t", "tmpfs", "none", "/run"], check=True)
+    ip(f"link add eth0 address {macs[servers]} up type bridge\naddr add {address(servers)}/24 dev eth0\n{neighbours}")
+    for host in range(servers):
+        ip(f"netns add s{host}\nlink add v{host} up master eth0 type veth peer eth0 address {macs[host]} netns s{host}")
+        ip(f"link set lo up\nlink set eth0 up\naddr add {address(host)}/24 dev eth0\n{neighbours}", "-n", f"s{host}")
+
+
+class Cluster:
+    def __init__(self, options: argparse.Namespace, folder: Path) -> None:
+        self.options = options
+        self.folder = folder
+        self.config = folder / "cluster"
+        self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        hosts = ",".join(map(address, range(options.servers)))
+        subprocess.run(
+            [options.launcher, "init", "--hosts", hosts, "--out", self.config], check=True, capture_output=True
+        )
+
+    def start(self, server: int) -> None:
+        options, cores = self.options, sorted(os.sched_getaffinity(0))
+        own = [
+            cores[(server * options.cores + core) % (len(cores) - options.load_cores)] for core in range(options.cores)
+        ]
+        flags = f"-Xmx{HEAP_MB_A_CORE * options.cores}m {os.environ.get('TAILWATCH_JAVA_OPTS', '')}"
+        with open(self.folder / f"server-{server}.log", "ab") as log:
+            self.processes[server] = subprocess.Popen(
+                [
+                    "ip",
+                    "netns",
+                    "exec",
+                    f"s{server}",
+                    "taskset",
+                    "-c",
+                    ",".join(map(str, own)),
+                    options.launcher,
+                    "server",
+                    "--config",
+                    self.config / "config.json",
+                    "--id",
+                    str(server),
+                    "--graph",
+                    options.graph,
+                    "--data",
+                    self.folder / f"server-{server}",
+                ],
+                stdout=log,
+                stderr=log,
+                env=os.environ | {"TAILWATCH_JAVA_OPTS": flags},
+            )
+
+    def get(self, server: int, path: str) -> bytes:
+        tokens = json.loads((self.config / "tokens.json").read_text())["tokens"]
+        secret = max(tokens, key=lambda token: len(token["rights"]))["secret"]
+        return subprocess.run(
+            [
+                "curl",
+                "-sf",
+                "--retry",
+                "300",
+                "--retry-delay",
+                "1",
+                "--retry-all-errors",
+                "--cacert",
+                self.config / "ca.pem",
+                "-H",
+                f"Authorization: Bearer {secret}",
+                f"https://{address(server)}:7400{path}",
+            ],
+            check=True,
+            capture_output=True,
+        ).stdout
+
+    def victims(self, target: str) -> list[int]:
+        status: Any = json.loads(self.get(0, "/v1/status"))
+        control = status["control_leader"]
+        shard = random.choice([shard for shard in status["shards"] if shard["leader"] not in (None, control)])
+        others = [server for server in self.processes if server not in shard["replicas"] + status["control_voters"]]
+        random.shuffle(others)
+        return {
+            "shard": [shard["leader"]],
+            "control": [control],
+            "all": list(self.processes),
+            "five": shard["replicas"][:2] + others[:3],
+        }[target]
+
+    def inflict(self, fault: str) -> Outage:
+        kind, target = fault.split(":")
+        victims = self.victims(target)
+        start = time.time()
+        if kind != "pause":
+            ip("".join(f"link set v{server} nomaster\n" for server in victims))
+        for server in victims if kind != "cut" else []:
+            self.processes[server].send_signal(signal.SIGKILL if kind == "crash" else signal.SIGSTOP)
+        time.sleep(FAULT_SECONDS[kind])
+        ip("".join(f"link set v{server} master eth0\n" for server in victims))
+        for server in victims:
+            if kind == "crash":
+                self.processes[server].wait()
+                self.start(server)
+            self.processes[server].send_signal(signal.SIGCONT)
+        return Outage(f"{fault} {victims if target != 'all' else ''}", start, time.time())
+
+
+def describe(outage: Outage, until: float, ticks: list[dict[str, str]]) -> str:
+    """A tick's deadline is 2.5 s after its start, so the ticks that began before the fault count too."""
+    own = [row for row in ticks if outage.start - 2.5 <= int(row["tick"]) < until - 2.5]
+
+    def shortfall(got: str, wanted: str) -> str:
+        short = {
+            int(row["tick"]): 1 - int(row[got]) / int(row[wanted]) for row in own if int(row[got]) < int(row[wanted])
+        }
+        shown = [f"{tick - outage.start:+.1f}s {share:.1%}" for tick, share in short.items()]
+        listed = shown if len(shown) <= 6 else shown[:3] + ["..."] + shown[-2:]
+        return f"{sum(short.values()):.2f} ticks' worth in {len(short)} ({', '.join(listed)})" if short else "none"
+
+    return f"{outage.name}: stale {shortfall('on_time', 'due')}; refused {shortfall('accepted', 'offered')}"
+
+
+def run(options: argparse.Namespace, cluster: Cluster) -> int:
+    for server in range(options.servers):
+        cluster.start(server)
+    for server in range(options.servers):
+        cluster.get(server, "/readyz")
+    faults = options.faults.split(",") if options.faults else []
+    cores = sorted(os.sched_getaffinity(0))[-options.load_cores :]
+    rows = cluster.folder / "ticks.csv"
+    bench = subprocess.Popen(
+        [
+            "taskset",
+            "-c",
+            ",".join(map(str, cores)),
+            Path(__file__).parent.parent / "tailwatch",
+            "bench",
+            "--graph",
+            options.graph,
+            "--cluster",
+            cluster.config,
+            "--csv",
+            rows,
+            "--warmup",
+            str(options.warmup),
+            "--ticks",
+            str(options.ticks + len(faults) * options.gap),
+            *options.bench,
+        ],
+        stderr=subprocess.PIPE,
+        text=True,
+    )
+    assert bench.stderr is not None
+    while not (progress := re.match(r"Tick .* (\d+)/", line := bench.stderr.readline())):
+        if not line:
+            return bench.wait()
+        print(line, end="", file=sys.stderr)
+    first = time.time() - int(progress[1]) + options.warmup + options.ticks
+    outages = []
+    for number, fault in enumerate(faults):
+        time.sleep(max(0.0, first + number * options.gap + random.random() - time.time()))
+        outages.append(cluster.inflict(fault))
+    (cluster.folder / "bench.log").write_text(bench.stderr.read())
+    bench.wait()
+    with open(rows) as file:
+        ticks = list(csv.DictReader(file))
+    for outage, until in zip(outages, [outage.start for outage in outages[1:]] + [float("inf")]):
+        print(describe(outage, until, ticks))
+    for server, process in cluster.processes.items():
+        if process.poll() is not None:
+            print(f"Server {server} died:", (cluster.folder / f"server-{server}.log").read_text()[-600:])
+    return bench.returncode
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--servers", type=int, default=5)
+    parser.add_argument("--cores", type=int, default=4, help="for each server; they are shared if there are too few")
+    parser.add_argument("--load-cores", type=int, default=8)
+    parser.add_argument("--graph", required=True)
+    parser.add_argument("--warmup", type=int, default=60)
+    parser.add_argument("--ticks", type=int, default=180, help="measured before the first fault")
+    parser.add_argument("--faults", help="KIND:TARGET,...")
+    parser.add_argument("--gap", type=int, default=30, help="seconds from one fault's start to the next")
+    parser.add_argument("--launcher", default=str(Path(__file__).parent.parent / "tailwatch"), help="for the servers")
+    parser.add_argument("--out", type=Path, help="a new folder for the data, the logs and each tick's figures")
+    parser.add_argument("bench", nargs="*", help="options for bench, after --")
+    options = parser.parse_args()
+    if os.getpid() != 1:
+        # Every process ends with the namespace, whatever happens here.
+        os.execvp(
+            "unshare",
+            [
+                "unshare",
+                "--map-root-user",
+                "--net",
+                "--mount",
+                "--pid",
+                "--kill-child",
+                "--mount-proc",
+                sys.executable,
+                *sys.argv,
+            ],
+        )
+    lay_network(options.servers)
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
+        cluster = Cluster(options, options.out or Path(scratch))
+        try:
+            return run(options, cluster)
+        finally:
+            for process in cluster.processes.values():
+                process.kill()
+                process.wait()
+
+
+if __name__ == "__main__":
+    sys.exit(main())
