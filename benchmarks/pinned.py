@@ -4,7 +4,7 @@
     benchmarks/pinned.py --servers 12 --cores 2 --graph city --faults crash:shard,pause:control,cut:five,crash:all \\
         -- --vehicles 600000 --queries 15000 --scenario everyday --mobile-delay
 
-A fault is crash, pause or cut, on a shard's leader, the control leader, five servers that hold a shard's majority, or all.
+A fault is crash, pause or cut, on a shard's leader, the control leader, five servers with a shard's majority, or all.
 A crashed server goes silent, as if it had lost power, but the page cache survives. Needs unshare, ip and taskset.
 """
 import argparse
@@ -123,12 +123,13 @@ class Cluster:
         shard = random.choice([shard for shard in status["shards"] if shard["leader"] not in (None, control)])
         others = [server for server in self.processes if server not in shard["replicas"] + status["control_voters"]]
         random.shuffle(others)
-        return {
+        victims: dict[str, list[int]] = {
             "shard": [shard["leader"]],
             "control": [control],
             "all": list(self.processes),
             "five": shard["replicas"][:2] + others[:3],
-        }[target]
+        }
+        return victims[target]
 
     def inflict(self, fault: str) -> Outage:
         kind, target = fault.split(":")
@@ -169,7 +170,8 @@ def run(options: argparse.Namespace, cluster: Cluster) -> int:
     for server in range(options.servers):
         cluster.get(server, "/readyz")
     faults = options.faults.split(",") if options.faults else []
-    cores = sorted(os.sched_getaffinity(0))[-options.load_cores :]
+    first_core = -options.load_cores
+    cores = sorted(os.sched_getaffinity(0))[first_core:]
     rows = cluster.folder / "ticks.csv"
     bench = subprocess.Popen(
         [
