@@ -29,3 +29,17 @@ Only the last was built; the figures here are arithmetic.
 - **Two ways over the same two nodes are one edge.** They were two, of which snapping only ever chose one.
 
 A mapper who adds a bend replaces one edge by two, and the old id is refused. We do not try to map it to the pieces.
+
+## Looking them up
+
+The gateway had a table for dense ids, and asked the graph for others one at a time. Every imported map has sparse ids, and that was 30% of the event loops' CPU.
+These are nanoseconds an id, for batches of 2,000 among a million edges, with the caches disturbed, on a busy host.
+
+| Design | Sparse | Dense | Heap |
+| --- | --- | --- | --- |
+| As it was | 74 to 90 | 9 | Up to 16 bytes an edge |
+| The graph's table, touched in a first pass | 48 to 54 | 56 | None |
+| **The same, with the hashing in a pass of its own** | 36 | Not measured; the code is the same | None |
+| A second table on the heap, with the length in each slot | 24 | Not measured | 24 bytes an edge |
+
+The last would save the city 0.02 core-seconds a tick more, for a second piece of logic and 240 MB with ten cities. Dense ids lose about 0.05.

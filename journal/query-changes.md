@@ -54,3 +54,8 @@ A later fault run, with a pause of 90 s, revived a deleted query although its cl
 server woke and while it was still accepting old connections. That fits a second, short stall: the version from before *that* one was new, and changes
 under it were not checked for a hang-up. The check could also miss a hang-up that was still in the socket. Now every change without a version is checked,
 after the event loop has looked at its sockets again, which costs about a millisecond.
+
+## Ids that ran out
+
+A query that ended by `until_tick` held its id for 105 ticks, a rule from before streams could tell two lives of an id apart. The rule runs in the
+replicated log, so dropping it would have started queries on replay that had been refused. New entries therefore carry a flag, and old ones keep the old rule.

@@ -36,9 +36,6 @@ public final class RoadGraph {
     private static final int HEADER_BYTES = 16;
     private static final int FREE = -1;
 
-    /** So many slots stay in the nearest cache from one pass to the next. */
-    private static final int FETCHED_TOGETHER = 256;
-
     private final MemorySegment image;
     private final LongBuffer nodeIds;
     private final DoubleBuffer lats;
@@ -184,18 +181,19 @@ public final class RoadGraph {
      * cache misses, so each pass that has them is a loop of loads with no branch on what they bring, and they overlap.
      */
     public long[] farEnds(int[] ids) {
+        int[] slots = new int[ids.length];
+        for (int i = 0; i < ids.length; i++) {
+            slots[i] = firstSlotOf(ids[i]);
+        }
         long[] ends = new long[ids.length];
-        for (int start = 0; start < ids.length; start += FETCHED_TOGETHER) {
-            int stop = Math.min(ids.length, start + FETCHED_TOGETHER);
-            for (int i = start; i < stop; i++) {
-                ends[i] = idSlots.get(firstSlotOf(ids[i]));
-            }
-            for (int i = start; i < stop; i++) {
-                ends[i] = edgeIndex(ids[i]);
-            }
-            for (int i = start; i < stop; i++) {
-                ends[i] = ends[i] < 0 ? Point.NONE : Point.of((int) ends[i], lengthDm((int) ends[i]));
-            }
+        for (int i = 0; i < ids.length; i++) {
+            ends[i] = idSlots.get(slots[i]);
+        }
+        for (int i = 0; i < ids.length; i++) {
+            ends[i] = ends[i] == ids[i] ? idSlots.get(slots[i] + 1) : edgeIndex(ids[i]);
+        }
+        for (int i = 0; i < ids.length; i++) {
+            ends[i] = ends[i] < 0 ? Point.NONE : Point.of((int) ends[i], lengthDm((int) ends[i]));
         }
         return ends;
     }
