@@ -12,7 +12,7 @@ final class MatchingOptions {
     @Option(
             names = "--shards",
             paramLabel = "N",
-            description = "Shards of the log (default: one for three servers, at least 12).")
+            description = "Shards of the log (default: an equal share for each server, at least 5).")
     private @Nullable Integer shards;
 
     @Option(names = "--partition", paramLabel = "cost|count", description = "What regions are cut by (default: cost).")

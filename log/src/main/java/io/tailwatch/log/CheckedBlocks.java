@@ -1,8 +1,7 @@
 package io.tailwatch.log;
 
 import io.tailwatch.paths.Scratch;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.function.Supplier;
 
@@ -21,21 +20,20 @@ import java.util.function.Supplier;
 final class CheckedBlocks implements Scratch.Copy {
     static final int BLOCK_BYTES = 128;
     static final int PAYLOAD_BYTES = BLOCK_BYTES - Long.BYTES;
-    private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
-    private final MemorySegment blocks;
+    private final ByteBuffer blocks;
     private final int length;
     private final long firstSerial;
     private final Supplier<Scratch.DamagedException> damaged;
     private final Runnable release;
 
     CheckedBlocks(
-            MemorySegment blocks,
+            ByteBuffer blocks,
             int length,
             long firstSerial,
             Supplier<Scratch.DamagedException> damaged,
             Runnable release) {
-        this.blocks = blocks;
+        this.blocks = blocks.order(ByteOrder.LITTLE_ENDIAN);
         this.length = length;
         this.firstSerial = firstSerial;
         this.damaged = damaged;
@@ -46,14 +44,14 @@ final class CheckedBlocks implements Scratch.Copy {
         return firstSerial + 2 * block;
     }
 
-    /** Fills the segment with the blocks of these bytes from {@code firstBlock} on. Past their end it keeps what it held. */
-    static void encode(byte[] bytes, long firstSerial, int firstBlock, MemorySegment into) {
-        for (int i = 0; i < into.byteSize() / BLOCK_BYTES; i++) {
-            long start = (long) i * BLOCK_BYTES;
+    /** Fills the buffer with the blocks of these bytes from {@code firstBlock} on. Past their end it keeps what it held. */
+    static void encode(byte[] bytes, long firstSerial, int firstBlock, ByteBuffer into) {
+        into.order(ByteOrder.LITTLE_ENDIAN);
+        for (int i = 0; i < into.limit() / BLOCK_BYTES; i++) {
+            int start = i * BLOCK_BYTES;
             int from = Math.min(bytes.length, (firstBlock + i) * PAYLOAD_BYTES);
-            MemorySegment.copy(
-                    bytes, from, into, ValueLayout.JAVA_BYTE, start, Math.min(PAYLOAD_BYTES, bytes.length - from));
-            into.set(LONG, start + PAYLOAD_BYTES, serial(firstSerial, firstBlock + i) - sum(into, start));
+            into.put(start, bytes, from, Math.min(PAYLOAD_BYTES, bytes.length - from));
+            into.putLong(start + PAYLOAD_BYTES, serial(firstSerial, firstBlock + i) - sum(into, start));
         }
     }
 
@@ -66,12 +64,12 @@ final class CheckedBlocks implements Scratch.Copy {
     public long longAt(int at) {
         int block = at / PAYLOAD_BYTES;
         int ownBytes = (block + 1) * PAYLOAD_BYTES - at;
-        long place = at + (long) block * Long.BYTES;
-        long value = blocks.get(LONG, place);
+        int place = at + block * Long.BYTES;
+        long value = blocks.getLong(place);
         if (ownBytes < Long.BYTES) {
             // The rest lies beyond the check.
             long rest = -1L << (ownBytes * Byte.SIZE);
-            value = (value & ~rest) | (blocks.get(LONG, place + Long.BYTES) & rest);
+            value = (value & ~rest) | (blocks.getLong(place + Long.BYTES) & rest);
             check(block + 1);
         }
         check(block);
@@ -82,8 +80,7 @@ final class CheckedBlocks implements Scratch.Copy {
     public void read(int from, byte[] into, int at, int length) {
         for (int done = 0, block = from / PAYLOAD_BYTES; done < length; block++) {
             int count = Math.min(length - done, (block + 1) * PAYLOAD_BYTES - from - done);
-            MemorySegment.copy(
-                    blocks, ValueLayout.JAVA_BYTE, from + done + (long) block * Long.BYTES, into, at + done, count);
+            blocks.get(from + done + block * Long.BYTES, into, at + done, count);
             check(block);
             done += count;
         }
@@ -95,16 +92,16 @@ final class CheckedBlocks implements Scratch.Copy {
     }
 
     private void check(int block) {
-        long start = (long) block * BLOCK_BYTES;
-        if (sum(blocks, start) + blocks.get(LONG, start + PAYLOAD_BYTES) != serial(firstSerial, block)) {
+        int start = block * BLOCK_BYTES;
+        if (sum(blocks, start) + blocks.getLong(start + PAYLOAD_BYTES) != serial(firstSerial, block)) {
             throw damaged.get();
         }
     }
 
-    private static long sum(MemorySegment blocks, long start) {
+    private static long sum(ByteBuffer blocks, int start) {
         long sum = 0;
         for (int at = 0; at < PAYLOAD_BYTES; at += Long.BYTES) {
-            sum += blocks.get(LONG, start + at);
+            sum += blocks.getLong(start + at);
         }
         return sum;
     }

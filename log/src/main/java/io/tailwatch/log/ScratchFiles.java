@@ -71,7 +71,7 @@ public final class ScratchFiles implements Scratch {
     }
 
     private final Opener opener;
-    private final MemorySegment buffer = Arena.ofAuto().allocate(WRITE_BYTES, PAGE_BYTES);
+    private final ByteBuffer buffer = ByteBuffer.allocateDirect(WRITE_BYTES);
     private @Nullable File filling;
     private @Nullable File spare;
     private int copies;
@@ -107,7 +107,7 @@ public final class ScratchFiles implements Scratch {
         try {
             file = fileWithRoom(length);
             write(bytes, serial, length, file);
-            MemorySegment blocks = file.mapped.asSlice(file.end, length);
+            ByteBuffer blocks = file.mapped.asSlice(file.end, length).asByteBuffer();
             file.end += length;
             File holder = file;
             return new CheckedBlocks(blocks, bytes.length, serial, this::noteDamage, () -> release(holder));
@@ -132,10 +132,10 @@ public final class ScratchFiles implements Scratch {
 
     private void write(byte[] bytes, long serial, long length, File file) throws IOException {
         for (long at = 0; at < length; at += WRITE_BYTES) {
-            MemorySegment part = buffer.asSlice(0, Math.min(WRITE_BYTES, length - at));
-            CheckedBlocks.encode(bytes, serial, (int) (at / CheckedBlocks.BLOCK_BYTES), part);
-            for (ByteBuffer left = part.asByteBuffer(); left.hasRemaining(); ) {
-                file.channel.write(left, file.end + at + left.position());
+            buffer.clear().limit((int) Math.min(WRITE_BYTES, length - at));
+            CheckedBlocks.encode(bytes, serial, (int) (at / CheckedBlocks.BLOCK_BYTES), buffer);
+            while (buffer.hasRemaining()) {
+                file.channel.write(buffer, file.end + at + buffer.position());
             }
         }
     }

@@ -30,7 +30,11 @@ public record ClusterSettings(
     public static final int DEFAULT_WINDOW = 60;
     public static final int MAX_WINDOW = 3600;
     public static final int DEFAULT_PORT = 7400;
-    private static final int MIN_DEFAULT_SHARDS = 12;
+    /** A cluster that starts small can spread its log over this many shards' replicas as it grows. */
+    private static final int LEAST_DEFAULT_SHARDS = 5;
+
+    private static final int MOST_SERVERS_THAT_ALL_LEAD = 24;
+    private static final int LEAST_REPLICAS_OF_A_LARGE_CLUSTER = 36;
     private static final int MAX_SERVERS = 1000;
 
     /** Servers look at the clock and at each other every 20 to 50 ms, so a shorter tick is over before its work begins. */
@@ -62,9 +66,14 @@ public record ClusterSettings(
         return new ClusterSettings(servers, port, clock, few, window, tickMillis, closeDelayMillis, partition);
     }
 
-    /** Every region reads every shard in every tick, so there are only enough for each server to hold a replica. */
+    /**
+     * Each shard costs syncs, and a call from every server in every round and tick. So there are only enough to give
+     * each server an equal share: of the leaders too, or in a large cluster of the replicas alone.
+     */
     private static int defaultShards(int servers) {
-        return Math.max(MIN_DEFAULT_SHARDS, servers / 3);
+        return servers <= MOST_SERVERS_THAT_ALL_LEAD
+                ? servers * Math.ceilDiv(LEAST_DEFAULT_SHARDS, servers)
+                : servers * Math.ceilDiv(LEAST_REPLICAS_OF_A_LARGE_CLUSTER, servers) / 3;
     }
 
     public static void requireRange(String option, @Nullable Number value, long min, long max) {
