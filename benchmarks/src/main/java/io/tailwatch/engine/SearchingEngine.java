@@ -31,7 +31,7 @@ public final class SearchingEngine implements Engine {
         horizon = Horizon.of(window);
         paths = new PathStore(window.size());
         index = new PathIndex(roads, horizon, paths);
-        forest = new Forest(roads, paths, index, horizon);
+        forest = new Forest(roads, paths, index);
         scratches = ThreadLocal.withInitial(() -> new Scratch(
                 new Search(roads, paths, index, forest, GUARD, Search.FARTHEST_DM),
                 new Forecast(paths, horizon, 1, new long[0])));
@@ -41,7 +41,7 @@ public final class SearchingEngine implements Engine {
     public Watch watch(int k, long[] leftOut) {
         return new Watch() {
             private long expected = Forecast.UNKNOWN;
-            private @Nullable ForestCursor trail;
+            private @Nullable ForestCursor cursor;
 
             @Override
             public Matches search(int riderSlot, long limitDm) {
@@ -56,7 +56,7 @@ public final class SearchingEngine implements Engine {
             private Matches search(int riderSlot, long[] riderPoints, long limitDm) {
                 Search search = scratches.get().search;
                 Forecast forecast = scratches.get().forecast;
-                forecast.trail = trail;
+                forecast.cursor = cursor;
                 forecast.forget();
                 forecast.k = k;
                 forecast.expected = expected;
@@ -64,7 +64,7 @@ public final class SearchingEngine implements Engine {
                 forecast.rider.become(riderSlot, riderPoints);
                 Matches matches = search.run(forecast, limitDm);
                 expected = forecast.expected;
-                trail = forecast.trail;
+                cursor = forecast.cursor;
                 lookups.add(search.takeLookups());
                 return matches;
             }

@@ -12,12 +12,15 @@ final class Costs {
     /** Reading a probe and its rider's window, and writing the reply. */
     private static final float PROBE = 2500;
 
-    // In the forest: a search, a box or a sketch compared, one tick of a path bounded, or measured, and a label read.
-    static final int FOREST_SEARCH = 10_000;
-    static final int BOX = 70;
-    static final int TRACED_TICK = 15;
-    static final int NEAR_TERM = 30;
-    static final int LABEL = 900;
+    // In the forest: a search, a node opened, a trace compared, one tick of a path measured, a term, and a label read.
+    static final int FOREST_SEARCH = 5000;
+    static final int NODE = 400;
+    static final int TRACE = 100;
+    static final int MEASURED_TICK = 10;
+    static final int TERM = 80;
+    static final int PARKED = 200;
+    static final int STAYS = 60;
+    static final int LABEL = 700;
 
     /** Besides its points and its sketch: its id twice, its newest point, its silence, and its entries. */
     private static final int SLOT_BYTES = 58;
@@ -34,7 +37,7 @@ final class Costs {
                 shared += charge(tracker.forecast(), horizon, costs);
             }
         }
-        float each = PATH + (forest.trees().isEmpty() ? 0 : PATH_IN_FOREST) + shared / Math.max(1, paths.pathCount());
+        float each = PATH + (forest.isAwake() ? PATH_IN_FOREST : 0) + shared / Math.max(1, paths.pathCount());
         for (int slot = 0; slot < costs.length; slot++) {
             costs[slot] = paths.holds(slot) ? costs[slot] + each : 0;
         }
@@ -43,11 +46,9 @@ final class Costs {
 
     /** A rider in another region leaves its upkeep to the paths that it came here for. Returns it if there are none. */
     private static float charge(Forecast forecast, Horizon horizon, float[] costs) {
-        ForestCursor trail = forecast.trail;
-        int count = trail == null ? forecast.pairs.size() : trail.best.length;
-        float upkeep = trail == null
-                ? WATCH + EXAMINED * forecast.examined / horizon.period()
-                : trail.nanosPerTick(horizon.period());
+        ForestCursor cursor = forecast.cursor;
+        int count = cursor == null ? forecast.pairs.size() : cursor.size;
+        float upkeep = cursor == null ? WATCH + EXAMINED * forecast.examined / horizon.period() : cursor.nanos;
         float each = PAIR;
         if (forecast.rider.slot() != Engine.ABSENT) {
             costs[forecast.rider.slot()] += upkeep;
@@ -57,7 +58,7 @@ final class Costs {
             each += (upkeep + PROBE) / count;
         }
         for (int i = 0; i < count; i++) {
-            costs[trail == null ? forecast.pairs.slot(i) : trail.best[i]] += each;
+            costs[cursor == null ? forecast.pairs.slot(i) : cursor.slots[i]] += each;
         }
         return 0;
     }
@@ -69,7 +70,7 @@ final class Costs {
         for (Tracker tracker : trackers) {
             Forecast forecast = tracker.forecast();
             bytes += WATCH_BYTES + forecast.pairs.bytes() + forecast.sleepers.bytes();
-            bytes += forecast.trail == null ? 0 : forecast.trail.bytes();
+            bytes += forecast.cursor == null ? 0 : forecast.cursor.bytes();
             bytes += (long) forecast.rider.remotePoints().length * Long.BYTES;
         }
         return bytes;

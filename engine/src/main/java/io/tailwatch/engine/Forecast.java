@@ -38,7 +38,7 @@ final class Forecast {
 
     /** Only if the last search was made in the forest. */
     @Nullable
-    ForestCursor trail;
+    ForestCursor cursor;
 
     Forecast(PathStore paths, Horizon horizon, int k, long[] leftOut) {
         rider = new Rider(paths);
@@ -53,8 +53,9 @@ final class Forecast {
     void forget() {
         generation = UNKNOWN;
         expected = UNKNOWN;
-        if (trail != null) {
-            trail.generation = UNKNOWN;
+        if (cursor != null) {
+            cursor.generation = UNKNOWN;
+            cursor.givenUpIn = UNKNOWN;
         }
     }
 
@@ -65,7 +66,7 @@ final class Forecast {
 
     /** Whether it has predictions that are worth going on with. Riders with neighbours have about four pairs a match. */
     boolean ordinary() {
-        return expected != UNKNOWN && trail == null && !overgrown();
+        return expected != UNKNOWN && cursor == null && !overgrown();
     }
 
     boolean overgrown() {

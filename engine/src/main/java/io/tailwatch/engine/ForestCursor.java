@@ -1,60 +1,47 @@
 package io.tailwatch.engine;
 
-/** What a watch's searches of the forest leave for the next. */
+import io.tailwatch.roads.distance.FieldMemory;
+
+/** What a watch's search of the forest leaves for the next. */
 final class ForestCursor {
     private static final int SMOOTHING = 4;
 
-    /** About how many times dearer a search from the roots is. */
-    private static final int ROOT_TO_RESUMED = 3;
+    /** The index's generation in which prediction last gave the rider up. */
+    long givenUpIn = Forecast.UNKNOWN;
 
-    /** The index's generation and the forest's planting that the leads and keys belong to. */
+    /** The index's generation and the tick of that search. */
     long generation = Forecast.UNKNOWN;
 
-    long epoch;
-    long planting;
-    int treesSeen;
+    long tick;
 
-    /** Every path of those trees that is under no lead has a key above this. */
-    long guard;
+    /** The paths that it had to score, and their scores less the oldest term. Later the slots may hold anything. */
+    int[] slots = {};
 
-    /** Whether the k-th score has passed a guard in this generation. It is then rising too fast to have one. */
-    boolean unguarded;
+    long[] sums = {};
+    int size;
 
-    final Leads leads = new Leads();
-    final BlockSums sums;
+    final FieldMemory distances = new FieldMemory();
 
-    /** The slots of the last answer, in rising order, and their keys. In another generation they may hold anything. */
-    int[] best = {};
-
-    long[] bestKeys = {};
-
-    /** About how much CPU time the last search for a result took. */
+    /** A running mean of the searches' CPU time. */
     int nanos;
 
-    /** The same for the last search from the roots, which an epoch needs once, and a running mean for the others. */
-    private int rootNanos;
-
-    private int resumedNanos;
-
-    ForestCursor(Horizon horizon) {
-        sums = new BlockSums(horizon.blocks());
-    }
-
-    void took(int searchNanos, boolean resumed) {
-        nanos = searchNanos;
-        if (resumed) {
-            resumedNanos += resumedNanos == 0 ? nanos : (nanos - resumedNanos) / SMOOTHING;
-        } else {
-            rootNanos = nanos;
+    /** Makes room for the paths of another search. */
+    void renew(long searchGeneration, long searchTick, int count) {
+        generation = searchGeneration;
+        tick = searchTick;
+        size = count;
+        if (count > slots.length || count < slots.length / 4 - 16) {
+            slots = new int[count + count / 2];
+            sums = new long[slots.length];
         }
     }
 
-    /** Whether the search from the roots was planned or fell in a tick must not matter, or lateness would move regions. */
-    float nanosPerTick(int period) {
-        return (resumedNanos == 0 ? (float) rootNanos / ROOT_TO_RESUMED : resumedNanos) + (float) rootNanos / period;
+    void took(long searchNanos) {
+        int taken = Math.clamp(searchNanos, 1, Integer.MAX_VALUE);
+        nanos += nanos == 0 ? taken : (taken - nanos) / SMOOTHING;
     }
 
     long bytes() {
-        return leads.bytes() + sums.bytes();
+        return (long) slots.length * (Integer.BYTES + Long.BYTES) + distances.bytes();
     }
 }

@@ -42,8 +42,9 @@ final class PathIndex {
         if (expired) {
             epoch = horizon.epochFor(paths.tick());
         }
-        inBatches(
+        Batches.run(
                 newcomers.size(),
+                SLOTS_PER_TASK,
                 workers,
                 (from, to) -> draw(i -> newcomers.getInt(from + i), to - from, horizon.blocks()));
         if (expired || grids.size() == MAX_GRIDS || newcomers.size() > paths.pathCount() / 2) {
@@ -70,7 +71,7 @@ final class PathIndex {
 
     private void rebuild(boolean newBlock, Workers workers) {
         long[] entries = new long[paths.slotCount()];
-        inBatches(entries.length, workers, (from, to) -> {
+        Batches.run(entries.length, SLOTS_PER_TASK, workers, (from, to) -> {
             if (newBlock) {
                 draw(i -> from + i, to - from, 1);
             }
@@ -114,16 +115,6 @@ final class PathIndex {
                 }
             }
         }
-    }
-
-    private interface Batch {
-        void run(int from, int to);
-    }
-
-    private static void inBatches(int count, Workers workers, Batch batch) {
-        workers.run(
-                Math.ceilDiv(count, SLOTS_PER_TASK),
-                task -> batch.run(task * SLOTS_PER_TASK, Math.min(count, (task + 1) * SLOTS_PER_TASK)));
     }
 
     /** How many ticks of the window come after the key. */

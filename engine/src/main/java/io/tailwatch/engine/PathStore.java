@@ -153,6 +153,14 @@ final class PathStore implements PathSink {
         return points[chunk(slot)][within(slot) * window + place(index)];
     }
 
+    /** Copies the slots' points at one tick of the window. */
+    void points(int[] slots, int count, int index, long[] out) {
+        int place = place(index);
+        for (int i = 0; i < count; i++) {
+            out[i] = points[chunk(slots[i])][within(slots[i]) * window + place];
+        }
+    }
+
     private int place(int index) {
         int place = newest + 1 + index;
         return place >= window ? place - window : place;
@@ -194,6 +202,20 @@ final class PathStore implements PathSink {
     /** See {@link Prefetch}. The slot may be {@link Engine#ABSENT}. */
     long touchLatest(int slot) {
         return slot < 0 ? 0 : latest[slot];
+    }
+
+    /** Reads from every cache line of the slots' paths; see {@link Prefetch}. */
+    long touchWhole(int[] slots, int count) {
+        long words = 0;
+        for (int i = 0; i < count; i++) {
+            long[] rings = points[chunk(slots[i])];
+            int ring = within(slots[i]) * window;
+            for (int at = ring + window - 1; at >= ring; at -= Prefetch.LONGS_PER_LINE) {
+                words += rings[at];
+            }
+            words += rings[ring];
+        }
+        return words;
     }
 
     /** Reads the slots' points at two ticks of the window; see {@link Prefetch}. */

@@ -46,7 +46,7 @@ public final class PredictingEngine implements Engine {
         horizon = Horizon.of(window);
         paths = new PathStore(window.size());
         index = new PathIndex(roads, horizon, paths);
-        forest = new Forest(roads, paths, index, horizon);
+        forest = new Forest(roads, paths, index);
         trackers = new Trackers(paths, horizon);
         this.roads = roads;
     }
@@ -110,7 +110,7 @@ public final class PredictingEngine implements Engine {
      */
     private long planOrder(Forecast forecast) {
         int slot = forecast.rider.slot();
-        if (forecast.trail == null) {
+        if (forecast.cursor == null) {
             return Grid.curve(forecast.sketch.centre());
         }
         return 1L << Integer.SIZE | (slot == ABSENT ? 0 : placeOf(slot));
@@ -219,8 +219,8 @@ public final class PredictingEngine implements Engine {
 
         @Override
         public int extraNanos() {
-            ForestCursor trail = tracker.forecast().trail;
-            return trail == null ? 0 : trail.nanos;
+            ForestCursor cursor = tracker.forecast().cursor;
+            return cursor == null ? 0 : cursor.nanos;
         }
 
         @Override

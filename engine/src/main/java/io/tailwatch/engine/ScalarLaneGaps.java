@@ -1,6 +1,7 @@
 package io.tailwatch.engine;
 
 import io.tailwatch.roads.distance.Landmarks;
+import java.util.Arrays;
 
 final class ScalarLaneGaps implements LaneGaps {
     @Override
@@ -17,22 +18,40 @@ final class ScalarLaneGaps implements LaneGaps {
     }
 
     @Override
-    public void outside(short[] rider, int riderAt, short[] box, int lows, int highs, int blocks, short[] gaps) {
-        for (int block = 0; block < blocks; block++) {
-            int widest = 0;
-            for (int i = block; i < blocks * Landmarks.LANES; i += blocks) {
-                short own = rider[riderAt + i];
-                widest = Math.max(widest, Math.max(own, box[lows + i]) - Math.min(own, box[highs + i]));
+    public void outside(short[] rider, int riderAt, short[] lows, short[] highs, int at, int blocks, short[] sums) {
+        Arrays.fill(sums, 0, WIDTH, (short) 0);
+        for (int panel = 0; panel < blocks * BoxTree.PANEL; panel += BoxTree.PANEL) {
+            for (int box = 0; box < WIDTH; box++) {
+                int widest = 0;
+                for (int i = panel + box; i < panel + BoxTree.PANEL; i += WIDTH) {
+                    widest = Math.max(
+                            widest, Math.max(lows[at + i] - rider[riderAt + i], rider[riderAt + i] - highs[at + i]));
+                }
+                sums[box] += (short) widest;
             }
-            gaps[block] = Scale.pack(widest);
         }
     }
 
     @Override
-    public void widen(short[] box, int at, short[] other, int lows, int highs, int size) {
-        for (int i = 0; i < size; i++) {
-            box[at + i] = (short) Math.min(box[at + i], other[lows + i]);
-            box[at + size + i] = (short) Math.max(box[at + size + i], other[highs + i]);
+    public int between(short[] rider, short[] traces, int at, int ringSize) {
+        int sum = 0;
+        for (int tick = 0; tick < ringSize; tick++) {
+            int widest = 0;
+            for (int i = tick; i < ringSize * Landmarks.LANES; i += ringSize) {
+                widest = Math.max(widest, Math.abs(rider[i] - traces[at + i]));
+            }
+            sum += widest;
         }
+        return sum;
+    }
+
+    @Override
+    public int apart(short[] box, int at, short[] other, int otherAt) {
+        int widest = 0;
+        for (int low = 0, high = Landmarks.LANES; low < Landmarks.LANES; low++, high++) {
+            widest = Math.max(
+                    widest, Math.max(box[at + low] - other[otherAt + high], other[otherAt + low] - box[at + high]));
+        }
+        return widest;
     }
 }

@@ -37,7 +37,7 @@ final class Search {
     private final PathIndex index;
     private final long stepDm;
     private final long farthest;
-    private final RiderBounds outline;
+    private final RiderBounds rider;
     private final ForestSearch forestSearch;
     private final TermReader reader;
     private final Forecaster forecaster;
@@ -60,8 +60,8 @@ final class Search {
         Distances distances = roads.newDistances();
         reader = new TermReader(paths, index, horizon, distances);
         forecaster = new Forecaster(roads, paths, index, horizon, reader, guardMargin);
-        outline = new RiderBounds(roads.landmarks(), index, horizon);
-        forestSearch = new ForestSearch(roads, paths, index, forest, distances, outline);
+        rider = new RiderBounds(forest.lanes, paths);
+        forestSearch = new ForestSearch(roads, paths, index, forest, rider);
     }
 
     /** Does the part of the next search that needs no new point, for {@link Forecast#ordinary} forecasts of an earlier epoch. */
@@ -117,40 +117,40 @@ final class Search {
 
     Matches run(Forecast forecast, long limitDm) {
         long limit = Math.min(limitDm, Forecast.HIGHEST);
-        ForestCursor trail = forecast.trail;
+        ForestCursor cursor = forecast.cursor;
         // A rider that prediction gave up stays in the forest to the end of the epoch.
-        if (trail == null || trail.generation != index.generation()) {
+        if (cursor == null || cursor.givenUpIn != index.generation()) {
             Matches predicted = predict(forecast, limit);
             if (predicted != null) {
                 return predicted;
             }
+            cursor = giveUp(forecast);
         }
-        if (trail == null) {
-            trail = new ForestCursor(index.horizon());
-            forecast.trail = trail;
-        }
-        Matches found = forestSearch.run(forecast, trail, limit);
-        forecast.generation = Forecast.UNKNOWN;
+        Matches found = forestSearch.run(forecast, cursor, limit);
         forecast.expected = found.bar(forecast.k, limit);
         return found;
     }
 
-    /** Does the same as {@link #planTogether} for a forecast with a trail, which may then have none. */
+    /** Tries prediction again for a forecast that is not ordinary, so that the next tick need not. */
     void planAlone(Forecast forecast) {
-        ForestCursor before = forecast.trail;
-        int nanos = before == null ? 0 : before.nanos;
-        run(forecast, forecast.above(forecast.expected, RISE));
-        ForestCursor trail = forecast.trail;
-        if (trail != null) {
-            trail.nanos = Math.max(1, nanos);
+        if (predict(forecast, forecast.above(forecast.expected, RISE)) == null) {
+            giveUp(forecast);
         }
+    }
+
+    private ForestCursor giveUp(Forecast forecast) {
+        ForestCursor cursor = forecast.cursor == null ? new ForestCursor() : forecast.cursor;
+        cursor.givenUpIn = index.generation();
+        forecast.cursor = cursor;
+        forecast.generation = Forecast.UNKNOWN;
+        return cursor;
     }
 
     /** Null if prediction does not suit the rider. A steady one is never inspected for leaps. */
     private @Nullable Matches predict(Forecast forecast, long limit) {
         long guess = Math.min(limit, firstGuess(forecast));
         boolean inspected = !forecast.ordinary();
-        if (guess > farthest || (inspected && outline.leaps(forecast.rider))) {
+        if (guess > farthest || (inspected && rider.leaps(forecast.rider))) {
             return null;
         }
         forecaster.catchUp(forecast);
@@ -167,7 +167,7 @@ final class Search {
             guess = Math.min(bar, Math.max(unsettled, step(settled)));
             if (!inspected && bar > step(forecast.guard)) {
                 inspected = true;
-                if (outline.leaps(forecast.rider)) {
+                if (rider.leaps(forecast.rider)) {
                     break;
                 }
             }
@@ -177,7 +177,7 @@ final class Search {
 
     private Matches conclude(Forecast forecast) {
         forecast.expected = ranking.bar();
-        forecast.trail = null;
+        forecast.cursor = null;
         neighbourScore = ranking.bar();
         return ranking.matches();
     }

@@ -1,6 +1,7 @@
 package io.tailwatch.engine;
 
 import io.tailwatch.roads.distance.Landmarks;
+import java.util.Arrays;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
@@ -8,6 +9,8 @@ import jdk.incubator.vector.VectorSpecies;
 
 final class VectorLaneGaps implements LaneGaps {
     private static final VectorSpecies<Short> BLOCKS = ShortVector.SPECIES_128;
+    private static final VectorSpecies<Short> WIDE =
+            ShortVector.SPECIES_PREFERRED.length() >= WIDTH ? ShortVector.SPECIES_256 : BLOCKS;
 
     /** Read from the right place, this masks all but the first few blocks. */
     private static final short[] ONES_THEN_ZEROS = {-1, -1, -1, -1, -1, -1, -1, -1, 0, 0, 0, 0, 0, 0, 0, 0};
@@ -51,48 +54,91 @@ final class VectorLaneGaps implements LaneGaps {
     }
 
     @Override
-    public void outside(short[] rider, int riderAt, short[] box, int lows, int highs, int blocks, short[] gaps) {
-        for (int block = 0; block < blocks; block += BLOCKS.length()) {
-            ShortVector.broadcast(BLOCKS, Short.MIN_VALUE).intoArray(gaps, block);
-            for (int i = block; i < blocks * Landmarks.LANES; i += 4 * blocks) {
-                outsideFour(rider, riderAt + i, box, lows + i, highs + i, blocks, gaps, block);
+    public void outside(short[] rider, int riderAt, short[] lows, short[] highs, int at, int blocks, short[] sums) {
+        Arrays.fill(sums, 0, WIDTH, (short) 0);
+        for (int panel = 0; panel < blocks * BoxTree.PANEL; panel += BoxTree.PANEL) {
+            for (int box = 0; box < WIDTH; box += WIDE.length()) {
+                addOutside(rider, riderAt + panel + box, lows, highs, at + panel + box, sums, box);
             }
         }
     }
 
-    /** The differences are unsigned, so they are packed before they are compared. */
-    private static void outsideFour(
-            short[] rider, int from, short[] box, int lows, int highs, int step, short[] gaps, int at) {
-        ShortVector a = ShortVector.fromArray(BLOCKS, rider, from);
-        a = a.max(ShortVector.fromArray(BLOCKS, box, lows))
-                .sub(a.min(ShortVector.fromArray(BLOCKS, box, highs)))
-                .add(Short.MIN_VALUE);
-        ShortVector b = ShortVector.fromArray(BLOCKS, rider, from + step);
-        b = b.max(ShortVector.fromArray(BLOCKS, box, lows + step))
-                .sub(b.min(ShortVector.fromArray(BLOCKS, box, highs + step)))
-                .add(Short.MIN_VALUE);
-        ShortVector c = ShortVector.fromArray(BLOCKS, rider, from + 2 * step);
-        c = c.max(ShortVector.fromArray(BLOCKS, box, lows + 2 * step))
-                .sub(c.min(ShortVector.fromArray(BLOCKS, box, highs + 2 * step)))
-                .add(Short.MIN_VALUE);
-        ShortVector d = ShortVector.fromArray(BLOCKS, rider, from + 3 * step);
-        d = d.max(ShortVector.fromArray(BLOCKS, box, lows + 3 * step))
-                .sub(d.min(ShortVector.fromArray(BLOCKS, box, highs + 3 * step)))
-                .add(Short.MIN_VALUE);
-        a.max(b).max(c.max(d)).max(ShortVector.fromArray(BLOCKS, gaps, at)).intoArray(gaps, at);
+    private static void addOutside(
+            short[] rider, int from, short[] lows, short[] highs, int at, short[] sums, int box) {
+        ShortVector a = ShortVector.fromArray(WIDE, rider, from);
+        a = a.max(ShortVector.fromArray(WIDE, lows, at)).sub(a.min(ShortVector.fromArray(WIDE, highs, at)));
+        ShortVector b = ShortVector.fromArray(WIDE, rider, from + WIDTH);
+        b = b.max(ShortVector.fromArray(WIDE, lows, at + WIDTH))
+                .sub(b.min(ShortVector.fromArray(WIDE, highs, at + WIDTH)));
+        ShortVector c = ShortVector.fromArray(WIDE, rider, from + 2 * WIDTH);
+        c = c.max(ShortVector.fromArray(WIDE, lows, at + 2 * WIDTH))
+                .sub(c.min(ShortVector.fromArray(WIDE, highs, at + 2 * WIDTH)));
+        ShortVector d = ShortVector.fromArray(WIDE, rider, from + 3 * WIDTH);
+        d = d.max(ShortVector.fromArray(WIDE, lows, at + 3 * WIDTH))
+                .sub(d.min(ShortVector.fromArray(WIDE, highs, at + 3 * WIDTH)));
+        ShortVector e = ShortVector.fromArray(WIDE, rider, from + 4 * WIDTH);
+        e = e.max(ShortVector.fromArray(WIDE, lows, at + 4 * WIDTH))
+                .sub(e.min(ShortVector.fromArray(WIDE, highs, at + 4 * WIDTH)));
+        ShortVector f = ShortVector.fromArray(WIDE, rider, from + 5 * WIDTH);
+        f = f.max(ShortVector.fromArray(WIDE, lows, at + 5 * WIDTH))
+                .sub(f.min(ShortVector.fromArray(WIDE, highs, at + 5 * WIDTH)));
+        ShortVector g = ShortVector.fromArray(WIDE, rider, from + 6 * WIDTH);
+        g = g.max(ShortVector.fromArray(WIDE, lows, at + 6 * WIDTH))
+                .sub(g.min(ShortVector.fromArray(WIDE, highs, at + 6 * WIDTH)));
+        ShortVector h = ShortVector.fromArray(WIDE, rider, from + 7 * WIDTH);
+        h = h.max(ShortVector.fromArray(WIDE, lows, at + 7 * WIDTH))
+                .sub(h.min(ShortVector.fromArray(WIDE, highs, at + 7 * WIDTH)));
+        a.max(b)
+                .max(c.max(d))
+                .max(e.max(f).max(g.max(h)))
+                .add(ShortVector.fromArray(WIDE, sums, box))
+                .intoArray(sums, box);
     }
 
     @Override
-    public void widen(short[] box, int at, short[] other, int lows, int highs, int size) {
-        for (int done = 0; done < size; done += BLOCKS.length()) {
-            // The last vector overlaps the one before, which does no harm.
-            int i = Math.min(done, size - BLOCKS.length());
-            ShortVector.fromArray(BLOCKS, box, at + i)
-                    .min(ShortVector.fromArray(BLOCKS, other, lows + i))
-                    .intoArray(box, at + i);
-            ShortVector.fromArray(BLOCKS, box, at + size + i)
-                    .max(ShortVector.fromArray(BLOCKS, other, highs + i))
-                    .intoArray(box, at + size + i);
+    public int between(short[] rider, short[] traces, int at, int ringSize) {
+        int sum = 0;
+        for (int tick = 0; tick < ringSize; tick += WIDE.length()) {
+            sum += sumWidest(rider, tick, traces, at + tick, ringSize);
         }
+        return sum;
+    }
+
+    private static int sumWidest(short[] rider, int from, short[] traces, int at, int step) {
+        ShortVector a = ShortVector.fromArray(WIDE, rider, from)
+                .sub(ShortVector.fromArray(WIDE, traces, at))
+                .abs();
+        ShortVector b = ShortVector.fromArray(WIDE, rider, from + step)
+                .sub(ShortVector.fromArray(WIDE, traces, at + step))
+                .abs();
+        ShortVector c = ShortVector.fromArray(WIDE, rider, from + 2 * step)
+                .sub(ShortVector.fromArray(WIDE, traces, at + 2 * step))
+                .abs();
+        ShortVector d = ShortVector.fromArray(WIDE, rider, from + 3 * step)
+                .sub(ShortVector.fromArray(WIDE, traces, at + 3 * step))
+                .abs();
+        ShortVector e = ShortVector.fromArray(WIDE, rider, from + 4 * step)
+                .sub(ShortVector.fromArray(WIDE, traces, at + 4 * step))
+                .abs();
+        ShortVector f = ShortVector.fromArray(WIDE, rider, from + 5 * step)
+                .sub(ShortVector.fromArray(WIDE, traces, at + 5 * step))
+                .abs();
+        ShortVector g = ShortVector.fromArray(WIDE, rider, from + 6 * step)
+                .sub(ShortVector.fromArray(WIDE, traces, at + 6 * step))
+                .abs();
+        ShortVector h = ShortVector.fromArray(WIDE, rider, from + 7 * step)
+                .sub(ShortVector.fromArray(WIDE, traces, at + 7 * step))
+                .abs();
+        IntVector twos = a.max(b).max(c.max(d)).max(e.max(f).max(g.max(h))).reinterpretAsInts();
+        return twos.and(0xFFFF).add(twos.lanewise(VectorOperators.LSHR, 16)).reduceLanes(VectorOperators.ADD);
+    }
+
+    @Override
+    public int apart(short[] box, int at, short[] other, int otherAt) {
+        ShortVector above = ShortVector.fromArray(BLOCKS, box, at)
+                .sub(ShortVector.fromArray(BLOCKS, other, otherAt + Landmarks.LANES));
+        ShortVector below = ShortVector.fromArray(BLOCKS, other, otherAt)
+                .sub(ShortVector.fromArray(BLOCKS, box, at + Landmarks.LANES));
+        return Math.max(0, above.max(below).reduceLanes(VectorOperators.MAX));
     }
 }

@@ -8,11 +8,13 @@ import io.tailwatch.roads.GraphBuilder;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.city.CityGenerator;
+import io.tailwatch.roads.city.CountryRoads;
 import io.tailwatch.roads.distance.Distances;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.roads.distance.RoadIndexes;
 import io.tailwatch.simulator.Scenario;
 import io.tailwatch.simulator.Traffic;
+import io.tailwatch.testkit.OddGraphs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Comparator;
 import java.util.SplittableRandom;
@@ -20,11 +22,18 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ForestTest {
     private static final RoadGraph GRAPH = CityGenerator.generate(6000, 9);
     private static final RoadIndex ROADS = RoadIndexes.build(GRAPH);
+    private static final RoadIndex COUNTRY =
+            RoadIndexes.build(CountryRoads.around(CityGenerator.generate(2500, 4), 3, 4));
+
+    static IntStream seeds() {
+        return IntStream.range(0, Integer.getInteger("seeds", 21));
+    }
 
     /** Most paths are smooth, as the first tree's are. The rest stand far away for a while, or for one tick. */
     @ParameterizedTest
@@ -53,6 +62,64 @@ class ForestTest {
         });
     }
 
+    /**
+     * A fifth of the vehicles and all riders flicker between up to nine places, some of them shared, so that scores tie. A
+     * third of the graphs are odd, and the others have country roads.
+     */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void equalsTheOracleAmongFlickeringPhones(int seed) {
+        int window = new int[] {60, 1, 13, 70, 4, 32, 130}[seed % 7];
+        RoadIndex roads = seed % 3 == 0 ? RoadIndexes.build(OddGraphs.random(seed, 20 + 9 * seed)) : COUNTRY;
+        RoadGraph graph = roads.graph();
+        Traffic traffic = new Traffic(graph, Scenario.FLICKER, 400 + seed * 397 % 1500, 6, seed);
+        SplittableRandom random = new SplittableRandom(seed);
+        int[] masts = random.ints(40, 0, graph.edgeCount()).map(graph::edgeId).toArray();
+        Seats seats = new Seats(traffic.riders());
+        new Trial(roads, window, traffic.riders(), seed, seed % 2 == 0).run(Math.min(window, 70) + 25, tick -> {
+            PositionBatch batch = traffic.next(tick);
+            for (int i = 0; i < batch.size(); i++) {
+                int seat = seats.of(batch, i);
+                boolean away = seat % 3 == 0 ? tick % 2 == 0 : random.nextInt(10) <= seat % 11;
+                if (away && (seat < 6 || seat % 5 == 0)) {
+                    batch.edgeIds()[i] = masts[(seat / 5 + random.nextInt(seat % 4 == 1 ? 9 : 1)) % masts.length];
+                    batch.offsetsDm()[i] = 0;
+                }
+            }
+            return batch;
+        });
+    }
+
+    /** The landmarks are all at the ends of other country roads, so by their floors half the town may be as good as the best. */
+    @Test
+    void aRiderSplitEvenlyBetweenTwoPlacesReadsFewPaths() {
+        RoadGraph graph = CountryRoads.around(CityGenerator.generate(20_000, 3), 24, 3);
+        RoadIndex roads = RoadIndexes.build(graph);
+        int vehicles = 40_000;
+        Traffic traffic = new Traffic(graph, Scenario.LONELY, vehicles, 600, 1);
+        long[] riders = traffic.riders();
+        TwoRegions regions = new TwoRegions(roads, 12);
+        for (int tick = 0; tick < 14; tick++) {
+            PositionBatch batch = traffic.next(tick);
+            LongArrayList order = new LongArrayList(batch.vehicles());
+            for (int lonely = 1; tick % 2 == 0 && lonely < riders.length; lonely += 25) {
+                int from = order.indexOf(riders[lonely]);
+                int to = order.indexOf(riders[lonely + 1]);
+                batch.edgeIds()[to] = batch.edgeIds()[from];
+                batch.offsetsDm()[to] = batch.offsetsDm()[from];
+            }
+            regions.advance(batch, _ -> false);
+        }
+        Engine engine = regions.engine(0);
+        long most = 0;
+        for (int split = 2; split < riders.length; split += 25) {
+            long before = engine.lookups();
+            engine.watch(10, new long[] {riders[split]}).search(engine.slotOf(riders[split]), Watch.NO_LIMIT);
+            most = Math.max(most, engine.lookups() - before);
+        }
+        assertThat(most / 12).isLessThan(vehicles / 4);
+    }
+
     /** With lanes that wrapped at 84 km, every path was read. */
     @ParameterizedTest
     @ValueSource(ints = {30, 90, 300, 3000})
@@ -70,12 +137,12 @@ class ForestTest {
         Watch watch = engine.watch(3, new long[] {0});
         assertThat(watch.search(engine.slotOf(0), Watch.NO_LIMIT).vehicles()).containsExactly(1, 2, 3);
         assertThat(engine.lookups()).isLessThan(30 * 60);
-        assertThat(watch.extraNanos()).isBetween(1, 100 * Costs.BOX * Tree.LEAF_SIZE);
+        assertThat(watch.extraNanos()).isBetween(1, 112_000);
     }
 
     /** Else a late region would look dearer than it is, and lose paths that it then takes back. */
     @Test
-    void aLonelyRiderMeasuresOneNewBlockAnEpochAndCostsTheSamePlannedOrNot() {
+    void aLonelyRiderReadsTwoTermsForEachMatchAndCostsTheSamePlannedOrNot() {
         GraphBuilder road = new GraphBuilder();
         road.addEdge(0, road.addNode(0, 0, 0), road.addNode(1, 0, 0.3), 360_000);
         RoadIndex roads = RoadIndexes.build(road.build());
@@ -97,8 +164,8 @@ class ForestTest {
                 boolean hurried = planned == 0;
                 engine.plan(Workers.INLINE, () -> hurried);
             }
-            // A block for each match and for the rider itself, and the matches' ends in each search.
-            assertThat(engine.lookups() - before).isEqualTo(4 * 10 + 3 * 10 * (1 + planned));
+            // The newest and the oldest term of each match, and the centres of a few bunches and nodes.
+            assertThat(engine.lookups() - before).isBetween(2L * 3, 4L * 10);
             costs[planned] = engine.predictedCosts()[engine.slotOf(0)];
         }
         assertThat(costs[0] / costs[1]).isBetween(0.9f, 1.1f);

@@ -28,15 +28,32 @@ class LaneGapsTest {
             int at = round % 3 * rider.length;
             assertThat(new VectorLaneGaps().sum(rider, 0, paths, at, blocks))
                     .isEqualTo(new ScalarLaneGaps().sum(rider, 0, paths, at, blocks));
-            short[][] gaps = new short[2][blocks + LaneGaps.PADDING];
-            short[][] boxes = {paths.clone(), paths.clone()};
-            for (int twin = 0; twin < 2; twin++) {
-                LaneGaps loops = twin == 0 ? new VectorLaneGaps() : new ScalarLaneGaps();
-                loops.outside(rider, 0, paths, at, rider.length, blocks, gaps[twin]);
-                loops.widen(boxes[twin], 1, paths, 0, at, Sketches.size(blocks));
+        }
+    }
+
+    @Test
+    void theForestsVectorLoopsEqualThePlainOnes() {
+        SplittableRandom random = new SplittableRandom(1);
+        LaneGaps vector = new VectorLaneGaps();
+        LaneGaps plain = new ScalarLaneGaps();
+        for (int round = 0; round < 3000; round++) {
+            int blocks = 1 + round % 6;
+            int size = (blocks + 1) * BoxTree.PANEL;
+            short[][] values = new short[3][size];
+            for (int i = 0; i < size; i++) {
+                for (short[] each : values) {
+                    each[i] = (short) (round % 2 == 0 ? random.nextInt(2) * Short.MAX_VALUE : random.nextInt(1 << 15));
+                }
+                values[2][i] = (short) Math.max(values[1][i], values[2][i]);
             }
-            assertThat(Arrays.copyOf(gaps[0], blocks)).isEqualTo(Arrays.copyOf(gaps[1], blocks));
-            assertThat(boxes[0]).isEqualTo(boxes[1]);
+            int at = random.nextInt(BoxTree.PANEL);
+            short[][] sums = new short[2][LaneGaps.WIDTH];
+            vector.outside(values[0], 1, values[1], values[2], at, blocks, sums[0]);
+            plain.outside(values[0], 1, values[1], values[2], at, blocks, sums[1]);
+            assertThat(sums[0]).isEqualTo(sums[1]);
+            assertThat(vector.between(values[0], values[1], at, blocks * LaneGaps.WIDTH))
+                    .isEqualTo(plain.between(values[0], values[1], at, blocks * LaneGaps.WIDTH));
+            assertThat(vector.apart(values[0], at, values[1], 3)).isEqualTo(plain.apart(values[0], at, values[1], 3));
         }
     }
 }

@@ -4,14 +4,14 @@ package io.tailwatch.paths;
  * A stable sort for whole fleets. Its few plain loops read in order and are compiled within milliseconds, which matters
  * because a fleet is sorted when it has just arrived, by code that has hardly run.
  */
-final class RadixSort {
+public final class RadixSort {
     private static final int DIGIT_BITS = 11;
     private static final int DIGITS = 1 << DIGIT_BITS;
 
     private RadixSort() {}
 
     /** Sorts keys, which must not be negative, and moves each key's value along with it. */
-    static void sort(long[] keys, int[] values) {
+    public static void sort(long[] keys, int[] values) {
         long[] fromKeys = keys;
         int[] fromValues = values;
         long[] toKeys = new long[keys.length];

@@ -12,6 +12,14 @@ public interface Distances {
         }
     }
 
+    /**
+     * Sets {@code out[i]} to at least the distance from {@code points[i]} to {@code others[i]}, without a costly lookup. It
+     * is nearly always the distance itself up to about 700 m, and may be far above it beyond. Two can be added.
+     */
+    default void nearWays(long[] points, long[] others, int count, long[] out) {
+        between(points, 0, others, 0, count, out);
+    }
+
     /** Sets {@code out[i]} to the distance from {@code points[at + i]} to {@code others[otherAt + i]}. */
     default void between(long[] points, int at, long[] others, int otherAt, int count, long[] out) {
         for (int i = 0; i < count; i++) {

@@ -2,11 +2,21 @@ package io.tailwatch.roads.distance;
 
 /** Exact distances from one path to many others, tick by tick, however far apart they are. One thread at a time. */
 public interface Field {
-    /** Starts on a new path. The array must not change while it is in use. */
-    void centreOn(long[] path);
+    /**
+     * Starts on a path. The array must not change while it is in use.
+     *
+     * @param memory any will do, but one that served a path over the same junctions spares most of the work
+     */
+    void centreOn(long[] path, FieldMemory memory);
 
-    /** The sum of the distances from {@code path[i]} to {@code other[i]}, for i from {@code from} up to {@code to}. */
-    long sum(long[] other, int from, int to);
+    /** The sum of the distances from {@code path[i]} to {@code other[i]}. */
+    long sum(long[] other);
+
+    /** Each point's distance from one tick of the path. */
+    void fromTick(int tick, long[] points, int count, long[] distances);
+
+    /** The sum of each point's distances from all ticks of the path. */
+    void fromAllTicks(long[] points, int count, long[] sums);
 
     /** How many labels it has read for this path, which is most of its work. */
     int labelsRead();

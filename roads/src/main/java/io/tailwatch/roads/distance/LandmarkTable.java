@@ -111,17 +111,6 @@ final class LandmarkTable implements Landmarks {
     }
 
     @Override
-    public void gaps(long[] points, int from, int to, int cap, int[] summaries, int[] floors) {
-        for (int i = from; i < to; i++) {
-            floors[i] = 0;
-            for (int lane = 0; lane < LANES; lane++) {
-                int gap = Math.min(lane(points[i], lane), cap) - summaries[i * SUMMARY + lane];
-                floors[i] = Math.max(floors[i], Math.abs(gap));
-            }
-        }
-    }
-
-    @Override
     public int touch(long point) {
         return records.get(JAVA_INT_UNALIGNED, Point.edge(point) * RECORD);
     }

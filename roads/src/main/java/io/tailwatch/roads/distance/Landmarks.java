@@ -24,9 +24,6 @@ public interface Landmarks {
      */
     void summarise(long[] points, int from, int blocks, int ticks, int cap, int[] summaries);
 
-    /** Sets each floor to the widest gap between that point's capped lanes and the sums of that summary. */
-    void gaps(long[] points, int from, int to, int cap, int[] summaries, int[] floors);
-
     /** Reads a word of what the point's lanes are made from, so that a later call finds it in the cache. */
     int touch(long point);
 

@@ -1,5 +1,7 @@
 package io.tailwatch.roads.distance;
 
+import java.util.Arrays;
+
 /** The plain twin of {@link VectorField}. It shares nothing between ticks, and is several times slower from afar. */
 final class PairwiseField implements Field {
     private final Distances distances;
@@ -13,20 +15,31 @@ final class PairwiseField implements Field {
     }
 
     @Override
-    public void centreOn(long[] next) {
+    public void centreOn(long[] next, FieldMemory memory) {
         path = next;
         termsRead = 0;
     }
 
     @Override
-    public long sum(long[] other, int from, int to) {
-        distances.between(path, from, other, from, to - from, terms);
-        termsRead += to - from;
-        long sum = 0;
-        for (int i = 0; i < to - from; i++) {
-            sum += terms[i];
+    public long sum(long[] other) {
+        distances.between(path, 0, other, 0, path.length, terms);
+        termsRead += path.length;
+        return Arrays.stream(terms).sum();
+    }
+
+    @Override
+    public void fromTick(int tick, long[] points, int count, long[] out) {
+        distances.between(path[tick], points, count, out);
+        termsRead += count;
+    }
+
+    @Override
+    public void fromAllTicks(long[] points, int count, long[] sums) {
+        for (int i = 0; i < count; i++) {
+            distances.between(points[i], path, path.length, terms);
+            sums[i] = Arrays.stream(terms).sum();
         }
-        return sum;
+        termsRead += count * path.length;
     }
 
     @Override

@@ -57,6 +57,34 @@ final class ScalarDistances implements Distances {
         return Math.min(direct, Math.min(viaFirst, viaLast));
     }
 
+    @Override
+    public void nearWays(long[] points, long[] others, int count, long[] out) {
+        for (int i = 0; i < count; i++) {
+            out[i] = nearWay(points[i], others[i]);
+        }
+    }
+
+    /** The shortest way that stays on the chain, or leaves it between ends that the near table has. */
+    long nearWay(long point, long other) {
+        long ends = chains.ends(Point.edge(point));
+        long span = chains.span(Point.edge(point));
+        long otherEnds = chains.ends(Point.edge(other));
+        long otherSpan = chains.span(Point.edge(other));
+        long x = ChainTable.toFirst(span, point);
+        long y = ChainTable.toFirst(otherSpan, other);
+        long restY = ChainTable.length(otherSpan) - y;
+        long viaFirst = x + nearWay(ChainTable.first(ends), otherEnds, y, restY);
+        long viaLast = ChainTable.length(span) - x + nearWay(ChainTable.last(ends), otherEnds, y, restY);
+        return Math.min(ends == otherEnds ? Math.abs(x - y) : Envelopes.UNREACHED, Math.min(viaFirst, viaLast));
+    }
+
+    private long nearWay(int junction, long ends, long toFirst, long toLast) {
+        int first = near.between(junction, ChainTable.first(ends));
+        int last = near.between(junction, ChainTable.last(ends));
+        return Math.min(
+                first < 0 ? Envelopes.UNREACHED : first + toFirst, last < 0 ? Envelopes.UNREACHED : last + toLast);
+    }
+
     private boolean readNear() {
         firstToFirst = near.between(ChainTable.first(knownEnds), ChainTable.first(knownOtherEnds));
         if (firstToFirst < 0) {

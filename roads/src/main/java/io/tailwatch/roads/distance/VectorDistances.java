@@ -65,7 +65,7 @@ final class VectorDistances implements Distances {
     public void between(long point, long[] allOthers, int count, long[] out) {
         Arrays.fill(points, 0, Math.min(count, BATCH), point);
         for (int done = 0; done < count; done += BATCH) {
-            batch(allOthers, done, Math.min(count - done, BATCH), out, done);
+            batch(allOthers, done, Math.min(count - done, BATCH), out, done, true);
         }
     }
 
@@ -74,11 +74,20 @@ final class VectorDistances implements Distances {
         for (int done = 0; done < count; done += BATCH) {
             int size = Math.min(count - done, BATCH);
             System.arraycopy(allPoints, at + done, points, 0, size);
-            batch(allOthers, otherAt + done, size, out, done);
+            batch(allOthers, otherAt + done, size, out, done, true);
         }
     }
 
-    private void batch(long[] allOthers, int otherAt, int count, long[] out, int outAt) {
+    @Override
+    public void nearWays(long[] allPoints, long[] allOthers, int count, long[] out) {
+        for (int done = 0; done < count; done += BATCH) {
+            int size = Math.min(count - done, BATCH);
+            System.arraycopy(allPoints, done, points, 0, size);
+            batch(allOthers, done, size, out, done, false);
+        }
+    }
+
+    private void batch(long[] allOthers, int otherAt, int count, long[] out, int outAt, boolean exact) {
         System.arraycopy(allOthers, otherAt, others, 0, count);
         int runs = findRuns(count);
         readChains(runs);
@@ -89,7 +98,7 @@ final class VectorDistances implements Distances {
         }
         checkCorners(runs);
         if (!measure(count)) {
-            measureMissing(count);
+            measureMissing(count, exact);
         }
         System.arraycopy(answers, 0, out, outAt, count);
     }
@@ -201,10 +210,10 @@ final class VectorDistances implements Distances {
         return !anyMissing;
     }
 
-    private void measureMissing(int count) {
+    private void measureMissing(int count, boolean exact) {
         for (int i = 0; i < count; i++) {
             if (answers[i] < 0) {
-                answers[i] = scalar.between(points[i], others[i]);
+                answers[i] = exact ? scalar.between(points[i], others[i]) : scalar.nearWay(points[i], others[i]);
             }
         }
     }

@@ -4,7 +4,6 @@ import io.tailwatch.roads.Point;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
 import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
 /** The vector twin of {@link LandmarkTable}. */
@@ -69,29 +68,6 @@ final class VectorLandmarks implements Landmarks {
                 values.max(IntVector.fromArray(INTS, summaries, at + 2 * LANES)).intoArray(summaries, at + 2 * LANES);
             }
         }
-    }
-
-    @Override
-    public void gaps(long[] points, int from, int to, int cap, int[] summaries, int[] floors) {
-        for (int i = from; i < to; i++) {
-            floors[i] = gap(points[i], cap, summaries, i * SUMMARY);
-        }
-    }
-
-    private int gap(long point, int cap, int[] summaries, int at) {
-        int offset = Math.min(Point.offset(point), LandmarkTable.CAP);
-        int widest = 0;
-        for (int lane = 0; lane < LANES; lane += INTS.length()) {
-            long address = Point.edge(point) * LandmarkTable.RECORD + (long) lane * Integer.BYTES;
-            IntVector viaFrom = IntVector.fromMemorySegment(INTS, records, address, ByteOrder.nativeOrder());
-            IntVector viaTo =
-                    IntVector.fromMemorySegment(INTS, records, address + LandmarkTable.HALF, ByteOrder.nativeOrder());
-            IntVector values = viaFrom.add(offset).min(viaTo.sub(offset)).min(cap);
-            IntVector gaps =
-                    values.sub(IntVector.fromArray(INTS, summaries, at + lane)).abs();
-            widest = Math.max(widest, gaps.reduceLanes(VectorOperators.MAX));
-        }
-        return widest;
     }
 
     @Override

@@ -109,6 +109,12 @@ class DistancesTest {
             assertThat(found).as("one to many, seed %d", seed).isEqualTo(expected);
             Arrays.setAll(found, target -> distances.between(targets[target], source));
             assertThat(found).as("singly, seed %d", seed).isEqualTo(expected);
+            long[] repeated = new long[targets.length];
+            Arrays.fill(repeated, source);
+            distances.nearWays(repeated, targets, targets.length, found);
+            assertThat(IntStream.range(0, found.length).allMatch(target -> found[target] >= expected[target]))
+                    .as("near ways, seed %d", seed)
+                    .isTrue();
         }
         int[] picks = random.ints(targets.length + 1, 0, sources.length).toArray();
         long[] mixed = Arrays.stream(picks).mapToLong(pick -> sources[pick]).toArray();
@@ -120,26 +126,45 @@ class DistancesTest {
         assertFieldExact(index, random);
     }
 
+    /** One memory serves paths that repeat, that shrink to some of their junctions, and that have nothing in common. */
     private static void assertFieldExact(RoadIndex index, SplittableRandom random) {
         Distances distances = index.newDistances();
+        FieldMemory memory = new FieldMemory();
         for (int ticks : new int[] {60, 1, 200, 7}) {
             Field field = index.newField(ticks);
-            long[] path = {};
+            long[] path = new long[ticks];
             for (int round = 0; round < 8; round++) {
                 if (round % 4 == 0) {
-                    path = lingering(index.graph(), random, ticks);
-                    field.centreOn(path);
+                    System.arraycopy(lingering(index.graph(), random, ticks), 0, path, 0, ticks);
+                } else if (round % 4 == 2) {
+                    Arrays.fill(path, 0, ticks / 2, path[ticks / 2]);
                 }
+                field.centreOn(path, memory);
                 long[] other = lingering(index.graph(), random, ticks);
                 for (int i = 0; i < ticks && round == 0; i++) {
                     other[i] = TestGraphs.point(index.graph(), random, Point.edge(path[i]));
                 }
-                int from = random.nextInt(ticks);
-                long expected = 0;
-                for (int i = from; i < ticks; i++) {
-                    expected += distances.between(path[i], other[i]);
+                assertThat(field.sum(other))
+                        .isEqualTo(IntStream.range(0, ticks)
+                                .mapToLong(i -> distances.between(path[i], other[i]))
+                                .sum());
+                long[] points = round == 1 ? lingering(index.graph(), random, 300) : other;
+                long[] found = new long[points.length];
+                int tick = random.nextInt(ticks);
+                field.fromTick(tick, points, points.length, found);
+                assertThat(found)
+                        .isEqualTo(Arrays.stream(points)
+                                .map(point -> distances.between(path[tick], point))
+                                .toArray());
+                int count = ticks == 7 ? points.length : Math.min(3, points.length);
+                field.fromAllTicks(points, count, found);
+                for (int i = 0; i < count; i++) {
+                    long point = points[i];
+                    assertThat(found[i])
+                            .isEqualTo(Arrays.stream(path)
+                                    .map(own -> distances.between(point, own))
+                                    .sum());
                 }
-                assertThat(field.sum(other, from, ticks)).isEqualTo(expected);
             }
         }
     }

@@ -51,9 +51,6 @@ class LowerBoundsTest {
             int cap = Math.min(Integer.MAX_VALUE / 3, index.landmarks().greatest() / (1 + seed % 3));
             int[] summaries = new int[2 * Landmarks.SUMMARY];
             index.landmarks().summarise(points, 1, 2, 3, cap, summaries);
-            int[] floors = new int[1];
-            index.landmarks().gaps(points, 0, 1, cap, summaries, floors);
-            long widest = 0;
             for (int lane = 0; lane < Landmarks.LANES; lane++) {
                 int at = 2 + lane;
                 var second = Arrays.stream(points, 4, 7)
@@ -64,9 +61,7 @@ class LowerBoundsTest {
                         .isEqualTo(second.getMin());
                 assertThat((long) summaries[Landmarks.SUMMARY + 2 * Landmarks.LANES + lane])
                         .isEqualTo(second.getMax());
-                widest = Math.max(widest, Math.abs(Math.min(cap, lanes(index, points[0])[at]) - summaries[lane]));
             }
-            assertThat((long) floors[0]).isEqualTo(widest);
         }
     }
 

@@ -1,0 +1,190 @@
+package io.tailwatch.engine;
+
+import static io.tailwatch.roads.distance.Landmarks.LANES;
+
+import io.tailwatch.paths.RadixSort;
+import io.tailwatch.paths.Workers;
+import io.tailwatch.roads.distance.Distances;
+import io.tailwatch.roads.distance.Plane;
+import io.tailwatch.roads.distance.RoadIndex;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+
+/**
+ * The paths that stay near one point, in bunches that share that <em>centre</em>, in a tree. A path's {@link Slacks slack}
+ * is at least the sum of its distances to its centre. So by the triangle inequality it scores at least what a vehicle
+ * parked there would, less its slack. Every entry of the tree has a centre too, and a <em>reach</em> that does the same
+ * for all the paths under it. Unlike a floor from landmarks, this errs by no more for a rider that is far away.
+ */
+final class Bunches {
+    /** A bunch is the paths that pass through one square in the middle of the window. Its side is about 200 m. */
+    private static final int SQUARE_BITS = 11;
+
+    private static final int SLOTS_PER_TASK = 8192;
+    private static final int BUNCHES_PER_TASK = 256;
+
+    /** By entry: its centre, how far that is from its parent's, and the most slack and reach of any path under it. */
+    record Level(long[] centres, long[] toParents, int[] slacks, long[] reaches) {
+        Level(int size) {
+            this(new long[size], new long[size], new int[size], new long[size]);
+        }
+    }
+
+    final BoxTree tree = new BoxTree(1);
+    final Slacks members;
+
+    private final RoadIndex roads;
+    private final PathStore paths;
+    private final CoarseLanes lanes;
+    private final int middle;
+    private final Queue<Slacks.Meter> idleMeters = new ConcurrentLinkedQueue<>();
+    private Level[] levels = {};
+    private int[] firstMembers = {0};
+
+    Bunches(RoadIndex roads, PathStore paths, CoarseLanes lanes, Horizon horizon) {
+        this.roads = roads;
+        this.paths = paths;
+        this.lanes = lanes;
+        middle = (horizon.window() + horizon.period() / 2) / 2;
+        members = new Slacks(paths, horizon.window());
+    }
+
+    /** Takes the slots, and lists those that stray too far for a bunch. */
+    void plant(int[] slots, IntArrayList strays, Workers workers) {
+        int[] starts = sortIntoSquares(slots, workers);
+        int count = starts.length - 1;
+        long[] centres = new long[count];
+        short[] centreLanes = new short[count * LANES];
+        Batches.run(count, BUNCHES_PER_TASK, workers, (from, to) -> {
+            CoarseLanes.Reader reader = lanes.new Reader(to - from);
+            Arrays.setAll(
+                    reader.points, i -> paths.point(slots[(starts[from + i] + starts[from + i + 1]) / 2], middle));
+            reader.read(to - from);
+            for (int bunch = from; bunch < to; bunch++) {
+                centres[bunch] = reader.points[bunch - from];
+                reader.write(bunch - from, centreLanes, bunch * LANES, 1);
+            }
+        });
+        tree.plant(CompactOrder.of(0, count, centreLanes, LANES, workers), centreLanes, workers);
+        levels = new Level[tree.height() + 1];
+        Arrays.setAll(levels, level -> new Level(tree.count(level)));
+        firstMembers = new int[count + 1];
+        members.reserve(slots.length);
+        for (int bunch = 0; bunch < count; bunch++) {
+            int square = tree.item(bunch);
+            levels[0].centres[bunch] = centres[square];
+            firstMembers[bunch + 1] = firstMembers[bunch] + starts[square + 1] - starts[square];
+            members.enter(firstMembers[bunch], slots, starts[square], starts[square + 1], centres[square]);
+        }
+        for (int level = 1; level < levels.length; level++) {
+            chooseCentres(level, workers);
+        }
+        measure(strays, workers, meter -> meter.measureWindow(middle));
+    }
+
+    /** Returns where each square's slots start, and then their end. */
+    private int[] sortIntoSquares(int[] slots, Workers workers) {
+        long[] keys = new long[slots.length];
+        Batches.run(slots.length, SLOTS_PER_TASK, workers, (from, to) -> {
+            long[] points = new long[to - from];
+            long[] places = new long[to - from];
+            Arrays.setAll(points, i -> paths.point(slots[from + i], middle));
+            roads.plane().locate(points, points.length, places);
+            for (int i = 0; i < places.length; i++) {
+                keys[from + i] =
+                        (long) (Plane.x(places[i]) >> SQUARE_BITS) << Integer.SIZE | Plane.y(places[i]) >> SQUARE_BITS;
+            }
+        });
+        RadixSort.sort(keys, slots);
+        IntArrayList starts = new IntArrayList();
+        for (int i = 0; i <= keys.length; i++) {
+            if (i == 0 || i == keys.length || keys[i] != keys[i - 1]) {
+                starts.add(i);
+            }
+        }
+        return starts.toIntArray();
+    }
+
+    /** An entry's centre is that of the child which is nearest to their middle. */
+    private void chooseCentres(int level, Workers workers) {
+        Level below = levels[level - 1];
+        Batches.run(tree.count(level), BUNCHES_PER_TASK, workers, (from, to) -> {
+            Distances distances = roads.newDistances();
+            for (int node = from; node < to; node++) {
+                int first = node * BoxTree.FAN_OUT;
+                long[] children = Arrays.copyOfRange(below.centres, first, first + tree.children(level, node));
+                long centre = mostCentral(children);
+                levels[level].centres[node] = centre;
+                for (int i = 0; i < children.length; i++) {
+                    below.toParents[first + i] = distances.between(centre, children[i]) * lanes.window;
+                }
+            }
+        });
+    }
+
+    private long mostCentral(long[] points) {
+        long[] places = new long[points.length];
+        roads.plane().locate(points, points.length, places);
+        double x = Arrays.stream(places).mapToInt(Plane::x).average().orElse(0);
+        double y = Arrays.stream(places).mapToInt(Plane::y).average().orElse(0);
+        int best = 0;
+        double least = Double.MAX_VALUE;
+        for (int i = 0; i < places.length; i++) {
+            double apart = Math.abs(Plane.x(places[i]) - x) + Math.abs(Plane.y(places[i]) - y);
+            best = apart < least ? i : best;
+            least = Math.min(least, apart);
+        }
+        return points[best];
+    }
+
+    /** Takes in the newest points, once for each tick, and lists the paths that have strayed. */
+    void advance(IntArrayList strays, Workers workers) {
+        measure(strays, workers, Slacks.Meter::measureNewest);
+    }
+
+    private void measure(IntArrayList strays, Workers workers, Consumer<Slacks.Meter> step) {
+        Level bunches = levels[0];
+        Batches.run(tree.count(0), BUNCHES_PER_TASK, workers, (from, to) -> {
+            Slacks.Meter meter = idleMeters.poll();
+            meter = meter == null ? members.new Meter(roads.newDistances()) : meter;
+            meter.forEachRun(firstMembers[from], firstMembers[to], step, strays);
+            idleMeters.add(meter);
+            for (int bunch = from; bunch < to; bunch++) {
+                bunches.slacks[bunch] = members.most(firstMembers[bunch], firstMembers[bunch + 1]);
+                bunches.reaches[bunch] = bunches.slacks[bunch];
+            }
+        });
+        for (int level = 1; level < levels.length; level++) {
+            enclose(levels[level - 1], levels[level]);
+        }
+    }
+
+    private static void enclose(Level children, Level parents) {
+        Arrays.fill(parents.slacks, Slacks.GONE);
+        Arrays.fill(parents.reaches, 0);
+        for (int child = 0; child < children.slacks.length; child++) {
+            int parent = child / BoxTree.FAN_OUT;
+            if (children.slacks[child] != Slacks.GONE) {
+                parents.slacks[parent] = Math.max(parents.slacks[parent], children.slacks[child]);
+                parents.reaches[parent] =
+                        Math.max(parents.reaches[parent], children.toParents[child] + children.reaches[child]);
+            }
+        }
+    }
+
+    Level level(int level) {
+        return levels[level];
+    }
+
+    /** A bunch's members end where the next one's begin. */
+    int firstMember(int bunch) {
+        return firstMembers[bunch];
+    }
+
+    long bytes() {
+        return members.bytes() + tree.bytes() + 4L * Long.BYTES * firstMembers.length;
+    }
+}

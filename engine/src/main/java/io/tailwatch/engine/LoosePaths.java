@@ -1,0 +1,128 @@
+package io.tailwatch.engine;
+
+import io.tailwatch.paths.Workers;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.shorts.ShortArrays;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The paths that are in no {@link Bunches bunch}, because they leap or have only just come. Each has a row with its
+ * {@link CoarseLanes trace and summary}. Those that were loose at the planting are in one tree, and the later ones in
+ * another, which each load plants again. A removed path keeps its row until the next planting.
+ */
+final class LoosePaths {
+    private static final int ROWS_PER_CHUNK = 256;
+
+    private static final int STAYS = 3;
+
+    final Stays stays;
+    final BoxTree early;
+    final BoxTree late;
+
+    private final PathStore paths;
+    private final CoarseLanes lanes;
+    private final int summarySize;
+    private final IntArrayList slots = new IntArrayList();
+    private final List<short[]> traces = new ArrayList<>();
+    private short[] summaries = {};
+    private int earlyRows;
+
+    LoosePaths(PathStore paths, CoarseLanes lanes) {
+        this.paths = paths;
+        this.lanes = lanes;
+        summarySize = lanes.summarySize();
+        stays = new Stays(lanes, STAYS);
+        early = new BoxTree(lanes.blocks);
+        late = new BoxTree(lanes.blocks);
+    }
+
+    void plant(IntArrayList loose, Workers workers) {
+        slots.clear();
+        draw(loose, workers);
+        earlyRows = slots.size();
+        plant(early, 0, workers);
+        plant(late, earlyRows, workers);
+    }
+
+    /** Takes in the newest points. Call it once for each tick, and then {@link #add}. */
+    void advance(Workers workers) {
+        int place = lanes.placeOf(paths.tick());
+        int block = lanes.blockOf(place);
+        Batches.run(slots.size(), ROWS_PER_CHUNK, workers, (from, to) -> {
+            CoarseLanes.Reader reader = lanes.new Reader(ROWS_PER_CHUNK);
+            for (int row = from; row < to; row++) {
+                int slot = slots.getInt(row);
+                reader.points[row - from] = paths.holds(slot) ? paths.latest(slot) : paths.point(slot, 0);
+            }
+            reader.read(to - from);
+            for (int row = from; row < to; row++) {
+                reader.write(row - from, chunk(row), start(row) + place, lanes.ringSize);
+            }
+            for (int row = from; row < to; row++) {
+                lanes.summarise(chunk(row), start(row), block, summaries, row * summarySize);
+                stays.replace(row, place, chunk(row), start(row));
+            }
+        });
+        early.fit(block, block + 1, summaries, workers);
+    }
+
+    void add(IntArrayList loose, Workers workers) {
+        draw(loose, workers);
+        plant(late, earlyRows, workers);
+    }
+
+    private void plant(BoxTree tree, int firstRow, Workers workers) {
+        tree.plant(CompactOrder.of(firstRow, slots.size(), summaries, summarySize, workers), summaries, workers);
+    }
+
+    private void draw(IntArrayList loose, Workers workers) {
+        int first = slots.size();
+        slots.addAll(loose);
+        summaries = ShortArrays.grow(summaries, slots.size() * summarySize);
+        stays.reserve(slots.size());
+        while (traces.size() * ROWS_PER_CHUNK < slots.size()) {
+            traces.add(new short[ROWS_PER_CHUNK * lanes.traceSize()]);
+        }
+        Batches.run(loose.size(), ROWS_PER_CHUNK, workers, (from, to) -> {
+            CoarseLanes.Reader reader = lanes.new Reader(lanes.window);
+            for (int row = first + from; row < first + to; row++) {
+                paths.copy(slots.getInt(row), 0, lanes.window, reader.points, 0);
+                reader.draw(paths.tick(), chunk(row), start(row), summaries, row * summarySize);
+                stays.draw(row, chunk(row), start(row));
+            }
+        });
+    }
+
+    int slot(int row) {
+        return slots.getInt(row);
+    }
+
+    /** The array that has the row's trace. */
+    short[] chunk(int row) {
+        return traces.get(row / ROWS_PER_CHUNK);
+    }
+
+    int start(int row) {
+        return row % ROWS_PER_CHUNK * lanes.traceSize();
+    }
+
+    /** See {@link Prefetch}. */
+    int touch(int row) {
+        short[] chunk = chunk(row);
+        int words = slot(row);
+        for (int at = start(row), end = at + lanes.traceSize(); at < end; at += Prefetch.SHORTS_PER_LINE) {
+            words += chunk[at];
+        }
+        return words;
+    }
+
+    int size() {
+        return slots.size();
+    }
+
+    long bytes() {
+        long shorts = (long) traces.size() * ROWS_PER_CHUNK * lanes.traceSize() + summaries.length;
+        return shorts * Short.BYTES + stays.bytes() + early.bytes() + late.bytes();
+    }
+}

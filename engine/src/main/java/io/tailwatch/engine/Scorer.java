@@ -1,0 +1,155 @@
+package io.tailwatch.engine;
+
+import io.tailwatch.roads.distance.Field;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/**
+ * Gives a {@link ForestSearch} its exact scores, and ranks them. A path that the last tick's search scored needs two
+ * terms, not a whole window. One thread at a time.
+ */
+final class Scorer {
+    /** Holds a cursor to 48 kB. */
+    private static final int MOST_KEPT = 4096;
+
+    private static final int USUALLY_KEPT = 256;
+
+    final Ranking ranking;
+
+    private final PathStore paths;
+    private final Field field;
+    private final long[] rider;
+    private final long[] path;
+    private final Prefetch prefetch = new Prefetch();
+    private final long[] points = new long[MOST_KEPT];
+    private final long[] terms = new long[MOST_KEPT];
+    private ForestCursor cursor = new ForestCursor();
+
+    /** Where in the cursor each slot is. */
+    private final Int2IntOpenHashMap seats = new Int2IntOpenHashMap(USUALLY_KEPT);
+
+    // The paths that no floor has ruled out, and their scores.
+    private final IntArrayList neededSlots = new IntArrayList();
+    private final LongArrayList neededScores = new LongArrayList();
+
+    private boolean centred;
+    private long nanos;
+    private long lookups;
+
+    /** The rider's points are read from this array in each search. */
+    Scorer(PathStore paths, Field field, long[] rider) {
+        this.paths = paths;
+        this.field = field;
+        this.rider = rider;
+        path = new long[rider.length];
+        ranking = new Ranking(paths);
+        seats.defaultReturnValue(Engine.ABSENT);
+    }
+
+    /** Starts a search with the cursor's paths, if it is from the tick before and no slot can have been used again. */
+    void start(int k, long limit, ForestCursor last, long generation) {
+        cursor = last;
+        ranking.reset(k, limit);
+        seats.clear();
+        seats.trim(USUALLY_KEPT);
+        neededSlots.clear();
+        neededScores.clear();
+        centred = false;
+        nanos = 0;
+        boolean follows = cursor.tick == paths.tick() - 1 && cursor.generation >= Math.max(0, generation - 1);
+        int count = 0;
+        for (int i = 0; follows && i < cursor.size; i++) {
+            cursor.slots[count] = cursor.slots[i];
+            cursor.sums[count] = cursor.sums[i];
+            count += paths.holds(cursor.slots[i]) ? 1 : 0;
+        }
+        paths.latest(cursor.slots, count, points);
+        readTerms(rider.length - 1, count);
+        for (int i = 0; i < count; i++) {
+            cursor.sums[i] += terms[i];
+            seats.put(cursor.slots[i], i);
+            rank(cursor.slots[i], cursor.sums[i]);
+        }
+    }
+
+    private void readTerms(int tick, int count) {
+        if (count > 0) {
+            field().fromTick(tick, points, count, terms);
+            lookups += count;
+            nanos += (long) count * Costs.TERM;
+        }
+    }
+
+    private void rank(int slot, long score) {
+        if (score <= ranking.bar()) {
+            ranking.offer(paths.vehicle(slot), slot, score);
+        }
+    }
+
+    /** Says that no floor has ruled this path out, and returns whether it has still to be {@link #measure measured}. */
+    boolean need(int slot) {
+        int seat = seats.get(slot);
+        if (seat != Engine.ABSENT) {
+            neededSlots.add(slot);
+            neededScores.add(cursor.sums[seat]);
+        }
+        return seat == Engine.ABSENT;
+    }
+
+    void measure(int[] slots, int count, Forecast forecast) {
+        long words = paths.touchWhole(slots, count);
+        for (int i = 0; i < count; i++) {
+            words += paths.vehicle(slots[i]);
+        }
+        prefetch.keep(words);
+        for (int i = 0; i < count; i++) {
+            if (!forecast.leavesOut(paths.vehicle(slots[i]))) {
+                paths.copy(slots[i], 0, path.length, path, 0);
+                long score = field().sum(path);
+                rank(slots[i], score);
+                neededSlots.add(slots[i]);
+                neededScores.add(score);
+                lookups += path.length;
+                nanos += (long) path.length * Costs.MEASURED_TICK;
+            }
+        }
+    }
+
+    /** What vehicles parked at these points would score. */
+    void scoreParked(long[] centres, int count, long[] out) {
+        if (count > 0) {
+            field().fromAllTicks(centres, count, out);
+            lookups += count;
+            nanos += (long) count * Costs.PARKED;
+        }
+    }
+
+    private Field field() {
+        if (!centred) {
+            field.centreOn(rider, cursor.distances);
+            centred = true;
+        }
+        return field;
+    }
+
+    /** Ends a search, and returns about how long its work here took. */
+    long finish(long generation) {
+        int count = Math.min(neededSlots.size(), MOST_KEPT);
+        cursor.renew(generation, paths.tick(), count);
+        neededSlots.getElements(0, cursor.slots, 0, count);
+        paths.points(cursor.slots, count, 0, points);
+        readTerms(0, count);
+        for (int i = 0; i < count; i++) {
+            cursor.sums[i] = neededScores.getLong(i) - terms[i];
+        }
+        return nanos + (centred ? (long) field.labelsRead() * Costs.LABEL : 0);
+    }
+
+    /** The distances read since the last call. */
+    long takeLookups() {
+        long read = lookups;
+        lookups = 0;
+        return read;
+    }
+}
