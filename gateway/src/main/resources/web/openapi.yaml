@@ -387,6 +387,7 @@ components:
               offset_m: {type: number, description: From the edge's from end. Rounded half up to 0.1.}
               lat: {type: number, description: With lon. Snapped to the nearest road within 50 m.}
               lon: {type: number}
+              bearing: {type: number, description: "Degrees clockwise from north. Roads that run that way are preferred."}
     Receipt:
       type: object
       required: [tick, accepted, rejected]

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PositionFields {
     public enum Field {
-        VEHICLE("a whole number from 0 to 2^63-1; give text ids numbers first"),
+        VEHICLE("a whole number from 0 to 2^63-1"),
         EDGE("a whole number from 0 to 2^31-1"),
         OFFSET_M("a number of metres"),
         LAT("a number from -90 to 90"),
@@ -34,6 +34,8 @@ public final class PositionFields {
             return name().toLowerCase(Locale.ROOT);
         }
     }
+
+    private static final int MAX_CHARS = 100;
 
     private final Set<Field> given = EnumSet.noneOf(Field.class);
     private final Map<Field, String> faults = new EnumMap<>(Field.class);
@@ -56,17 +58,33 @@ public final class PositionFields {
             return;
         }
         given.add(field);
-        if (!read(field, text)) {
-            boolean swapped = field == Field.LAT && Math.abs(lat) <= 180;
+        if (text.length() > MAX_CHARS || !read(field, text)) {
             faults.put(
                     field,
-                    "%s is %s, but must be %s%s"
-                            .formatted(
-                                    field.word(),
-                                    BadInputException.quote(text),
-                                    field.expected,
-                                    swapped ? "; lat and lon may be swapped" : ""));
+                    "%s must be %s, not %s%s"
+                            .formatted(field.word(), field.expected, BadInputException.quote(text), hint(field, text)));
         }
+    }
+
+    private static String hint(Field field, String text) {
+        if (field == Field.LAT && Math.abs(Decimals.parse(text)) <= 180) {
+            return "; lat and lon may be swapped";
+        }
+        return field == Field.VEHICLE && Double.isNaN(Decimals.parse(text))
+                ? "; docs/files.md says how to number text ids"
+                : "";
+    }
+
+    /** The same as by its text, for a whole number that has been parsed already. */
+    public void set(Field field, long number) {
+        if (field == Field.VEHICLE && number >= 0) {
+            vehicle = number;
+        } else if (field == Field.EDGE && number >= 0) {
+            edgeId = number;
+        } else {
+            set(field, Long.toString(number));
+        }
+        given.add(field);
     }
 
     private boolean read(Field field, String text) {
@@ -96,8 +114,8 @@ public final class PositionFields {
         if (!hasVehicle()) {
             return fault(Field.VEHICLE);
         }
-        boolean byEdge = isOnEdge() || !(has(Field.LAT) || has(Field.LON));
-        if (byEdge && !has(Field.EDGE) && !has(Field.OFFSET_M)) {
+        boolean byEdge = isOnEdge();
+        if (!byEdge && !(has(Field.LAT) && has(Field.LON))) {
             return "a position needs edge and offset_m, or lat and lon";
         }
         String first = fault(byEdge ? Field.EDGE : Field.LAT);

@@ -2,12 +2,18 @@ package io.tailwatch.gateway.http;
 
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
+import io.tailwatch.roads.csv.PackedFiles;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.Priority;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -41,7 +47,11 @@ final class Bodies {
     <T> CompletableFuture<T> read(RoutingContext context, int maxBytes, Answer<T> answer) {
         Upload upload = new Upload(maxBytes);
         upload.start(context.request());
-        return upload.body
+        String encoding = Objects.requireNonNullElse(context.request().getHeader("Content-Encoding"), "identity");
+        boolean packed = !encoding.equalsIgnoreCase("identity");
+        return (packed
+                        ? upload.body.thenApplyAsync(body -> upload.unpack(body, encoding), executor(true))
+                        : upload.body)
                 .thenCompose(body -> answer.to(body, upload.share))
                 .whenComplete((_, _) -> {
                     upload.share.release();
@@ -93,10 +103,7 @@ final class Bodies {
         @SuppressWarnings("NonAtomicVolatileUpdate") // Only the connection's event loop writes.
         private void append(Buffer chunk) {
             if (chunk.length() > maxBytes - size) {
-                body.completeExceptionally(new Refusal(
-                        413,
-                        "the body is over %d bytes; a request takes at most %d positions or %d queries"
-                                .formatted(maxBytes, PositionBatch.MAX_SIZE, Query.MAX_PER_REQUEST)));
+                body.completeExceptionally(tooLarge());
             } else {
                 size += chunk.length();
                 // A chunk costs more to hold than its bytes, which matters if they come one at a time.
@@ -104,6 +111,35 @@ final class Bodies {
                     chunks.add(chunk);
                 }
             }
+        }
+
+        /** It is charged and limited as it grows, so a small body cannot swell past what a plain one may be. */
+        byte[] unpack(byte[] packed, String encoding) {
+            if (!encoding.matches("(?i)(x-)?gzip")) {
+                throw new Refusal(400, "the Content-Encoding " + Numbers.quote(encoding) + " is not read; use gzip");
+            }
+            var plain = new ByteArrayOutputStream();
+            try (InputStream in = PackedFiles.gunzip(new ByteArrayInputStream(packed))) {
+                for (byte[] piece = in.readNBytes(1 << 16); piece.length > 0; piece = in.readNBytes(1 << 16)) {
+                    if (piece.length > maxBytes - plain.size()) {
+                        throw tooLarge();
+                    }
+                    if (!share.add(piece.length)) {
+                        throw RequestMemory.full();
+                    }
+                    plain.writeBytes(piece);
+                }
+                return plain.toByteArray();
+            } catch (IOException e) {
+                throw new Refusal(400, "the body cannot be unpacked: " + PackedFiles.cause(e));
+            }
+        }
+
+        private Refusal tooLarge() {
+            return new Refusal(
+                    413,
+                    "the body is over %d bytes; a request takes at most %d positions or %d queries"
+                            .formatted(maxBytes, PositionBatch.MAX_SIZE, Query.MAX_PER_REQUEST));
         }
 
         private void end() {

@@ -177,15 +177,12 @@ final class PositionRoutes {
         RoadGraph graph = parts.roads().graph();
         int edge = Point.edge(saved.point());
         int offsetDm = Point.offset(saved.point());
-        double share = offsetDm / (double) Math.max(1, graph.lengthDm(edge));
-        int from = graph.from(edge);
-        int to = graph.to(edge);
         // Ten digits at most, so the double prints as the exact decimal.
         return new SavedPosition(
                 saved.tick(),
                 graph.edgeId(edge),
                 offsetDm / 10.0,
-                coordinates ? graph.lat(from) + share * (graph.lat(to) - graph.lat(from)) : null,
-                coordinates ? graph.lon(from) + share * (graph.lon(to) - graph.lon(from)) : null);
+                coordinates ? graph.pointLat(saved.point()) : null,
+                coordinates ? graph.pointLon(saved.point()) : null);
     }
 }

@@ -2,19 +2,24 @@ package io.tailwatch.gateway.http;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.io.NumberInput;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.ObjectReader;
-import io.tailwatch.model.Metres;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.wire.Json;
+import io.tailwatch.roads.Fix;
 import io.tailwatch.roads.Point;
+import io.tailwatch.roads.PositionFields;
+import io.tailwatch.roads.PositionFields.Field;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.Snapper;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
-import java.util.List;
-import java.util.regex.Pattern;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the JSON body of {@code POST /v1/positions} in one pass. A fault in the envelope refuses the request; a fault
@@ -23,17 +28,17 @@ import java.util.regex.Pattern;
 final class PositionsJson {
     record Body(long tick, CheckedPositions positions) {}
 
-    private static final long ABSENT = Long.MIN_VALUE;
     private static final int USUAL_POSITION_BYTES = 48;
     private static final int MOST_HELD = 64;
-    private static final Pattern DECIMAL = Pattern.compile("-?\\d{1,20}(\\.\\d{1,30})?");
 
-    private static final List<String> FIELDS = List.of("vehicle", "edge", "offset_m", "lat", "lon", "tick");
+    private static final Map<String, Field> FIELDS =
+            Stream.of(Field.values()).collect(Collectors.toMap(Field::word, field -> field));
 
     /** Python writes NaN for a missing number, most often in a field that is ignored. */
     private static final ObjectReader READER = Json.MAPPER.reader().with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS);
 
     private final JsonParser in;
+    private final RoadGraph graph;
     private final Snapper snapper;
     private final CheckedPositions positions;
 
@@ -45,14 +50,12 @@ final class PositionsJson {
     private final LongArrayList ownTicks = new LongArrayList();
 
     // The position being read.
-    private long vehicle;
-    private long edge;
-    private long offsetDm;
-    private double lat;
-    private double lon;
+    private final PositionFields fields = new PositionFields();
+    private final Set<Field> named = EnumSet.noneOf(Field.class);
 
-    private PositionsJson(JsonParser in, Snapper snapper, CheckedPositions positions) {
+    private PositionsJson(JsonParser in, RoadGraph graph, Snapper snapper, CheckedPositions positions) {
         this.in = in;
+        this.graph = graph;
         this.snapper = snapper;
         this.positions = positions;
     }
@@ -60,7 +63,7 @@ final class PositionsJson {
     static Body read(byte[] json, RoadGraph graph, Snapper snapper) {
         try (JsonParser in = READER.createParser(json)) {
             int expected = Math.min(PositionBatch.MAX_SIZE, json.length / USUAL_POSITION_BYTES);
-            return new PositionsJson(in, snapper, new CheckedPositions(graph, expected)).envelope();
+            return new PositionsJson(in, graph, snapper, new CheckedPositions(graph, expected)).envelope();
         } catch (IOException e) {
             throw Refusal.badJson(e);
         }
@@ -124,51 +127,40 @@ final class PositionsJson {
     }
 
     private void position() throws IOException {
-        vehicle = ABSENT;
-        edge = ABSENT;
-        offsetDm = ABSENT;
-        lat = Double.NaN;
-        lon = Double.NaN;
+        fields.clear();
+        named.clear();
         String fault = null;
-        int given = 0;
         for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
-            int index = FIELDS.indexOf(name);
-            int bit = index < 0 ? 0 : 1 << index;
-            if ((given & bit) != 0) {
-                fault = name + " is given twice";
-            }
-            given |= bit;
-            if (in.nextToken() != JsonToken.VALUE_NULL) {
-                try {
-                    field(name);
-                } catch (Refusal refusal) {
-                    fault = fault == null ? refusal.getMessage() : fault;
-                }
-                in.skipChildren();
-            }
+            in.nextToken();
+            String problem = name.equals("tick") ? ownTick() : field(FIELDS.get(name));
+            fault = fault == null ? problem : fault;
+            in.skipChildren();
         }
+        fault = fault == null ? fields.fault() : fault;
         if (fault != null) {
             flushed().addInvalid(fault);
-        } else if (vehicle == ABSENT) {
-            flushed().addInvalid("vehicle is missing");
-        } else if (edge != ABSENT && offsetDm != ABSENT) {
+        } else if (fields.isOnEdge()) {
             hold();
-        } else if (!Double.isNaN(lat) && !Double.isNaN(lon)) {
-            long point = snapper.snap(lat, lon);
-            if (point == Point.NONE) {
-                flushed().addInvalid("no road within 50 m of lat " + lat + ", lon " + lon);
-            } else {
-                flushed().add(vehicle, point);
-            }
         } else {
-            flushed().addInvalid("a position needs edge and offset_m, or lat and lon");
+            snap(fields.fix());
+        }
+    }
+
+    private void snap(Fix fix) {
+        long point = snapper.snap(fix);
+        if (point != Point.NONE) {
+            flushed().add(fields.vehicle(), point);
+        } else if (graph.whyNoSnapping().isPresent()) {
+            flushed().addInvalid("lat and lon cannot be snapped to this graph's curved edges; give edge and offset_m");
+        } else {
+            flushed().addInvalid("no road within 50 m of lat " + fix.lat() + ", lon " + fix.lon());
         }
     }
 
     private void hold() {
-        held[3 * heldCount] = vehicle;
-        held[3 * heldCount + 1] = edge;
-        held[3 * heldCount + 2] = offsetDm;
+        held[3 * heldCount] = fields.vehicle();
+        held[3 * heldCount + 1] = fields.edgeId();
+        held[3 * heldCount + 2] = fields.offsetDm();
         if (++heldCount == MOST_HELD) {
             flushed();
         }
@@ -183,49 +175,33 @@ final class PositionsJson {
         return positions;
     }
 
-    private void field(String name) throws IOException {
+    /** Returns a fault that {@link PositionFields} cannot see, if there is one. */
+    private @Nullable String field(@Nullable Field field) throws IOException {
+        if (field == null) {
+            return null;
+        }
+        if (in.hasToken(JsonToken.VALUE_NUMBER_INT) && in.getNumberType() != JsonParser.NumberType.BIG_INTEGER) {
+            fields.set(field, in.getLongValue());
+        } else if (!in.hasToken(JsonToken.VALUE_NULL)) {
+            fields.set(field, in.getText().strip());
+        }
+        return named.add(field) ? null : field.word() + " is given twice";
+    }
+
+    private @Nullable String ownTick() throws IOException {
+        int index = positions.size() + heldCount;
+        if (!ownTicks.isEmpty() && ownTicks.getLong(ownTicks.size() - 2) == index) {
+            return "tick is given twice";
+        }
         try {
-            switch (name) {
-                case "vehicle" -> vehicle = id(name);
-                case "edge" -> edge = id(name);
-                case "offset_m" -> offsetDm = Metres.toDecimetres(decimal(name));
-                case "lat" -> lat = degrees(name, 90);
-                case "lon" -> lon = degrees(name, 180);
-                case "tick" -> {
-                    long own = id(name);
-                    ownTicks.add(positions.size() + heldCount);
-                    ownTicks.add(own);
-                }
-                default -> {}
+            if (!in.hasToken(JsonToken.VALUE_NULL)) {
+                long own = Numbers.tick("tick", in.getText());
+                ownTicks.add(index);
+                ownTicks.add(own);
             }
-        } catch (NumberFormatException _) {
-            throw new Refusal(400, name + " is out of range: " + Numbers.quote(in.getText()));
+            return null;
+        } catch (Refusal refusal) {
+            return refusal.getMessage();
         }
-    }
-
-    private long id(String name) throws IOException {
-        if (in.hasToken(JsonToken.VALUE_NUMBER_INT)
-                && in.getNumberType() != JsonParser.NumberType.BIG_INTEGER
-                && in.getLongValue() >= 0) {
-            return in.getLongValue();
-        }
-        return Numbers.id(name, in.getText());
-    }
-
-    private double degrees(String name, int limit) throws IOException {
-        double degrees = NumberInput.parseDouble(decimal(name), true);
-        if (Math.abs(degrees) > limit) {
-            throw new Refusal(400, "%s must be from -%d to %d, not %s".formatted(name, limit, limit, degrees));
-        }
-        return degrees;
-    }
-
-    private String decimal(String name) throws IOException {
-        boolean quoted = in.hasToken(JsonToken.VALUE_STRING)
-                && DECIMAL.matcher(in.getText()).matches();
-        if (!quoted && (!in.currentToken().isNumeric() || in.isNaN())) {
-            throw new Refusal(400, name + " must be a number, not " + Numbers.quote(in.getText()));
-        }
-        return in.getText();
     }
 }

@@ -9,6 +9,7 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.transport.Member;
 import io.vertx.ext.web.Route;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
@@ -85,5 +86,26 @@ class OperatorApiTest {
                 .forEachEntry((path, item) -> item.forEachEntry((key, _) -> documented.add(key + " " + path)));
         documented.removeIf(route -> route.startsWith("parameters "));
         assertThat(served).containsExactlyInAnyOrderElementsOf(documented);
+    }
+
+    @Test
+    void aMembersPageMayCallAnyServerButNoOtherPageMay() {
+        try (TestGateway server = new TestGateway(Schedule.MANUAL)) {
+            server.cluster.members.add(new Member(1, "127.0.0.1", 7401, 7402));
+            assertThat(server.get("/v1/status", "Origin", "http://localhost:7401")
+                            .status())
+                    .isEqualTo(200);
+            for (String origin : List.of("http://127.0.0.1:7402", "https://127.0.0.1:7401", "null")) {
+                server.get("/v1/status", "Origin", origin).assertRefused(403, "another site");
+            }
+        }
+    }
+
+    @Test
+    void theMetricsNameTheRelease() {
+        try (TestGateway server = new TestGateway(Schedule.MANUAL)) {
+            assertThat(server.get("/metrics").body())
+                    .containsPattern("tailwatch_build_info\\{commit=\"[-\\w]+\",version=\"\\d");
+        }
     }
 }

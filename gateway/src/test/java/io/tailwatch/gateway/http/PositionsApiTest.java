@@ -8,6 +8,7 @@ import io.tailwatch.log.PositionLog;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.PositionBatchCodec;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,6 +86,40 @@ class PositionsApiTest {
     }
 
     @Test
+    void aBearingChoosesTheRoadAndIsIgnoredIfItIsUnknown() {
+        String near = "{'vehicle':%d,'lat':'10.00095','lon':2.000002e1,'bearing':%s}";
+        post("{'tick':1,'positions':[" + near.formatted(5, 275) + "," + near.formatted(6, 180) + ","
+                        + near.formatted(7, -1) + "," + near.formatted(8, "'west'") + "]}")
+                .assertJson("{'tick':1,'accepted':4,'rejected':[]}");
+        assertThat(LongStream.rangeClosed(5, 8).mapToObj(id -> api.get("/v1/vehicles/" + id + "/path")))
+                .extracting(path -> path.json().findValue("edge").asInt())
+                .containsExactly(3, 17, 17, 17);
+    }
+
+    @Test
+    void aGzippedBodyIsReadWithinTheLimitOfAPlainOne() throws IOException {
+        byte[] packed = gzip(("{'tick':1,'positions':[" + GOOD + "]}").replace('\'', '"'));
+        postEncoded(packed, "gzip").assertJson("{'tick':1,'accepted':1,'rejected':[]}");
+        postEncoded(packed, "zstd").assertRefused(400, "'zstd' is not read");
+        postEncoded(Arrays.copyOf(packed, packed.length - 2), "gzip").assertRefused(400, "cut off");
+        postEncoded(Arrays.copyOf(packed, packed.length + 2), "gzip").assertRefused(400, "bytes follow");
+        postEncoded(gzip(" ".repeat(33 << 20)), "gzip").assertRefused(413, "the body is over");
+    }
+
+    private TestGateway.Reply postEncoded(byte[] body, String encoding) {
+        return api.sendAsync("POST", "/v1/positions", body, "Content-Encoding", encoding)
+                .join();
+    }
+
+    private static byte[] gzip(String text) throws IOException {
+        var bytes = new ByteArrayOutputStream();
+        try (var out = new GZIPOutputStream(bytes)) {
+            out.write(text.getBytes(StandardCharsets.UTF_8));
+        }
+        return bytes.toByteArray();
+    }
+
+    @Test
     void aBadPositionHarmsNoOther() {
         Map<String, String> details = new LinkedHashMap<>();
         details.put("{'vehicle':5,'edge':4,'offset_m':1}", "unknown edge 4");
@@ -91,7 +127,7 @@ class PositionsApiTest {
         details.put("{'vehicle':5,'edge':17,'offset_m':100.05}", "100.1 m is off edge 17");
         details.put("{'vehicle':5,'edge':17,'offset_m':-0.1}", "off edge");
         details.put("{'vehicle':5,'edge':17,'offset_m':429496729.7}", "off edge");
-        details.put("{'vehicle':5,'edge':17,'offset_m':1e999999999}", "out of range");
+        details.put("{'vehicle':5,'edge':17,'offset_m':1e999999999}", "offset_m must be a number of metres");
         details.put("{'vehicle':5,'edge':17,'offset_m':{'a':[]}}", "must be a number");
         details.put("{'vehicle':5,'lat':NaN,'lon':'7.5'}", "lat must be a number");
         details.put("{'vehicle':'5.0','lat':'-80.25','lon':'7.5','speed':NaN}", "no road within 50 m of lat -80.25");

@@ -20,10 +20,7 @@ public final class PackedFiles {
         InputStream bytes = new BufferedInputStream(Files.newInputStream(file), 1 << 16);
         try {
             if (name.endsWith(".gz")) {
-                return GzipCompressorInputStream.builder()
-                        .setInputStream(bytes)
-                        .setDecompressConcatenated(true)
-                        .get();
+                return gunzip(bytes);
             }
             return name.endsWith(".bz2") ? new BZip2CompressorInputStream(bytes, true) : bytes;
         } catch (IOException e) {
@@ -32,10 +29,17 @@ public final class PackedFiles {
         }
     }
 
+    public static InputStream gunzip(InputStream bytes) throws IOException {
+        return GzipCompressorInputStream.builder()
+                .setInputStream(bytes)
+                .setDecompressConcatenated(true)
+                .get();
+    }
+
     /** The cause of a failure to read, in the user's terms. */
     public static String cause(Throwable failure) {
         if (failure instanceof EOFException) {
-            return "the gzip file is cut off";
+            return "the gzip data is cut off";
         }
         String message = String.valueOf(failure.getMessage());
         return message.contains("after a valid") ? "other bytes follow the compressed data" : message;
