@@ -6,7 +6,7 @@ vehicles and 100 queries. "Before" is commit 55da99f.
 ## Unread replies
 
 Bodies had a budget and replies had none, though a full batch of 1 MB gets 2.1 MB back if it is `late` and 7.2 MB if it is `invalid`. Ninety senders that
-pipelined such batches for 30 s and read nothing killed all three servers. Now none dies, and 98.9% of `bench`'s results were on time, with one stale tick in 35.
+pipelined such batches for 30 s and read nothing killed all three servers. Now none dies, and 98.9% of `bench`'s results were on time, with one stale tick in 35. A second run, of 20 s, had none.
 
 | Option | Why not |
 | --- | --- |
@@ -22,7 +22,15 @@ budget was 128 MiB on any heap, and is now a sixteenth of it within bounds.
 
 A batch was judged where it is applied, so every server received and decoded one that was bound to fail. A refusal changes nothing, so a gateway whose view
 has every acknowledged change can give it, by the same code. Large batches are also parsed below the priority of matching, and every 4xx is now slow in proportion to its body.
-With 48 senders retrying 10,000 queries, all of `bench`'s 1,500 results were on time, for a conflict (twice) and for a plain repeat. The three changes were not measured apart.
+The three changes were not measured apart. Each row is 48 senders that retry 10,000 queries for about 16 s.
+
+| The batch | On time before | Now |
+| --- | --- | --- |
+| 4 MB, with long feed names and exclusions, in conflict | 40% | 100% |
+| 1 MB, in conflict or too many | 100% | 100% |
+| 1 MB, a repeat of one that was accepted, which is still replicated | Not run | 100% |
+
+The first row also wrote 147 MB of audit log on one server, and now 40 KB.
 
 ## Connections
 
