@@ -86,9 +86,6 @@ public interface QueryBook {
     /** The first so many of those. */
     List<StandingQuery> ofFeed(String feed, long tick, int limit);
 
-    /** Costs only what has changed. Final once the tick is fixed. */
-    QueryChanges changesAt(long tick);
-
     /** Cheap. */
     QueryLoad load();
 

@@ -146,12 +146,6 @@ final class QueryTable implements QuerySet.History {
                 .toList();
     }
 
-    QueryChanges changesAt(long tick) {
-        return new QueryChanges(
-                select(byStart, query -> Long.compare(query.firstTick(), tick), StoredQuery::hasTicks),
-                select(byEnd, query -> Long.compare(query.lastTick(), tick - 1), StoredQuery::hasTicks));
-    }
-
     /** The first tick after this one at which a query starts or has just ended; the largest long if there is none. */
     long nextTurn(long tick) {
         long[] next = {Long.MAX_VALUE};

@@ -133,11 +133,6 @@ public final class ReplicatedQueryBook implements QueryBook {
     }
 
     @Override
-    public QueryChanges changesAt(long tick) {
-        return view.state().queries().changesAt(tick);
-    }
-
-    @Override
     public QueryLoad load() {
         return view.queryLoad();
     }

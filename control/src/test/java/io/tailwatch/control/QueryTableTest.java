@@ -56,14 +56,6 @@ class QueryTableTest {
                     .isEqualTo(covering.stream()
                             .filter(life -> life.query().feed().equals("f1"))
                             .toList());
-            assertThat(table.changesAt(tick))
-                    .isEqualTo(new QueryChanges(
-                            covering.stream()
-                                    .filter(life -> !life.covers(tick - 1))
-                                    .toList(),
-                            lives.stream()
-                                    .filter(life -> life.covers(tick - 1) && !life.covers(tick))
-                                    .toList()));
             assertThat(table.load().standing()).isEqualTo(standing.size());
             assertThat(table.load().sumOfK())
                     .isEqualTo(standing.stream()

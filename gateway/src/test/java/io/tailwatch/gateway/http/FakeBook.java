@@ -1,7 +1,6 @@
 package io.tailwatch.gateway.http;
 
 import io.tailwatch.control.QueryBook;
-import io.tailwatch.control.QueryChanges;
 import io.tailwatch.control.QueryLoad;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
@@ -130,13 +129,6 @@ public final class FakeBook implements QueryBook {
         return select(life -> life.covers(tick) && life.query().feed().equals(feed)).stream()
                 .limit(limit)
                 .toList();
-    }
-
-    @Override
-    public QueryChanges changesAt(long tick) {
-        return new QueryChanges(
-                select(life -> life.covers(tick) && !life.covers(tick - 1)),
-                select(life -> life.covers(tick - 1) && !life.covers(tick)));
     }
 
     @Override
