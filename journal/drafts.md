@@ -68,3 +68,18 @@ held waits up to 250 ms for the seal.
 - I expected the first run with drafts to meet the goal. Its median fell to a third, and its p99 was the worst yet measured.
 - A probe that was cut short by an amendment used to be answered "too costly", which would have moved its query to the slow
   lane. It is now answered "too late".
+
+## Deleted
+
+Real phones are late. With a median delay of 200 ms a shard has 96% of a tick only about 100 ms before the close, and nearly every draft has stragglers. Probes and costly
+riders, which are most of the work on hard traffic, were then searched twice.
+
+The everyday city with flicker and mobile delay, on 5 servers pinned to 4 cores each of one quiet EPYC, with TLS. Three runs each, in turn, of 40 ticks after 40.
+
+| | On time | p50, ms | Matching, core-s | Process, core-s |
+| --- | --- | --- | --- | --- |
+| Drafts, `60f3b62` | 96.6%, 97.6%, 98.3% | 459, 467, 514 | 7.4 to 7.7 | 11.1 to 11.5 |
+| None, `e3eed8e` | 99.1%, 98.9%, 99.3% | 514, 508, 573 | 6.6 to 6.9 | 10.1 to 10.4 |
+
+So they bought about 50 ms of the median, and cost a tenth more CPU and twice the stale results. They touched 38 files, and the engine's hardest proof was that an answer
+still stood after an amendment. The tag `before-the-present` has them. What is lost is the p50 of 20 ms on traffic that has no delay at all.

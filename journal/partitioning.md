@@ -76,7 +76,7 @@ From 16 processes on 14 cores, with a fortieth of the city each, logging every r
 | Compilation | Every process peak over 1.25 but one was the optimising compiler, up to 310 ms a second above the mean on one server. Without those threads the busiest was at 1.05 to 1.23, and once 1.33. | None. It still took 15–30 ms a second after three minutes. |
 
 The changes went in together, and no 40-process run of the old code held its load, so their effect on the worst span is not
-isolated. [The manual](../docs/regions.md#measured) has the results.
+isolated. [The figures](#the-figures-of-55da99f) are below.
 
 **Forty processes did not fit at first.** On 32 cores with the full city, old and new code alike lost their majority within
 seconds and never recovered, with under 3% of positions accepted. On 14 cores even 100,000 vehicles did that. Each cold JVM
@@ -170,3 +170,23 @@ against 12.1 and 142 for equal cost on the same code. A repeat was lost when I s
 
 No role stands out: over a whole steady or rush-hour run, every process is within 1.08 times the mean. On 16 servers, where
 threads were sampled, the peaks were bursts of compilation.
+
+## The figures of 55da99f
+
+"Busiest" is the busiest server's matching time over the mean, in the worst run of 10 ticks, with the median run in brackets. One run a row, on 32 virtual AMD EPYC cores.
+
+By thread CPU time, on a shared machine. Costly probes are those of riders in the forest, and of new queries.
+
+| Traffic | Vehicles | Servers | Cut by | Busiest | Matching ms a tick | Costly probes a tick |
+| --- | --- | ---: | --- | --- | ---: | ---: |
+| Rush hour, before the shift | 2M | 40 | cost | 1.13 (1.12) | 417 | |
+| | 2M | 40 | count | 8.25 (8.18) | 361 | |
+| Rush hour, in the shift; two runs | 2M | 40 | cost | 1.20 (1.14) and 1.78 (1.19) | | |
+| A hot spot that moves | 2M | 16 | cost | 1.29 (1.18) | 580 | 40 |
+| Stale fixes | 500,000 | 5 | cost | 1.05 (1.03) | 276 | 1,300 |
+| | 500,000 | 40 | cost | 1.18 (1.14) | 457 | 8,400 |
+| | 500,000 | 100 | cost | 1.23 (1.15) | 615 | 18,800 |
+| Everyday, with country roads | 1M | 100 | cost | about 1.6 | 4,100 | 118,000 |
+
+Regions of equal cost held from 1,429 to 129,588 paths. When a crowd starts a fifth of all queries in one place over 10 ticks,
+the busiest of 40 servers is at 3.40 in those ticks and 1.17 in the next 10.
