@@ -96,3 +96,18 @@ just restarted took 183 ms, and two stalls of about 360 ms while replicas were m
 Rendezvous hashing is uneven at 36 replicas, and a table in the control group would stop repairs whenever that group
 does. The layout is instead replayed from the ids. In `PlacementTest`, from 5 to 40 servers, a new server moves at most
 one server's share of replicas, and a lost one at most two more than that.
+
+## Figures of 55da99f
+
+All on one 32-core VM that other work kept busy, over loopback without TLS.
+
+| | | Benchmark |
+| --- | --- | --- |
+| CPU of five processes that write 14 MB/s to 12 shards in 11 entries a second each, summed | 1.0 cores, and 0.3 for compiling | `consensus.GroupsLoad`, 45 to 60 s after its start |
+| Commit time | p50 3 to 4 ms | The same |
+| Longest gap in any shard after `kill -9`, and after `SIGSTOP` | 156 and 165 ms; 417 to 446 ms (3 trials) | The same, with `-Dentries=40 -Dbytes=2000000` |
+| CPU of an idle failure detector | 9 ms a second, among 20 servers or 60 | `log.HeartbeatBenchmark` |
+| Until all suspect a paused server | 370 to 420 ms | The same |
+| Until all know that a process has ended | 35 to 55 ms | The same |
+
+Ratis keeps a group's last two segments on the heap, about 4 MB.

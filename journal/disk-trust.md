@@ -81,3 +81,27 @@ lists the founders' ids. A server that finds its id there knows that it has prom
 A file that fails to load is kept until a leader that has committed without it sends a seed, because the cause may be a
 full disk shared by every replica. For the same reason a half-written last entry is no fault: a power cut can leave one
 everywhere. It differs from damage in that all from its checksum on is zeros or missing.
+
+## The rules as built
+
+A replica that starts takes no part until it has a *fence*: the highest term and last entry of enough other voters (both
+others of 3, or 3 of the other 4). It then votes only for a log that reaches the fence, and stands for election only
+once its own does. So it cannot help to undo anything that it acknowledged, whatever its disk has forgotten.
+
+| The disk | Noticed by | If too few other voters answer |
+| --- | --- | --- |
+| Shows no fault | | It is taken at its word after 1 s, unless an *indispensable* voter is away. |
+| Is a copy | The ledger's inode and creation time | It waits. Copies vouch for each other once all voters answer. |
+| Is older than the one last used | A counter in the ledger, which the other servers remember | It waits. |
+| Is empty | Its id is not among the founding disks | It waits. |
+| Has a damaged or missing file | Checksums, and the committed index in the ledger | It waits. |
+
+A disk that was rolled back below the file system, as by a volume snapshot, shows no fault. So each replica also records how
+it last saw its group, and a voter is indispensable if any replica that answers names it:
+
+| The replica was last | It names | For example |
+| --- | --- | --- |
+| In step, with all voters up | Nobody | A power cut, after which one server never returns: the others resume. |
+| In step, with a voter away for over 1 s | The voters that were up | One of three is long dead: the other two can restart together, but neither can resume with the dead one. |
+| Out of step, knowing that too many voters had stopped to commit anything | Nobody | Two processes end: the survivor resumes with either. |
+| Out of step for over 1 s otherwise | The voters that it last worked with | It is cut off, or two machines of three lose power: both are needed again. |

@@ -49,3 +49,19 @@ The launcher used to read the size of `edges.csv` and, for a city, take and touc
 touch a page is many times slower ([collector.md](collector.md)). With a limit of 60% that would pin 10 GB on a machine that needs one. The
 server now allocates what the account predicts for a city's traffic on its map, in blocks that the collector never copies, and drops
 them. Five servers went from 31 GB of anonymous memory to 15, and forty from 127 to 70.
+
+## A flood of new ids
+
+Ten seconds of made-up ids shut out every new vehicle for 219 s, the time that their positions took to leave the log. A follower on a rider's
+very path was never listed, and nothing reported it.
+
+| Option | Verdict |
+| --- | --- |
+| Evict vehicles that reported once | They are saved, and results must count them. |
+| Charge a vehicle less once it is no longer live | Room returns after 60 s, but any of them may come back, and a known vehicle is never refused. |
+| Limit the rate of all newcomers | A real fleet also arrives at once. |
+| Admit an id when it is seen a second time | Clients repeat what is `unavailable`, a flood's ids too. |
+| **Give out the last fifth at a rate that outlasts the log** | Built. Room is back a second after the flood, and the bound on memory stands. |
+
+Riders pass in any case. They need no bound of their own, as each vehicle takes room from new queries. Rounding the rate up emptied the reserve
+just before the first ids left; `ShardAdmissionTest` floods for 400 s and found that.

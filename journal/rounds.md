@@ -1,5 +1,7 @@
 # Saving in rounds
 
+Relays and adaptive rounds have given way to [fixed rounds](saving-through-faults.md).
+
 ## The problem
 
 Every request has positions for every shard. The first release batched them with six mechanisms (a coalescer, slots, relays, a roll

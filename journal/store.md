@@ -85,3 +85,46 @@ need syncs, checksums, the ids of their slots and a format.
   path, and saved the region 16 bytes a path and 3 ns. Windows are slower to read from small mapped pages than from the heap's huge ones.
 - **That every arrival in an amendment is a new trip.** One that was silent for W − 1 ticks has left the draft and comes back on its old trip. `HandoffTest` caught it.
 - **That ORing the points gives their width.** It gives all ones, and adding one for "no position" then cost a fifth byte.
+
+## Figures of 55da99f
+
+2M vehicles with 63-bit ids in random order, and a full log. Thread CPU time of one run a column, on 32 virtual AMD EPYC cores that other work
+kept busy; equal runs differ by up to a third. Raft, messages and the packing of entries are not included.
+
+| | Steady, 5 regions, 12 shards | Everyday, 40 regions, 40 shards |
+| --- | --- | --- |
+| Numbering a position, on the leader | 33 ns | 28 ns |
+| Storing, sealing and writing it, on each replica | 24 ns | 18 ns |
+| Serving it, and loading it at the region | 20 ns | 19 ns |
+| Keys and changes of owner, for each path and tick | 28 ns | 37 ns |
+| **All of that, with three replicas** | **152 ns** | **137 ns** |
+| Heap of all three, for each vehicle | 386 bytes | 365 bytes |
+| Mapped bytes of each, for each vehicle | 1,003 | 886 |
+| A new leader's keys, for each path | 0.9 µs | 0.8 µs |
+| A lost region's paths, for each window | 1.7 µs | 2.6 µs |
+
+## Trusting a scratch file
+
+With a hole punched in one, as after a failed writeback, a path came back empty with 200 and an export called a tick whole. The kernel can
+swap a page's contents at any moment, so checking once, or now and then, leaves a gap.
+
+| Option | Verdict |
+| --- | --- |
+| Sync each file | Reports a failed writeback, but not later damage, and costs a sync a tick. Not built. |
+| A CRC of the whole column after each read | A region's read of a few windows touches 60 columns of 750 KB. Not built. |
+| A check byte with each position | A fifth more disk, and one stale position in 256 passes. Not built. |
+| **A sum in every 128 bytes, checked by the read that uses them** | 7% more disk, and no further cache miss. |
+
+`StoreBenchmark plain . EVERYDAY 450000 40 3`, four variants at once on five cores of a busy host, one run each:
+
+| The sum | A tick, ns a vehicle | An epoch's turn | A new leader's keys | A lost region's window |
+| --- | --- | --- | --- | --- |
+| None | 17.3 | 62 | 883 | 7,100 |
+| Over a `MemorySegment` | 18.5 | 95 | 1,173 | 13,800 |
+| **Over a `ByteBuffer`** | 17.6 | 75 | 967 | 11,000 |
+| With the Vector API | 17.7 | 64 | 992 | 7,300 |
+
+We expected the segment's loop to be nearly free. Vectors are, but a small `replay` runs without their module, so they would need a scalar twin.
+
+A tick that could not be written used to stay on the heap, outside the memory account. Now either failure stops the replica, and the
+existing repair reopens it from its log. That replaced the scratch's own watch on the disk.

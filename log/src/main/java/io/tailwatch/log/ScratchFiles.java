@@ -15,7 +15,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,9 +75,6 @@ public final class ScratchFiles implements Scratch {
     private @Nullable File spare;
     private int copies;
 
-    /** Random, since a page that was never written may show what another process left on the disk. */
-    private long nextSerial = new SplittableRandom().nextLong() | 1;
-
     private volatile @Nullable DamagedException damage;
 
     ScratchFiles(Opener opener) {
@@ -101,8 +97,7 @@ public final class ScratchFiles implements Scratch {
         }
         int pagePayload = PAGE_BYTES / CheckedBlocks.BLOCK_BYTES * CheckedBlocks.PAYLOAD_BYTES;
         long length = Math.ceilDiv(bytes.length, pagePayload) * (long) PAGE_BYTES;
-        long serial = nextSerial;
-        nextSerial = CheckedBlocks.serial(serial, length / CheckedBlocks.BLOCK_BYTES);
+        long serial = CheckedBlocks.firstSerial(bytes);
         File file = null;
         try {
             file = fileWithRoom(length);
