@@ -48,6 +48,8 @@ public final class Injector {
         String current = "the start";
         try {
             boolean well = load.awaitRecovery(current, System.currentTimeMillis());
+            // Until then the control group may have had no leader.
+            history.accept(new Event.Outage(wire.servers(), 0, System.currentTimeMillis()));
             for (int step = 0; step < plan.size() && well; step++) {
                 Fault fault = plan.get(step);
                 SplittableRandom own = random.split();
