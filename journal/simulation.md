@@ -56,7 +56,7 @@ logic of recovery, and only real machines show its cost.
 
 The rule for a reconnect had been "never `incomplete`". It is now "never `incomplete` if anyone has had the result", with a second rule that nothing waits. Both need to know who was away
 when, so the injectors record that. The second rule's first form blamed three seeds in 3,000 for a pause of the control group: a server that returns with an empty disk cannot vote
-until the other missing one is back too.
+until the other missing one is back too. On real processes it also blamed servers that had been launched but were still starting, so one now counts as away until it is well.
 
 ## Choices
 

@@ -6,6 +6,7 @@ import io.tailwatch.model.Status;
 import io.tailwatch.tools.faults.check.Evidence.Connection;
 import io.tailwatch.tools.faults.check.Evidence.Delivery;
 import io.tailwatch.tools.faults.history.Event;
+import io.tailwatch.tools.faults.history.Health;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,9 +28,14 @@ final class ResumeCheck {
     /** After its deadline, or the opening of its stream, an event has so long. It covers finding one server lost. */
     private static final long PAST_MS = 1000 + Findings.SLACK_MS;
 
-    private record Absence(int server, long fromMs, long toMs) {
+    /** @param wellMs when it first did its whole job again. A new process may take many seconds over that. */
+    private record Absence(int server, long fromMs, long toMs, long wellMs) {
         boolean touches(long from, long to) {
             return fromMs <= to && from <= toMs + NOTICE_MS;
+        }
+
+        Absence untilWell() {
+            return new Absence(server, fromMs, Math.max(toMs, wellMs - NOTICE_MS), wellMs);
         }
 
         boolean coincidesWith(Absence later) {
@@ -52,11 +58,19 @@ final class ResumeCheck {
         this.findings = findings;
         schedule = evidence.schedule();
         for (Event.Outage outage : evidence.all(Event.Outage.class)) {
-            outage.servers().forEach(server -> absences.add(new Absence(server, outage.fromMs(), outage.toMs())));
+            outage.servers().forEach(server -> addAbsence(server, outage.fromMs(), outage.toMs()));
         }
         for (Event.Paused pause : evidence.all(Event.Paused.class)) {
-            absences.add(new Absence(pause.server(), pause.fromMs(), pause.toMs()));
+            addAbsence(pause.server(), pause.fromMs(), pause.toMs());
         }
+    }
+
+    private void addAbsence(int server, long fromMs, long toMs) {
+        long limit = schedule.tickAt(toMs + Health.RECOVERY_LIMIT.toMillis());
+        long well = evidence.health
+                .firstWell(schedule.tickAt(toMs), limit, List.of(server))
+                .orElse(schedule.tickAt(toMs));
+        absences.add(new Absence(server, fromMs, toMs, schedule.closeMillis(well)));
     }
 
     void run() {
@@ -124,7 +138,7 @@ final class ResumeCheck {
         if (delivery.atMs() - stalledMs <= dueMs + PAST_MS) {
             return;
         }
-        if (isAway(connection.head().server(), dueMs, delivery.atMs()) || mayLackAQuorum(dueMs, delivery.atMs())) {
+        if (mayLackControl(connection.head().server(), dueMs, delivery.atMs())) {
             findings.count("events held up by a fault of their own server, or of several", 1);
         } else {
             findings.breach(
@@ -136,14 +150,18 @@ final class ResumeCheck {
         return absences.stream().anyMatch(absence -> absence.server == server && absence.touches(fromMs, toMs));
     }
 
-    /** One that returns with an empty disk cannot vote until the other is back too. */
-    private boolean mayLackAQuorum(long fromMs, long toMs) {
+    /** Streams pause while their server cannot follow control. One with an empty disk votes only when all are back. */
+    private boolean mayLackControl(int gateway, long fromMs, long toMs) {
+        List<Absence> begun = absences.stream()
+                .filter(absence -> absence.fromMs <= toMs)
+                .map(Absence::untilWell)
+                .toList();
         return !evidence.setup().faultsKnown()
-                || absences.stream()
+                || begun.stream()
                         .filter(one -> one.touches(fromMs, toMs))
-                        .anyMatch(one -> absences.stream()
-                                .filter(other -> other.fromMs <= toMs)
-                                .anyMatch(other -> one.coincidesWith(other) || other.coincidesWith(one)));
+                        .anyMatch(one -> one.server == gateway
+                                || begun.stream()
+                                        .anyMatch(other -> one.coincidesWith(other) || other.coincidesWith(one)));
     }
 
     private boolean twoAway(long fromMs, long toMs) {

@@ -47,9 +47,8 @@ public final class Injector {
     public void run(List<Fault> plan) throws IOException, InterruptedException {
         String current = "the start";
         try {
-            boolean well = load.awaitRecovery(current, System.currentTimeMillis());
-            // Until then the control group may have had no leader.
             history.accept(new Event.Outage(wire.servers(), 0, System.currentTimeMillis()));
+            boolean well = load.awaitRecovery(current, System.currentTimeMillis());
             for (int step = 0; step < plan.size() && well; step++) {
                 Fault fault = plan.get(step);
                 SplittableRandom own = random.split();
