@@ -1,6 +1,7 @@
 package io.tailwatch.consensus;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -13,6 +14,9 @@ public final class SoleVoter implements HostedGroups {
     public boolean leads;
     private final int groups;
     private List<Machine> machines = List.of();
+    private IntFunction<Machine> newMachine = _ -> {
+        throw new IllegalStateException("not started");
+    };
     private long index;
 
     public SoleVoter(int self, int groups) {
@@ -22,7 +26,14 @@ public final class SoleVoter implements HostedGroups {
 
     @Override
     public void start(IntFunction<Machine> newMachine) {
-        machines = IntStream.range(0, groups).mapToObj(newMachine).toList();
+        this.newMachine = newMachine;
+        machines =
+                new ArrayList<>(IntStream.range(0, groups).mapToObj(newMachine).toList());
+    }
+
+    /** The group goes on from an empty log, as when an operator accepts the loss of its disks. */
+    public void loseAll(int group) {
+        machines.set(group, newMachine.apply(group)).close();
     }
 
     @Override

@@ -13,6 +13,13 @@ public final class PathRoster {
     /** One load goes at most this many ticks on. Their points take as many bytes as whole windows of 60. */
     public static final int MOST_STEPS = 20;
 
+    /** A reply does not lead on from what is held. A shard that has lost part of its log sends such a one. */
+    public static final class MisfitException extends RuntimeException {
+        MisfitException(String message) {
+            super(message);
+        }
+    }
+
     /** What keeps the paths, which takes them one tick at a time. */
     public interface TickLoader {
         /** Runs {@code changes}, which makes that tick's calls to the sink. */
@@ -47,7 +54,7 @@ public final class PathRoster {
     /**
      * Loads every shard's reply, by shard number, into the sink.
      *
-     * @throws IllegalStateException if a reply is not for this request or does not fit what is held; then neither the
+     * @throws MisfitException if a reply is not for this request or does not fit what is held; then neither the
      *     roster nor the sink has changed
      */
     public void apply(RegionView want, byte[][] replies, PathSink sink, TickLoader loader, Workers workers) {
@@ -112,8 +119,8 @@ public final class PathRoster {
         return request;
     }
 
-    private IllegalStateException misfit(int shard, PathReply reply, PathRequest asked) {
-        return new IllegalStateException("shard " + shard + " sent " + reply.count() + " paths for tick " + reply.tick()
+    private MisfitException misfit(int shard, PathReply reply, PathRequest asked) {
+        return new MisfitException("shard " + shard + " sent " + reply.count() + " paths for tick " + reply.tick()
                 + ", epoch " + reply.epoch() + ", map " + reply.mapNumber() + ", which do not fit server " + server
                 + "'s load of " + asked.want() + " under map " + asked.mapNumber() + " onto " + shards[shard].count()
                 + " paths");

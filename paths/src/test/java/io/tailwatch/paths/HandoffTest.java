@@ -16,6 +16,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,45 @@ class HandoffTest {
                 }
             }
         }
+    }
+
+    @Test
+    void pathsAreKeyedOnceAnEpochWhateverTicksAndMapsAreAskedFor() {
+        Window window = new Window(60);
+        PositionTable table = new PositionTable(window);
+        long[] vehicles = LongStream.range(0, 500).toArray();
+        for (int tick = 0; tick < 100; tick++) {
+            table.store(
+                    tick,
+                    vehicles,
+                    LongStream.of(vehicles).map(v -> Point.of((int) v, 7)).toArray(),
+                    500,
+                    new byte[500]);
+        }
+        table.seal(99);
+        AtomicLong keyings = new AtomicLong();
+        PathServer server = new PathServer(table, window, new Samples.Grid(1 << 10), (count, task) -> {
+            keyings.addAndGet(count);
+            Workers.INLINE.run(count, task);
+        });
+        PathRoster roster = new PathRoster(window, 1, 0, 1);
+        // Every map gives this server the same paths, by other bounds.
+        LongFunction<RegionView> view = tick -> new RegionView(
+                tick,
+                90,
+                new RegionMap(tick, new int[] {0, 1}, new long[] {0, Curve.END - tick}, new long[2], new int[] {0, 1}));
+        assertThat(loadUnlessExpired(server, roster, view.apply(90), new ListSink()))
+                .isTrue();
+        keyings.set(0);
+        for (long tick : new long[] {91, 94, 99}) {
+            roster.apply(
+                    view.apply(tick),
+                    new byte[][] {server.answer(roster.request(0, view.apply(tick)))},
+                    PathSink.DISCARD,
+                    Workers.INLINE);
+        }
+        assertThat(roster.pathCount()).isEqualTo(500);
+        assertThat(keyings).hasValue(0);
     }
 
     @Test

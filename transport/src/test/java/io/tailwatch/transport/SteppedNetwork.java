@@ -22,6 +22,9 @@ public final class SteppedNetwork {
     /** Messages to and from these are lost. */
     public final Set<Integer> down = new HashSet<>();
 
+    /** The same, but nobody has noticed yet. */
+    public final Set<Integer> silent = new HashSet<>();
+
     /** Calls between different servers so far. */
     public final Map<Topic, Integer> calls = new EnumMap<>(Topic.class);
 
@@ -74,7 +77,7 @@ public final class SteppedNetwork {
         }
 
         private void send(int other, Runnable arrival) {
-            if (isUp(self) && isUp(other)) {
+            if (isUp(self) && isUp(other) && !silent.contains(self) && !silent.contains(other)) {
                 wire.after(HOP, arrival);
             }
         }

@@ -1,5 +1,6 @@
 package io.tailwatch.region.tick;
 
+import io.tailwatch.paths.PathRoster;
 import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.region.Region;
@@ -8,12 +9,16 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A server's region and the reads that feed it. All shards' replies are applied together or not at all, so the region always
  * holds one whole tick. It is for the loop, while no job is changing the region.
  */
 final class RegionFeed {
+    private static final Logger LOG = LoggerFactory.getLogger(RegionFeed.class);
+
     private record Read(RegionView want, ShardReads<byte[]> replies) {}
 
     private final TickParts parts;
@@ -21,6 +26,7 @@ final class RegionFeed {
     private final Runnable onReplies;
     private @Nullable Region region;
     private @Nullable Read read;
+    private volatile boolean misfit;
     private @Nullable ShardReads<Long> rollCall;
 
     RegionFeed(TickParts parts, Loop loop, Runnable onReplies) {
@@ -62,6 +68,7 @@ final class RegionFeed {
 
     void dropRegion() {
         region = null;
+        misfit = false;
     }
 
     /** Asks for what the region lacks of that view, if anything. */
@@ -80,9 +87,9 @@ final class RegionFeed {
         return read != null && read.replies.ended() && !read.replies.failed();
     }
 
-    /** Whether the held or the wanted tick has left the log, which is the only way for a read to fail. */
-    boolean hasExpired() {
-        return read != null && read.replies.failed();
+    /** Whether the region cannot go on from what it holds. A read fails only if the held or the wanted tick has left the log. */
+    boolean isStranded() {
+        return misfit || (read != null && read.replies.failed());
     }
 
     /** What applies the replies, for a job that has the region to itself. */
@@ -91,7 +98,16 @@ final class RegionFeed {
         byte[][] replies = read.replies.replies().toArray(byte[][]::new);
         read = null;
         Region holder = region();
-        return holder.holds(want) ? _ -> {} : workers -> holder.load(want, replies, workers);
+        return holder.holds(want)
+                ? _ -> {}
+                : workers -> {
+                    try {
+                        holder.load(want, replies, workers);
+                    } catch (PathRoster.MisfitException e) {
+                        LOG.warn("Reading this server's region again: {}", e.getMessage());
+                        misfit = true;
+                    }
+                };
     }
 
     void cancel() {

@@ -136,11 +136,11 @@ public final class TickDriver implements AutoCloseable {
         if (phase == Phase.LOADING && !jobs.idle()) {
             return phase;
         }
+        if (feed.isStranded()) {
+            return startOver();
+        }
         if (!itinerary.isPlanned(now) || (!standing.hasPassed(now) && itinerary.isSkipped(now))) {
             return Phase.IDLE;
-        }
-        if (feed.hasExpired()) {
-            return startOver();
         }
         return switch (phase) {
             case IDLE -> throw new IllegalStateException("an idle region has a task");
@@ -291,8 +291,7 @@ public final class TickDriver implements AutoCloseable {
     }
 
     /**
-     * A restarted server may set out from a tick that has left the log, while the control log is still being replayed. After a pause
-     * it starts again from nothing.
+     * Nothing here is the truth: after a pause, the region is read from the log again.
      */
     private Phase startOver() {
         feed.dropRegion();

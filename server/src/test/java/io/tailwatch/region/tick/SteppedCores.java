@@ -37,12 +37,14 @@ import java.util.stream.IntStream;
 final class SteppedCores {
     static final int QUERIES = 60;
     static final int WINDOW = 12;
+    private static final int SHARDS = 2;
 
     private static final RoadIndex ROADS = RoadIndexes.build(CityGenerator.generate(400, 1));
 
     final SimulatedTime time;
     final SteppedNetwork network;
     final List<SlowPlatform> platforms = new ArrayList<>();
+    final SoleVoter voter = new SoleVoter(0, 1 + SHARDS);
     final Core gateway;
     final ResultCollector collector;
 
@@ -54,7 +56,7 @@ final class SteppedCores {
     SteppedCores(int servers, Schedule schedule, long seed) {
         time = new SimulatedTime(seed, Instant.ofEpochSecond(1000));
         network = new SteppedNetwork(time, servers);
-        ClusterConfig config = new ClusterConfig(1, "test", network.members, 2, WINDOW, schedule, "cost");
+        ClusterConfig config = new ClusterConfig(1, "test", network.members, SHARDS, WINDOW, schedule, "cost");
         ShardedLog.Storage storage =
                 new ShardedLog.Storage(() -> new DiskWatch.Disk(1L << 40, 1L << 40), _ -> Scratch.NONE);
         List<Core> cores = new ArrayList<>();
@@ -64,7 +66,7 @@ final class SteppedCores {
                     platforms.getLast(),
                     end,
                     end,
-                    new SoleVoter(end.self(), 1 + config.shards()),
+                    end.self() == 0 ? voter : new SoleVoter(end.self(), 0),
                     config,
                     ROADS,
                     storage,

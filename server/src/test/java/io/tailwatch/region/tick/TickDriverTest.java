@@ -167,6 +167,30 @@ class TickDriverTest {
     }
 
     @Test
+    void regionsStartOverWhenAShardHasLostItsPast() {
+        Live live = new Live(3, 1);
+        live.cores.voter.loseAll(1);
+        live.tick += 2 * SteppedCores.WINDOW;
+        assertThat(live.certainBy(50)).isEqualTo(QUERIES);
+    }
+
+    @Test
+    void resultsThatNeededNoLostRegionOutliveARecoveryThatComesTooLate() {
+        Live live = new Live(4, 1);
+        live.at(WALL.closeMillis(live.tick) + 1, () -> live.cores.network.silent.add(2));
+        live.at(WALL.closeMillis(live.tick) + 400, () -> {
+            live.cores.platforms.forEach(platform -> platform.jobTimes.put(Priority.MATCHING, Duration.ofMillis(600)));
+            live.cores.network.down.add(2);
+        });
+        long tick = live.tick;
+        long onTime = live.certainBy(950);
+        assertThat(onTime).isBetween(QUERIES / 4L, QUERIES - 1L);
+        live.cores.platforms.forEach(platform -> platform.jobTimes.clear());
+        assertThat(live.certainBy(500)).isEqualTo(QUERIES);
+        assertThat(live.certainNow(tick)).isEqualTo(onTime);
+    }
+
+    @Test
     void theManualClockGoesBackForLostResultsAndThenGoesOn() {
         SteppedCores cores = new SteppedCores(5, Schedule.MANUAL, 1);
         LongStream.rangeClosed(0, 31).forEach(tick -> cores.save(cores.positions(tick)));

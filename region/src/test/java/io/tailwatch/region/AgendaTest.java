@@ -1,0 +1,51 @@
+package io.tailwatch.region;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class AgendaTest {
+    private final Agenda agenda = new Agenda();
+    private final List<String> done = new ArrayList<>();
+
+    private void finish() {
+        while (agenda.size() > 0) {
+            agenda.work(() -> false, () -> false);
+        }
+    }
+
+    @Test
+    void theCheapestQueriesGoFirstWhicheverRegionTheyAreFrom() {
+        agenda.addAnswer(2, () -> done.add("costly probe"));
+        agenda.addSearch(1, () -> done.add("new query"));
+        agenda.addSearch(0, () -> {
+            done.add("query");
+            agenda.addMerge(() -> done.add("merge"));
+        });
+        agenda.addAnswer(0, () -> done.add("probe"));
+        finish();
+        assertThat(done).containsExactly("probe", "query", "merge", "new query", "costly probe");
+    }
+
+    @Test
+    void anotherThreadTakesAllTheRestWhileOneSearchGoesOn() {
+        agenda.addSearch(0, () -> {
+            finish();
+            done.add("long search");
+        });
+        agenda.addSearch(0, () -> done.add("its neighbour"));
+        agenda.addAnswer(1, () -> done.add("probe"));
+        finish();
+        assertThat(done).containsExactly("its neighbour", "probe", "long search");
+    }
+
+    @Test
+    void aThreadThatIsToldToStopTakesNoMore() {
+        agenda.addAnswer(0, () -> done.add("first"));
+        agenda.addAnswer(0, () -> done.add("second"));
+        agenda.work(() -> true, () -> false);
+        assertThat(done).containsExactly("first");
+    }
+}
