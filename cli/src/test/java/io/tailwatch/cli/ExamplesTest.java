@@ -17,6 +17,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The examples, against a real server. They need bash, curl and python3. */
 @Timeout(120)
@@ -56,12 +58,13 @@ class ExamplesTest {
         assertThat(output(python)).matches("(tick \\d+: 2 \\(1200\\.0 m\\), 3 \\([\\d.]+ m\\)\n){2}");
     }
 
-    @Test
-    void theAlertRulesUseOnlyMetricsThatAServerHas() throws IOException, InterruptedException {
+    @ParameterizedTest
+    @ValueSource(strings = {"alerts.yml", "grafana.json"})
+    void theAlertsAndTheDashboardUseOnlyMetricsThatAServerHas(String file) throws IOException, InterruptedException {
         output(start("curl", "--silent", url + "/refused"));
         String metrics = output(start("curl", "--silent", "--fail", url + "/metrics"));
         assertThat(Pattern.compile("tailwatch_\\w+")
-                        .matcher(Files.readString(EXAMPLES.resolve("alerts.yml")))
+                        .matcher(Files.readString(EXAMPLES.resolve(file)))
                         .results()
                         .map(MatchResult::group))
                 .isNotEmpty()

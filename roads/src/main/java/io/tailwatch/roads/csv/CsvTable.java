@@ -99,6 +99,10 @@ public final class CsvTable implements AutoCloseable {
         return names.contains(name);
     }
 
+    public boolean hasNameWith(String part) {
+        return names.stream().anyMatch(name -> name.contains(part));
+    }
+
     /** The place of a required column, whose name is given in lower case. */
     public int column(String name) {
         int column = names.indexOf(name);

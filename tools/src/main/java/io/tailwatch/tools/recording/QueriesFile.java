@@ -27,7 +27,8 @@ public final class QueriesFile {
             int k = table.column("k");
             int from = table.column("from_tick");
             int until = table.column("until_tick");
-            int exclude = table.has("exclude") ? table.column("exclude") : -1;
+            // A column that is nearly so named must not be passed over: the rider's own taxi would lead the list.
+            int exclude = table.hasNameWith("exclu") ? table.column("exclude") : -1;
             while (table.next()) {
                 long fromTick = table.tick(from, 0, Positions.MAX_TICK);
                 Query query = new Query(

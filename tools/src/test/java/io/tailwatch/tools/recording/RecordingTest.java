@@ -136,6 +136,8 @@ class RecordingTest {
         assertThat(queries).extracting(Query::exclude).containsExactly(List.of(9L, 8L), List.of(), List.of(7L));
         QueriesFile.write(queries, folder.resolve("again.csv"));
         assertThat(QueriesFile.read(folder.resolve("again.csv"))).isEqualTo(queries);
+        assertThatThrownBy(() -> QueriesFile.read(text("q.csv", header.replace("exclude", "excluded_ids"))))
+                .hasMessageContaining("no column is named exclude");
         for (String bad : List.of("taxi", "-4", "5 ".repeat(17))) {
             assertThatThrownBy(() -> QueriesFile.read(text("q.csv", header + "1,1,1,4,5," + bad)))
                     .hasMessageContaining("line 2: exclude");
