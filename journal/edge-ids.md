@@ -43,3 +43,16 @@ These are nanoseconds an id, for batches of 2,000 among a million edges, with th
 | A second table on the heap, with the length in each slot | 24 | Not measured | 24 bytes an edge |
 
 The last would save the city 0.02 core-seconds a tick more, for a second piece of logic and 240 MB with ten cities. Dense ids lose about 0.05.
+
+## Node ids are not lasting either
+
+We took OpenStreetMap's node ids for permanent, and our own error message told users to renumber them. After `osmium renumber`, with one unrelated node
+removed from Monaco, 3,083 of 15,949 edge ids named another road. `--keep-ids-from` still left 2,364 wrong: it let a node move 50 m, and the next node
+along a street is usually nearer than that.
+
+So the hash is now of the two ends' coordinates, and offsets count from the southern end. An id names its stretch by construction. The same trial gives no
+changed meaning either way; 15,949 ids stay without history and 15,945 with it. The four are on nodes that share one place, which only their ids tell apart.
+
+The price is that a nudged node changes its edges' ids unless the earlier graph is given. With it, a node keeps its identity by id only if its old place is
+now empty and its new place was. Renumbering moves ids between places that both graphs have, so it cannot pass that test. Negative ids are now read, and
+nothing advises renumbering.

@@ -1,6 +1,6 @@
 # Interfaces and overload
 
-Measured on five virtual machines of 4 cores, with clients on one of 8. Current figures are in `docs/interfaces.md`.
+Measured on five virtual machines of 4 cores, with clients on one of 8.
 
 ## A flood killed the cluster
 
@@ -154,3 +154,34 @@ Each of these ran beside `bench` with the city.
 | 100 busy loops beside each server, for 30 s | | An outage: servers lost their majority and ended their streams. Resumed ticks came up to 38 s late, and results were on time 11 s after the loops ended | |
 
 A server needs cores of its own. Without them it misses heartbeats, and the others cannot tell it from a dead one.
+
+## What each interface cost at 55da99f
+
+### Positions and streams
+
+Three servers and their client shared 10 cores of a busy AMD EPYC host, without TLS and with heaps of 4 GB. A row is one run. In each, every
+position was accepted, every measured result was on time, and the samples equalled the oracle. From 1 to 16 ticks of the warm-up were stale.
+
+```sh
+./tailwatch bench --graph city --servers 3 --threads 3 --vehicles 500000 --queries 50000 --warmup 30 --ticks 20 --samples 4
+```
+
+| Load | Options | Close to receipt, p50 and p99 | Acknowledged, p50 and p99 | Core-seconds a tick |
+| --- | --- | --- | --- | --- |
+| Binary positions and feeds | | 52, 189 ms | 77, 146 ms | 2.0 |
+| JSON positions and feeds | `--json` | 96, 144 ms | 86, 164 ms | 2.6 |
+| 10,000 single streams, 1,000 queries started a tick, and the largest batches | `--streams 10000 --churn 1000 --batch 65536` | 141, 217 ms | 26, 89 ms | 2.7 |
+| 10,000 batches of 1 a second, which the client joins if they have to wait | `--vehicles 10000 --queries 500 --batch 1` | 17, 25 ms | 52, 95 ms | 2.0 |
+
+A stream costs its server a socket write each tick, so use feeds for many queries. A query change takes about 30 ms under load, and
+a cluster adds about 30,000 queries a second in bulk ([method](query-table.md)).
+
+### On one small machine
+
+Three runs each, from the command to its end, on 4 cores of that host with heaps of 2.5 GB and the road index cached. Most of the time is
+each JVM loading and compiling its code.
+
+| Job | Seconds |
+| --- | --- |
+| `replay` of 150 ticks, 3,000 vehicles and 50 queries on 20,000 intersections | 9.0, 9.2, 9.4 |
+| `demo --seconds 1` | 6.8, 7.0, 8.0 |
