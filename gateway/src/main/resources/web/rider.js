@@ -16,6 +16,9 @@ const KNOWN_QUERIES = 1000;
 const PAST_TICKS = 60;
 const STATUS_MS = 2000;
 const LAST_SEEN = 'tailwatch-last-seen';
+const RIDERS_REMEMBERED = 20;
+
+const remembered = () => JSON.parse(sessionStorage.getItem(LAST_SEEN)) ?? [];
 
 export const isId = (text) => /^\d{1,19}$/.test(text) && BigInt(text) < 2n ** 63n;
 
@@ -100,8 +103,9 @@ export class RiderView {
 
   #remember() {
     if (!this.#seen) return;
-    const last = { ...this.#seen, paths: this.#trails.paths() };
-    sessionStorage.setItem(`${LAST_SEEN}-${this.#seen.rider}`, JSON.stringify(last));
+    const others = remembered().filter(({ rider }) => rider !== this.#seen.rider);
+    const last = [{ ...this.#seen, paths: this.#trails.paths() }, ...others];
+    sessionStorage.setItem(LAST_SEEN, JSON.stringify(last.slice(0, RIDERS_REMEMBERED)));
   }
 
   async #run({ query, rider, own }, status, signal) {
@@ -110,7 +114,7 @@ export class RiderView {
     setText('query-name', own ? '' : `query ${query}`);
     const manual = status.clock === 'manual';
     const inTicks = (ticks) => (manual ? Infinity : Date.now() + ticks * status.tick_ms);
-    this.#seen ??= JSON.parse(sessionStorage.getItem(`${LAST_SEEN}-${rider}`));
+    this.#seen ??= remembered().find((last) => last.rider === rider);
     this.#say(this.#claim.verdict, inTicks(6));
     const stays = new Stays();
     const from = await this.#readPast(own ? await this.#likeQuery(rider) : query, status, signal, (result) =>

@@ -114,8 +114,11 @@ public enum GraphCheck {
         int[] sample = sample(graph);
         int[] mirrored =
                 Arrays.stream(sample).filter(edge -> mirrorOf(edge, graph) >= 0).toArray();
-        boolean listedTwice = Stream.of("reversed", "oneway", "osmid").anyMatch(table::has)
-                && Arrays.stream(mirrored).anyMatch(edge -> graph.oneWay(edge) == RoadGraph.TWO_WAY);
+        boolean directed = table.has("reversed") || table.has("osmid");
+        boolean listedTwice = Arrays.stream(mirrored)
+                .anyMatch(edge -> table.has("oneway")
+                        ? graph.oneWay(edge) == RoadGraph.TWO_WAY
+                        : directed && graph.lengthDm(edge) == graph.lengthDm(mirrorOf(edge, graph)));
         int fewest = Math.max(Math.clamp(sample.length, 4, 8), Math.ceilDiv(sample.length, 4));
         if (!listedTwice && mirrored.length < fewest) {
             return Optional.empty();

@@ -9,8 +9,8 @@ public final class OneWay {
     /** As {@link RoadGraph#oneWay}. Any other word, such as {@code reversible}, leaves both directions open. */
     public static int parse(String text) {
         return switch (text.toLowerCase(Locale.ROOT)) {
-            case "1", "1.0", "yes", "true", "t", "y" -> 1;
-            case "-1", "-1.0", "reverse", "reversed" -> -1;
+            case "1", "1.0", "yes", "true", "t", "y", "ft" -> 1;
+            case "-1", "-1.0", "reverse", "reversed", "tf" -> -1;
             default -> RoadGraph.TWO_WAY;
         };
     }

@@ -124,5 +124,7 @@ class GraphCheckTest {
     void twoOneWayRoadsRoundAnIslandAreNoMirrors() throws IOException {
         saveEdges(",oneway", edge -> row(edge, metres(edge)) + (edge == 7 ? ",YES" + mirror(edge) + ",YES" : ",NO"));
         assertThat(GraphFolder.read(folder).edgeCount()).isEqualTo(TOWN.edgeCount() + 1);
+        saveEdges(",osmid", edge -> row(edge, metres(edge) + 0.2) + (edge == 7 ? ",1" + mirror(edge) + ",2" : ",3"));
+        assertThat(GraphFolder.read(folder).edgeCount()).isEqualTo(TOWN.edgeCount() + 1);
     }
 }
