@@ -29,9 +29,10 @@ The client had a share in it. Its 128 lanes were all waiting 130 ms into an elec
 It now has 256, and beyond half of them a bundle waits 20 ms for company, so they last about a second.
 
 Seven servers on five cores, 300,000 vehicles in two shards, mobile delay, one run: pausing a leader for 8 s at 50, 200, 350 and 600 ms before a
-close made one tick stale in all, and none at a return. Of 38M positions 2,853 were late. The client copies a request to another server
-after 200 ms of silence, so we put those down to requests on their way to the paused server itself. Sending a tick's last
-requests to two servers would save them, at about 7% more load all day, and was not built.
+close made one tick stale in all, and none at a return. Of 38M positions 2,853 were late. Those are requests on their way to the paused server itself. The client copies a request after 200 ms of
+silence, but in an election every server is silent, so it had none to copy to. It now asks each silent one for `/healthz`. What is sent in a
+tick's last 250 ms to a server that fails just then is still late. Sending all such requests to two servers would save them, at about 7% more
+load all day, and was not built.
 
 ## A shard that is down
 

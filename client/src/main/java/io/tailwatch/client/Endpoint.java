@@ -25,6 +25,9 @@ final class Endpoint {
     private volatile long answeredNanos = System.nanoTime();
     private volatile boolean suspect;
 
+    /** It is suspect, but has shown since that its process answers. */
+    volatile boolean seenAlive;
+
     Endpoint(URI url, int servers) {
         connections = new Turnstile(Math.max(LEAST_IN_FLIGHT, Math.min(MAX_IN_FLIGHT_TO_ALL / servers, MAX_IN_FLIGHT)));
         openings = new Turnstile(Math.max(MAX_OPENING_TO_ALL / servers, LEAST_OPENING));
@@ -37,6 +40,7 @@ final class Endpoint {
     }
 
     void suspect() {
+        seenAlive = false;
         suspect = true;
     }
 

@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 
 /**
  * Chooses servers, and takes a request to another when one fails it.
@@ -76,15 +77,22 @@ final class Router implements AutoCloseable {
 
     /** The next server in turn that is neither suspect nor among these. */
     Optional<Endpoint> healthy(Collection<Endpoint> except) {
-        List<Endpoint> healthy = endpoints.stream()
-                .filter(endpoint -> !endpoint.isSuspect() && !except.contains(endpoint))
-                .toList();
-        return healthy.isEmpty() ? Optional.empty() : Optional.of(inTurn(healthy));
+        return next(endpoint -> !endpoint.isSuspect() && !except.contains(endpoint));
     }
 
-    /** A healthy server if there is one, otherwise any. */
+    /** A healthy server if there is one, otherwise one that is alive, otherwise any. */
     Endpoint best() {
-        return healthy(List.of()).orElseGet(() -> inTurn(endpoints));
+        return healthy(List.of()).or(() -> next(endpoint -> endpoint.seenAlive)).orElseGet(() -> inTurn(endpoints));
+    }
+
+    /** Where to copy a request that a suspect server holds. */
+    private Optional<Endpoint> betterThan(Endpoint suspect, List<Endpoint> tried) {
+        return healthy(tried).or(() -> next(other -> !suspect.seenAlive && other.seenAlive && !tried.contains(other)));
+    }
+
+    private Optional<Endpoint> next(Predicate<Endpoint> suits) {
+        List<Endpoint> choices = endpoints.stream().filter(suits).toList();
+        return choices.isEmpty() ? Optional.empty() : Optional.of(inTurn(choices));
     }
 
     private Endpoint inTurn(List<Endpoint> choices) {
@@ -96,6 +104,16 @@ final class Router implements AutoCloseable {
         endpoint.suspect();
         if (!threads.isShutdown() && endpoint.beingProbed.compareAndSet(false, true)) {
             Future<?> unused = start(() -> probe(endpoint));
+        }
+    }
+
+    /** While a lost server's successor is elected every server is silent, and only asking tells which is lost. */
+    private void suspectOfSilence(Endpoint endpoint) {
+        if (!endpoint.isSuspect()) {
+            suspect(endpoint);
+            Future<?> unused =
+                    start(() -> endpoint.seenAlive = http.send(endpoint.url, Call.of("GET", "/healthz"), PROBE_TIMEOUT)
+                            .isSuccess());
         }
     }
 
@@ -174,9 +192,9 @@ final class Router implements AutoCloseable {
                 Endpoint latest = tried.get(tried.size() - 1);
                 if (latest.silentNanos(triedNanos)
                         >= Math.max(patienceNanos, USUAL_REPLIES_OF_SILENCE * usualReplyNanos.get())) {
-                    suspect(latest);
+                    suspectOfSilence(latest);
                 }
-                next = latest.isSuspect() ? healthy(tried) : Optional.empty();
+                next = latest.isSuspect() ? betterThan(latest, tried) : Optional.empty();
             }
         } finally {
             wanted.set(false);

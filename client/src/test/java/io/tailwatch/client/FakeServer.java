@@ -36,6 +36,16 @@ final class FakeServer implements AutoCloseable {
         server.start();
     }
 
+    /** Makes it say at once that it is alive, as a server does that is only waiting for an election. */
+    FakeServer alive() {
+        server.createContext("/healthz", exchange -> {
+            try (exchange) {
+                reply(exchange, 200, "{}");
+            }
+        });
+        return this;
+    }
+
     static FakeServer paused() throws IOException {
         return new FakeServer((_, _) -> Thread.sleep(Long.MAX_VALUE));
     }

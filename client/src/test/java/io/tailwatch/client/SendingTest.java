@@ -12,10 +12,13 @@ import io.tailwatch.model.wire.PositionBatchCodec;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -88,6 +91,34 @@ class SendingTest {
                 assertThat(client.send(FOUR).join().count(Outcome.ACCEPTED)).isEqualTo(4);
             }
             assertThat(paused.requests()).isLessThanOrEqualTo(1);
+        }
+    }
+
+    /** The other answers nothing until it has every batch, and so is as silent as the one that is lost. */
+    @Test
+    void leavesALostServerWhileTheOthersWaitForItsSuccessor() throws IOException {
+        Set<Long> ticks = ConcurrentHashMap.newKeySet();
+        CountDownLatch elected = new CountDownLatch(2);
+        try (FakeServer lost = FakeServer.paused();
+                FakeServer waiting = new FakeServer((_, exchange) -> {
+                            if (ticks.add(batchIn(exchange).tick())) {
+                                elected.countDown();
+                            }
+                            elected.await();
+                            reply(exchange, 200, ALL_ACCEPTED);
+                        })
+                        .alive();
+                TailwatchClient client =
+                        new TailwatchClient(options(waiting, lost).withGiveUpAfter(Duration.ZERO))) {
+            var first = client.send(FOUR);
+            while (waiting.requests() == 0) {
+                Thread.onSpinWait();
+            }
+            LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+            var second = client.send(new PositionBatch(8, new long[1], new int[1], new int[1]));
+
+            assertThat(second.join().outcome(0)).isEqualTo(Outcome.ACCEPTED);
+            assertThat(first.join().outcome(0)).isEqualTo(Outcome.ACCEPTED);
         }
     }
 
