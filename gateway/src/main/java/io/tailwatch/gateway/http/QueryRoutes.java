@@ -1,5 +1,7 @@
 package io.tailwatch.gateway.http;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
@@ -106,9 +108,16 @@ final class QueryRoutes {
         });
     }
 
+    /** The audit log lists what the request started, or may have. Otherwise repeats could push out all other lines. */
     private CompletableFuture<List<StandingQuery>> add(RoutingContext request, ChangeOrder order, List<Query> queries) {
+        Set<StandingQuery> known = queries.stream()
+                .flatMap(query -> book.lives(query.id()).stream())
+                .collect(Collectors.toSet());
         AuditLog.concerns(request, queries);
-        return order.make(since -> book.add(queries, since));
+        return order.make(since -> book.add(queries, since)).thenApply(added -> {
+            AuditLog.concerns(request, added.stream().filter(life -> !known.contains(life)).map(StandingQuery::query).toList());
+            return added;
+        });
     }
 
     /** Refuses a time in place of a tick, which would give a query that never starts or never ends. */

@@ -110,6 +110,22 @@ class AuditLogTest {
     }
 
     @Test
+    void aRepeatedBatchsLineListsOnlyWhatItStarted() {
+        try (TestGateway api = new TestGateway(Schedule.MANUAL)) {
+            api.send("POST", "/v1/queries", "[{'query':7,'rider':5}]");
+            api.send("POST", "/v1/queries", "[{'query':7,'rider':5},{'query':8,'rider':6}]");
+            api.send("POST", "/v1/queries", "[{'query':7,'rider':5},{'query':8,'rider':6}]");
+            api.send("DELETE", "/v1/queries/7", "");
+            api.send("POST", "/v1/queries", "[{'query':7,'rider':5},{'query':8,'rider':6}]");
+            TestGateway.await(
+                    "it is flushed", () -> lines(api.parts.auditFolder()).size() == 5);
+            assertThat(lines(api.parts.auditFolder()))
+                    .map(line -> line.replaceAll(".*\"status\":200|[^0-9]", ""))
+                    .containsExactly("75", "86", "", "", "75");
+        }
+    }
+
+    @Test
     void aFolderThatCannotBeWrittenIsCountedAndStopsNoRequest() throws IOException {
         try (TestGateway api = new TestGateway(Schedule.MANUAL)) {
             Files.createFile(api.parts.auditFolder());
