@@ -63,7 +63,7 @@ public final class Control implements AutoCloseable {
     public Machine newMachine() {
         return new ControlMachine(
                 founding,
-                here.platform().workers(Priority.CATCHING_UP),
+                here.platform().workers(Priority.BACKGROUND),
                 (commands, state) -> here.loop().execute(() -> {
                     view.offer(state);
                     news.add(commands, state);

@@ -37,7 +37,7 @@ public final class ReplicatedQueryBook implements QueryBook {
         this.control = control;
         this.limit = limit;
         view = control.view();
-        checker = platform.workers(Priority.CATCHING_UP);
+        checker = platform.workers(Priority.BACKGROUND);
         syncs = new Batcher<>(
                 control.loop(), _ -> 0, all -> control.submit(Command.NOTHING).thenApply(_ -> all));
         pauses = new Pauses(

@@ -46,7 +46,7 @@ record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
 
     /** An export yields to the regions. */
     Priority priority() {
-        return kind == Kind.POSITIONS ? Priority.CATCHING_UP : Priority.LIVE;
+        return kind == Kind.POSITIONS ? Priority.BACKGROUND : Priority.LIVE;
     }
 
     static PathQuestion read(byte[] bytes) {

@@ -45,7 +45,7 @@ final class Standby {
                 busy = false;
                 return;
             }
-            platform.workers(Priority.CATCHING_UP).execute(() -> {
+            platform.workers(Priority.BACKGROUND).execute(() -> {
                 try {
                     followers.forEach(machine -> practise(machine, tick));
                 } finally {

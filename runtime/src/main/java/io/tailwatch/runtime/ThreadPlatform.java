@@ -4,6 +4,7 @@ import java.lang.management.ManagementFactory;
 import java.time.InstantSource;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -20,12 +21,10 @@ public final class ThreadPlatform implements Platform {
     private final List<ThreadLoop> loops = new CopyOnWriteArrayList<>();
 
     public ThreadPlatform(int cores) {
-        int half = Math.max(1, cores / 2);
-        pools.put(Priority.SAVING, new ThreadPool("saving", cores, Thread.NORM_PRIORITY));
-        pools.put(Priority.LIVE, new ThreadPool("live", cores, Thread.NORM_PRIORITY - 1));
-        pools.put(Priority.MATCHING, new ThreadPool("matching", cores, Thread.NORM_PRIORITY - 2));
-        pools.put(Priority.CATCHING_UP, new ThreadPool("catching-up", cores, Thread.NORM_PRIORITY - 3));
-        pools.put(Priority.PLANNING, new ThreadPool("planning", half, Thread.MIN_PRIORITY));
+        for (Priority priority : Priority.values()) {
+            int level = priority.compareTo(Priority.MATCHING) < 0 ? Thread.NORM_PRIORITY : Thread.MIN_PRIORITY;
+            pools.put(priority, new ThreadPool(priority.name().toLowerCase(Locale.ROOT), cores, level));
+        }
     }
 
     @Override

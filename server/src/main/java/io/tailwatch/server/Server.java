@@ -6,7 +6,6 @@ import io.tailwatch.consensus.DataStamp;
 import io.tailwatch.consensus.RatisGroups;
 import io.tailwatch.gateway.http.Gateway;
 import io.tailwatch.gateway.http.TokenFile;
-import io.tailwatch.log.ReplayWarmUp;
 import io.tailwatch.log.ShardedLog;
 import io.tailwatch.paths.Window;
 import io.tailwatch.region.results.ResultSpace;
@@ -16,7 +15,6 @@ import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.roads.distance.RoadIndexes;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.ThreadPlatform;
-import io.tailwatch.server.memory.FirstTouch;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
@@ -72,10 +70,9 @@ public final class Server implements AutoCloseable {
         int threads =
                 options.threads() > 0 ? options.threads() : Runtime.getRuntime().availableProcessors();
         Platform platform = own(new ThreadPlatform(threads));
-        if (!config.schedule().manual()) {
-            ReplayWarmUp.start(config, roads, platform);
-            FirstTouch.growHeap(config, roads.graph());
-        }
+        CompletableFuture<?> warm = config.schedule().manual()
+                ? CompletableFuture.completedFuture(null)
+                : WarmUp.start(roads, new Window(config.window()), platform);
         Vertx vertx = Network.newVertx();
         onClose(() -> vertx.close().await());
         Network network = own(Network.start(vertx, config, self, data, graph, identity.keys()));
@@ -95,14 +92,8 @@ public final class Server implements AutoCloseable {
                 ResultSpace.in(data),
                 registry));
         core = parts;
-        long warmByNanos = platform.nanos() + WarmUp.LONGEST.toNanos();
-        CompletableFuture<?> warm = config.schedule().manual()
-                ? CompletableFuture.completedFuture(null)
-                : WarmUp.start(
-                        roads,
-                        new Window(config.window()),
-                        platform,
-                        parts.ticks().whenBusy());
+        // Before HTTP, so that the replicas load meanwhile.
+        parts.start();
 
         TokenFile tokens = identity.tokens() == null
                 ? null
@@ -119,7 +110,7 @@ public final class Server implements AutoCloseable {
                 parts.log(),
                 parts.queries(),
                 parts.streams(),
-                () -> (warm.isDone() || platform.nanos() - warmByNanos > 0) && parts.ready(),
+                () -> warm.isDone() && parts.ready(),
                 status::get,
                 parts,
                 registry,
@@ -127,7 +118,6 @@ public final class Server implements AutoCloseable {
                 tokens,
                 data.resolve("audit"))));
 
-        parts.start();
         LOG.info("Server {} listens on {}", self.id(), identity.urlOf(self));
     }
 

@@ -132,7 +132,7 @@ final class ExportRoutes {
             tick += endsTick ? 1 : 0;
             var _ = read.thenApplyAsync(
                             saved -> encode(wanted, saved, endsTick),
-                            parts.platform().workers(Priority.CATCHING_UP))
+                            parts.platform().workers(Priority.BACKGROUND))
                     .whenComplete((bytes, failure) -> eventLoop.runOnContext(_ -> {
                         if (failure == null) {
                             write(bytes);

@@ -1,7 +1,5 @@
 package io.tailwatch.gateway.http;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
@@ -12,9 +10,11 @@ import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Adds, shows and ends standing queries. */
 final class QueryRoutes {
@@ -99,7 +99,7 @@ final class QueryRoutes {
         ChangeOrder order = new ChangeOrder(book, request);
         return bodies.read(request, MAX_BYTES, (json, _) -> {
             Refusal.requireMajority(parts.liveness());
-            Executor executor = bodies.executor(json.length > SMALL_BYTES, Priority.CATCHING_UP);
+            Executor executor = bodies.executor(json.length > SMALL_BYTES, Priority.BACKGROUND);
             return CompletableFuture.supplyAsync(() -> inTicks(parse.apply(json)), executor)
                     .thenCompose(queries -> queries.isEmpty()
                             ? CompletableFuture.completedFuture(List.<StandingQuery>of())
@@ -115,7 +115,12 @@ final class QueryRoutes {
                 .collect(Collectors.toSet());
         AuditLog.concerns(request, queries);
         return order.make(since -> book.add(queries, since)).thenApply(added -> {
-            AuditLog.concerns(request, added.stream().filter(life -> !known.contains(life)).map(StandingQuery::query).toList());
+            AuditLog.concerns(
+                    request,
+                    added.stream()
+                            .filter(life -> !known.contains(life))
+                            .map(StandingQuery::query)
+                            .toList());
             return added;
         });
     }

@@ -26,8 +26,8 @@ import java.util.stream.LongStream;
  * It shares nothing with the real run but the read-only index.
  */
 public final class WarmUp {
-    /** On a busy machine it may be far from a place to stop by then, so nothing should wait for it longer. */
-    public static final Duration LONGEST = Duration.ofSeconds(5);
+    /** About as long as the rest of a start takes. */
+    private static final Duration LONGEST = Duration.ofSeconds(5);
 
     /** A small graph carries little traffic, and its server should start at once. */
     private static final int NODES_PER_VEHICLE = 25;
@@ -37,7 +37,7 @@ public final class WarmUp {
     private static final int SERVERS = 3;
 
     private final Window window;
-    private final Workers workers;
+    private final Workers workers = Workers.INLINE;
     private final Wanderers traffic;
     private final PositionTable table;
     private final PathServer shard;
@@ -45,9 +45,8 @@ public final class WarmUp {
     private final QuerySet queries;
     private final long[] startKeys;
 
-    private WarmUp(RoadIndex roads, Window window, int vehicles, Workers workers) {
+    private WarmUp(RoadIndex roads, Window window, int vehicles) {
         this.window = window;
-        this.workers = workers;
         traffic = new Wanderers(roads.graph(), vehicles);
         PathKeys keys = new PathKeys(window, roads.plane());
         startKeys = IntStream.range(0, vehicles)
@@ -64,25 +63,22 @@ public final class WarmUp {
                 .toList());
     }
 
-    /** Gives how many results it computed. It ends early once {@code realWork} is done, as that warms the code better. */
-    public static CompletableFuture<Long> start(
-            RoadIndex roads, Window window, Platform platform, CompletableFuture<?> realWork) {
+    /** Gives how many results it computed. */
+    public static CompletableFuture<Long> start(RoadIndex roads, Window window, Platform platform) {
         int vehicles = Math.min(MOST_VEHICLES, roads.graph().nodeCount() / NODES_PER_VEHICLE);
         if (vehicles < VEHICLES_PER_QUERY) {
             return CompletableFuture.completedFuture(0L);
         }
-        Workers workers = (count, task) -> platform.forEach(Priority.PLANNING, count, task);
         return CompletableFuture.supplyAsync(
-                () -> new WarmUp(roads, window, vehicles, workers).play(platform, realWork),
-                platform.workers(Priority.PLANNING));
+                () -> new WarmUp(roads, window, vehicles).play(platform), platform.workers(Priority.BACKGROUND));
     }
 
-    private long play(Platform platform, CompletableFuture<?> realWork) {
+    private long play(Platform platform) {
         long endNanos = platform.nanos() + LONGEST.toNanos();
         long results = 0;
         RegionMap map = dividing(1, SERVERS);
         for (long tick = 0; tick < window.size() + 2L * window.period(); tick++) {
-            if (realWork.isDone() || platform.nanos() - endNanos > 0) {
+            if (platform.nanos() - endNanos > 0) {
                 break;
             }
             traffic.report(tick, table);

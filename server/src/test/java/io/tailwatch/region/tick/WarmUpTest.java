@@ -19,30 +19,23 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WarmUpTest {
     private final SimulatedTime time = new SimulatedTime(1, Instant.EPOCH);
 
-    private long warmUp(RoadIndex roads, int window, CompletableFuture<?> realWork) {
-        CompletableFuture<Long> results = WarmUp.start(roads, new Window(window), time, realWork);
+    private long warmUp(RoadIndex roads, int window) {
+        CompletableFuture<Long> results = WarmUp.start(roads, new Window(window), time);
         time.advance(Duration.ZERO);
         return results.resultNow();
-    }
-
-    @Test
-    void makesWayForRealWork() {
-        RoadIndex roads = RoadIndexes.build(CityGenerator.generate(3000, 1));
-        assertThat(warmUp(roads, 60, CompletableFuture.completedFuture(null))).isZero();
     }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 7, 60})
     void matchesOnCitiesAndOddGraphs(int window) {
-        assertThat(warmUp(RoadIndexes.build(CityGenerator.generate(3000, window)), window, new CompletableFuture<>()))
+        assertThat(warmUp(RoadIndexes.build(CityGenerator.generate(3000, window)), window))
                 .isPositive();
-        assertThat(warmUp(RoadIndexes.build(OddGraphs.random(window, 1200)), window, new CompletableFuture<>()))
+        assertThat(warmUp(RoadIndexes.build(OddGraphs.random(window, 1200)), window))
                 .isPositive();
     }
 
     @Test
     void skipsASmallGraph() {
-        assertThat(warmUp(RoadIndexes.build(OddGraphs.random(1, 80)), 60, new CompletableFuture<>()))
-                .isZero();
+        assertThat(warmUp(RoadIndexes.build(OddGraphs.random(1, 80)), 60)).isZero();
     }
 }

@@ -43,8 +43,7 @@ final class Pool implements Executor {
     private double cpuMillis() {
         return switch (priority) {
             case SAVING, LIVE -> jvm.world.between(0.02, 0.5);
-            case MATCHING, CATCHING_UP -> jvm.world.between(0.1, 2) * jvm.host.overload;
-            case PLANNING -> jvm.world.between(1, 50) * jvm.host.overload;
+            case MATCHING, BACKGROUND -> jvm.world.between(0.1, 2) * jvm.host.overload;
         };
     }
 }
