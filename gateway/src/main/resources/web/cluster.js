@@ -60,7 +60,7 @@ export class ClusterView {
     this.#trustedUntil = Date.now() + TRUSTED_MS;
     const busiest = Math.max(...loads.map((load) => load.match_cpu_ms));
     const mean = sum(loads, 'match_cpu_ms') / loads.length;
-    byId('on-time').textContent = shareOnTime(counted);
+    byId('on-time').textContent = majority === false ? UNKNOWN : shareOnTime(counted);
     setText('on-time-scope', uncounted ? 'on time, at the servers in reach' : 'on time, last minute');
     setText('speaker', `As server ${self} sees it. Tailwatch ${version}.`);
     byId('servers-up').textContent = `${servers.filter(({ up }) => up).length} of ${servers.length}`;
