@@ -34,8 +34,8 @@ cutoff has passed. Live and past differ only in the clock. What went with that:
 - A batch began 50 ms before the close, to be waiting at the regions. It begins at the close, since regions take longer than that to load.
 - Results of an unfinished search were encoded for each gateway and never kept, so a reconnect could miss what a subscriber had had. They are stored first.
 
-A past tick with a missing result waits for every server that is up. Going on without the slowest one looked safe, as everything is on two servers. It is not safe while a repair is
-under way, so the failure detector decides. A silent server holds nobody up when its twin has the results.
+A past tick with a missing result first waited for every server that was up, since during a repair the slowest may hold the only copy. The fault test then caught a stream held
+for 1.4 s by a starting server, which the failure detector gave that long. Now the last one to answer gets 250 ms, and only two or more are awaited until they are found down.
 
 A server that woke from a pause could regain its majority between two looks, and then served long-gone subscribers the ticks that they had missed. Now a gap of 2 s between looks ends its streams.
 

@@ -155,17 +155,28 @@ class DeliveryTest {
     }
 
     @Test
-    void aSilentServerIsAwaitedForAMissingResultOnlyUntilItIsFoundDown() {
+    void oneSilentServerIsNotAwaitedThoughItIsNotFoundDown() {
+        Client resumed = resumeAtATickThatOneRegionMissed(2);
+        gateway.pass(290);
+        assertThat(resumed.statuses()).startsWith("lli");
+    }
+
+    @Test
+    void twoSilentServersMayHaveBothCopiesAndAreAwaitedUntilTheyAreFoundDown() {
+        Client resumed = resumeAtATickThatOneRegionMissed(1, 2);
+        gateway.pass(1000);
+        assertThat(resumed.events).isEmpty();
+        gateway.down.addAll(List.of(1, 2));
+        gateway.pass(40);
+        assertThat(resumed.statuses()).startsWith("lii");
+    }
+
+    private Client resumeAtATickThatOneRegionMissed(Integer... silent) {
         begin(1);
         gateway.tick(START + 1, 0, 1);
         gateway.run(START + 2, START + 2);
-        gateway.silent.add(2);
-        Client resumed = gateway.feed("a", START + 1);
-        gateway.pass(300);
-        assertThat(resumed.events).isEmpty();
-        gateway.down.add(2);
-        gateway.pass(80);
-        assertThat(resumed.statuses()).isEqualTo("lli eee");
+        gateway.silent.addAll(List.of(silent));
+        return gateway.feed("a", START + 1);
     }
 
     @Test

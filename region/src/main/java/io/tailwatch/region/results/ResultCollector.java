@@ -22,7 +22,10 @@ public final class ResultCollector implements ResultSource {
     /** The last request leaves in time for its reply to be back by the cutoff. */
     private static final long LAST_CALL_MILLIS = REVIEW_MILLIS * 3 / 2;
 
-    /** For a server that answers heartbeats and no requests. The failure detector finds any other sooner. */
+    /** For the last server to answer. All that it has is on another too, unless a repair is under way. */
+    private static final long GRACE_MILLIS = 250;
+
+    /** For several servers that answer heartbeats and no requests. The failure detector finds any others sooner. */
     private static final long PATIENCE_MILLIS = 2000;
 
     /** Manual clock: how long a request waits for a search, and the pause between two calls for a lost tick. */
@@ -72,7 +75,7 @@ public final class ResultCollector implements ResultSource {
         private final Runnable onNews;
         private final long cutoffMillis;
         private final boolean live;
-        private final long giveUpMillis;
+        private final long startMillis = liveness.nowMillis();
         private final Map<Integer, Poll> polls = new TreeMap<>();
         private final Loop.Timer reviews = loop.every(Duration.ofMillis(REVIEW_MILLIS), this::review);
         private long restsUntilMillis = Long.MIN_VALUE;
@@ -82,12 +85,9 @@ public final class ResultCollector implements ResultSource {
             this.ticks = ticks;
             this.onNews = onNews;
             first = ticks.getFirst();
-            long now = liveness.nowMillis();
             // To the nearest review.
             cutoffMillis = schedule.cutoffMillis(first.tick()) - REVIEW_MILLIS / 2;
-            live = !schedule.manual() && now <= schedule.deadlineMillis(first.tick());
-            // A stream that comes just before the cutoff still needs time for a round trip.
-            giveUpMillis = Math.max(cutoffMillis, now + (live ? schedule.tickMillis() / 4 : PATIENCE_MILLIS));
+            live = !schedule.manual() && startMillis <= schedule.deadlineMillis(first.tick());
         }
 
         void review() {
@@ -161,13 +161,15 @@ public final class ResultCollector implements ResultSource {
         /** A result that one search gave up may be in another, but a live event has no time to look for it. */
         private void endIfDone() {
             long now = liveness.nowMillis();
-            boolean nobodyHasMore = liveness.hasMajority()
-                    && liveness.members().stream()
-                            .allMatch(member -> !isUp(member) || polls.getOrDefault(member.id(), new Poll()).exhausted);
+            List<Member> unheard = liveness.members().stream()
+                    .filter(member -> !polls.getOrDefault(member.id(), new Poll()).exhausted)
+                    .toList();
+            boolean nobodyHasMore = liveness.hasMajority() && unheard.stream().noneMatch(this::isUp);
+            long patience = live ? schedule.tickMillis() / 4 : unheard.size() == 1 ? GRACE_MILLIS : PATIENCE_MILLIS;
             if (ticks.stream().allMatch(tick -> tick.isFull() && (live || !tick.hasGivenUp()))) {
                 end();
             } else if (!schedule.manual()) {
-                if (now >= giveUpMillis || (nobodyHasMore && now >= cutoffMillis)) {
+                if (now >= cutoffMillis && (nobodyHasMore || now - startMillis >= patience)) {
                     end();
                 }
             } else if (nobodyHasMore && first.tick() < published.getAsLong() - Schedule.RECOMPUTABLE_TICKS) {
