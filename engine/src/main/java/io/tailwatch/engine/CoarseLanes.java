@@ -1,7 +1,6 @@
 package io.tailwatch.engine;
 
 import static io.tailwatch.roads.distance.Landmarks.LANES;
-import static io.tailwatch.roads.distance.Landmarks.SUMMARY;
 
 import io.tailwatch.roads.distance.Landmarks;
 
@@ -14,13 +13,17 @@ final class CoarseLanes {
     private static final int MOST_BLOCKS = 6;
     private static final int BITS = Short.SIZE - 1;
 
+    // A kilometre, and a share of what a vehicle covers in a window.
+    private static final int LEAP_DM = 10_000;
+    private static final int SWAY_DM = 80;
+
     final int window;
     final int blocks;
 
     /** The room that each lane takes in a trace. Places beyond the window stay 0. */
     final int ringSize;
 
-    /** See {@link Scale#leapDm}. */
+    /** A step that no vehicle makes, in units. It sorts paths and riders, and so decides only how long a search takes. */
     final int leap;
 
     private final Landmarks landmarks;
@@ -28,7 +31,7 @@ final class CoarseLanes {
     private final int shift;
     private final int blockShift;
 
-    CoarseLanes(Landmarks landmarks, int window, int leapDm) {
+    CoarseLanes(Landmarks landmarks, int window) {
         this.landmarks = landmarks;
         this.window = window;
         blockTicks = Math.ceilDiv(window, MOST_BLOCKS);
@@ -37,7 +40,7 @@ final class CoarseLanes {
         shift = Math.max(0, bitsIn(landmarks.greatest()) - BITS);
         // A block's sum fits 15 bits, and all blocks' together 16.
         blockShift = Math.max(bitsIn(blockTicks - 1), bitsIn(window - 1) - 1);
-        leap = (leapDm >> shift) + 1;
+        leap = ((LEAP_DM + SWAY_DM * window) >> shift) + 1;
     }
 
     private static int bitsIn(int value) {
@@ -84,12 +87,12 @@ final class CoarseLanes {
     /** Reads the lanes of many points at a time, so that their cache misses overlap. One thread at a time. */
     final class Reader {
         final long[] points;
-        private final int[] summaries;
+        private final int[] values;
         private final Prefetch prefetch = new Prefetch();
 
         Reader(int mostPoints) {
             points = new long[mostPoints];
-            summaries = new int[mostPoints * SUMMARY];
+            values = new int[mostPoints * LANES];
         }
 
         void read(int count) {
@@ -98,13 +101,13 @@ final class CoarseLanes {
                 words += landmarks.touch(points[i]);
             }
             prefetch.keep(words);
-            landmarks.summarise(points, 0, count, 1, Integer.MAX_VALUE, summaries);
+            landmarks.sum(points, count, 1, Integer.MAX_VALUE, values);
         }
 
         /** Writes one point's lanes, this far apart. */
         void write(int point, short[] out, int at, int step) {
             for (int lane = 0; lane < LANES; lane++) {
-                out[at + lane * step] = (short) (summaries[point * SUMMARY + lane] >> shift);
+                out[at + lane * step] = (short) (values[point * LANES + lane] >> shift);
             }
         }
 

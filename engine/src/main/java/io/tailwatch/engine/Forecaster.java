@@ -23,7 +23,7 @@ final class Forecaster {
         this.index = index;
         this.horizon = horizon;
         this.reader = reader;
-        sketcher = new Sketcher(roads, index.sketches().scale(), horizon.blocks(), horizon.keyTicks());
+        sketcher = new Sketcher(roads, index.sketches().scale(), horizon.blocks());
         collector = new Collector(paths, index);
     }
 

@@ -4,6 +4,7 @@ import io.tailwatch.paths.Workers;
 import io.tailwatch.roads.distance.RoadIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ final class Forest {
     private final PathStore paths;
     private final PathIndex index;
     private final IntArrayList strays = new IntArrayList();
+    private Volunteers wakers = new Volunteers();
     private long generation;
     private long tick;
     private int gridsSeen;
@@ -31,10 +33,7 @@ final class Forest {
         this.roads = roads;
         this.paths = paths;
         this.index = index;
-        lanes = new CoarseLanes(
-                roads.landmarks(),
-                index.horizon().window(),
-                index.sketches().scale().leapDm());
+        lanes = new CoarseLanes(roads.landmarks(), index.horizon().window());
     }
 
     /** Thread-safe. */
@@ -42,18 +41,14 @@ final class Forest {
         if (wantedTick != paths.tick()) {
             wantedTick = paths.tick();
         }
-        Trees awake = trees;
-        return awake == null ? plantOnce() : awake;
-    }
-
-    private synchronized Trees plantOnce() {
-        Trees awake = trees;
-        if (awake == null) {
-            awake = new Trees(new Bunches(roads, paths, lanes, index.horizon()), new LoosePaths(paths, lanes));
-            plant(awake, Workers.INLINE);
-            trees = awake;
+        if (trees == null) {
+            wakers.join(workers -> {
+                Trees awake = new Trees(new Bunches(roads, paths, lanes, index.horizon()), new LoosePaths(paths, lanes));
+                plant(awake, workers);
+                trees = awake;
+            });
         }
-        return awake;
+        return Objects.requireNonNull(trees);
     }
 
     /** Call after every change to the index. */
@@ -61,6 +56,7 @@ final class Forest {
         Trees awake = trees;
         if (awake == null || Math.abs(paths.tick() - wantedTick) > Math.max(lanes.window, Horizon.USUAL_WINDOW)) {
             trees = null;
+            wakers = new Volunteers();
         } else if (generation != index.generation() || (tick != paths.tick() && tick != paths.tick() - 1)) {
             plant(awake, workers);
         } else {

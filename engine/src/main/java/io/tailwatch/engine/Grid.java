@@ -55,11 +55,6 @@ final class Grid {
         return place & (SIDE - 1);
     }
 
-    /** On the axis where they differ more. */
-    static int apart(int place, int other) {
-        return Math.max(Math.abs(x(place) - x(other)), Math.abs(y(place) - y(other)));
-    }
-
     /** The place's rank on a Z-shaped curve, along which neighbours are mostly near each other. */
     static long curve(int place) {
         return Long.expand(x(place), 0x5555_5555L) | Long.expand(y(place), 0xAAAA_AAAAL);

@@ -95,7 +95,7 @@ final class PathIndex {
         int ticks = blocks * horizon.period();
         int from = tail() + horizon.keyTicks() - ticks;
         int[] ringPlaces = Arrays.copyOfRange(horizon.ringPlaces(epoch), horizon.blocks() - blocks, horizon.blocks());
-        Sketcher sketcher = new Sketcher(roads, sketches.scale(), SLOTS_PER_PASS * blocks, SLOTS_PER_PASS * ticks);
+        Sketcher sketcher = new Sketcher(roads, sketches.scale(), SLOTS_PER_PASS * blocks);
         Prefetch prefetch = new Prefetch();
         int[] pass = new int[SLOTS_PER_PASS];
         for (int done = 0; done < count; done += SLOTS_PER_PASS) {
@@ -107,8 +107,7 @@ final class PathIndex {
             for (int i = 0; i < size; i++) {
                 paths.copy(pass[i], from, ticks, sketcher.points(), i * ticks);
             }
-            sketcher.fetch(size * blocks, horizon.period(), true);
-            sketcher.summarise(0, size * blocks, horizon.period());
+            sketcher.read(size * blocks);
             for (int i = 0; i < size; i++) {
                 for (int block = 0; block < blocks; block++) {
                     sketches.draw(pass[i], ringPlaces[block], sketcher, i * blocks + block);

@@ -6,14 +6,14 @@ import io.tailwatch.roads.distance.RoadIndex;
  * The finest units in which every lane and place of a map fits in 16 bits. A lane's unit is {@code 2^laneShift / period}
  * decimetres, and a place's {@code 2^placeShift}. All round down, so a gap in units overstates by less than one.
  *
- * @param cap lanes stop here, so that the sum over a tail, which is under two periods, fits in an int
+ * @param cap lanes stop here, so that the sum over a period fits in an int
  */
 record Scale(int period, int cap, int laneShift, int placeShift) {
     /** On a smaller map finer units would gain nothing, and the gaps between neighbours could wrap. */
     private static final int LEAST_RANGE_DM = 200_000;
 
     static Scale of(RoadIndex roads, int period) {
-        int cap = Math.min(roads.landmarks().greatest(), Integer.MAX_VALUE / (2 * period));
+        int cap = Math.min(roads.landmarks().greatest(), Integer.MAX_VALUE / period);
         return new Scale(
                 period,
                 cap,
@@ -25,32 +25,4 @@ record Scale(int period, int cap, int laneShift, int placeShift) {
         return Math.max(0, Short.SIZE - Integer.numberOfLeadingZeros(greatest));
     }
 
-    /** Stores units so that shorts compare as they do. */
-    static short pack(int units) {
-        return (short) (units + Short.MIN_VALUE);
-    }
-
-    static int unpack(short packed) {
-        return packed - Short.MIN_VALUE;
-    }
-
-    int units(int laneDm) {
-        return (laneDm * period) >> laneShift;
-    }
-
-    int mean(int laneSumDm, int ticks) {
-        return (ticks == period ? laneSumDm : (int) ((long) laneSumDm * period / ticks)) >> laneShift;
-    }
-
-    /**
-     * A step that is longer than any vehicle's in a period, by a kilometre. It sorts paths and riders into kinds, and
-     * so decides only how long a search takes.
-     */
-    int leapDm() {
-        return 10_000 + 500 * period;
-    }
-
-    int leapUnits() {
-        return (int) (((long) leapDm() * period) >> laneShift) + 2;
-    }
 }

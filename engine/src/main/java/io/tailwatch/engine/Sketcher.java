@@ -1,7 +1,6 @@
 package io.tailwatch.engine;
 
 import static io.tailwatch.roads.distance.Landmarks.LANES;
-import static io.tailwatch.roads.distance.Landmarks.SUMMARY;
 
 import io.tailwatch.roads.distance.Landmarks;
 import io.tailwatch.roads.distance.Plane;
@@ -13,15 +12,15 @@ final class Sketcher {
     private final Plane plane;
     private final Scale scale;
     private final long[] points;
-    private final int[] summaries;
+    private final int[] sums;
     private final Prefetch prefetch = new Prefetch();
 
-    Sketcher(RoadIndex roads, Scale scale, int mostBlocks, int mostPoints) {
+    Sketcher(RoadIndex roads, Scale scale, int mostBlocks) {
         landmarks = roads.landmarks();
         plane = roads.plane();
         this.scale = scale;
-        points = new long[mostPoints];
-        summaries = new int[mostBlocks * SUMMARY];
+        points = new long[mostBlocks * scale.period()];
+        sums = new int[mostBlocks * LANES];
     }
 
     /** Where the caller puts the blocks, one after another. */
@@ -29,39 +28,23 @@ final class Sketcher {
         return points;
     }
 
-    /** A block's points lie on few edges, and its first and last points bring most of them into the cache. */
-    void fetch(int blocks, int ticks, boolean placesToo) {
+    /** Takes in so many blocks. Each lies on few edges, and its first and last points bring most of them into the cache. */
+    void read(int blocks) {
         long words = 0;
-        for (int first = 0; first < blocks * ticks; first += ticks) {
-            long last = points[first + ticks - 1];
+        for (int first = 0; first < blocks * scale.period(); first += scale.period()) {
+            long last = points[first + scale.period() - 1];
             words += landmarks.touch(points[first]) + landmarks.touch(last);
-            words += placesToo ? plane.locate(points[first]) + plane.locate(last) : 0;
+            words += plane.locate(points[first]) + plane.locate(last);
         }
         prefetch.keep(words);
+        landmarks.sum(points, blocks, scale.period(), scale.cap(), sums);
     }
 
-    /** Takes in blocks that start at this point, and numbers them from 0. */
-    void summarise(int from, int blocks, int ticks) {
-        landmarks.summarise(points, from, blocks, ticks, scale.cap(), summaries);
-    }
-
-    /** Writes one column of a sketch that has {@code step} of them: the block's mean lanes, then its span. */
-    void draw(int block, int ticks, short[] sketch, int at, int step) {
-        int span = 0;
+    /** Writes a block's lanes as one column of a sketch that has {@code step} of them. */
+    void draw(int block, short[] sketch, int at, int step) {
         for (int lane = 0; lane < LANES; lane++) {
-            sketch[at + lane * step] = Scale.pack(scale.mean(summaries[block * SUMMARY + lane], ticks));
-            span = Math.max(span, highest(block, lane) - lowest(block, lane));
+            sketch[at + lane * step] = (short) (sums[block * LANES + lane] >> scale.laneShift());
         }
-        sketch[at + LANES * step] = Scale.pack(span);
-    }
-
-    /** In units. */
-    int lowest(int block, int lane) {
-        return scale.units(summaries[block * SUMMARY + LANES + lane]);
-    }
-
-    int highest(int block, int lane) {
-        return scale.units(summaries[block * SUMMARY + 2 * LANES + lane]);
     }
 
     /** The mean place of a block of one period, rounded down. */

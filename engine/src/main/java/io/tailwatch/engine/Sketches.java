@@ -6,8 +6,7 @@ import io.tailwatch.roads.distance.RoadIndex;
 
 /**
  * A few bytes about each path's key, from which a pair's floor follows without a single road distance. For each block
- * it holds the mean of every landmark lane, the <em>span</em> between any lane's lowest and highest values, and the
- * mean place on the {@link Plane}, all in the 16 bits of a {@link Scale}.
+ * it holds the mean of every landmark lane and the mean place on the {@link Plane}, all in the 16 bits of a {@link Scale}.
  */
 final class Sketches {
     /** A rider's sketch. */
@@ -39,9 +38,9 @@ final class Sketches {
         scale = Scale.of(roads, horizon.period());
     }
 
-    /** A sketch has every block of its first lane, then of its second, and so on, and then the spans. */
+    /** A sketch has every block of its first lane, then of its second, and so on. */
     static int size(int blocks) {
-        return blocks * (Landmarks.LANES + 1);
+        return blocks * Landmarks.LANES;
     }
 
     void reserve(int slotCount) {
@@ -55,17 +54,17 @@ final class Sketches {
 
     /** Takes one block of a path from the sketcher. */
     void draw(int slot, int ringPlace, Sketcher sketcher, int block) {
-        sketcher.draw(block, horizon.period(), chunk(slot), start(slot) + ringPlace, blocks);
+        sketcher.draw(block, chunk(slot), start(slot) + ringPlace, blocks);
         places[PathStore.chunk(slot)][PathStore.within(slot) * blocks + ringPlace] = sketcher.place(block);
     }
 
     /** Sketches a rider whose key is in the sketcher's points. */
     void draw(Sketch rider, long epoch, Sketcher sketcher) {
-        sketcher.summarise(0, blocks, horizon.period());
+        sketcher.read(blocks);
         int x = 0;
         int y = 0;
         for (int block = 0; block < blocks; block++) {
-            sketcher.draw(block, horizon.period(), rider.lanes, horizon.ringPlace(epoch, block), blocks);
+            sketcher.draw(block, rider.lanes, horizon.ringPlace(epoch, block), blocks);
             int place = sketcher.place(block);
             x += Grid.x(place);
             y += Grid.y(place);
@@ -82,22 +81,16 @@ final class Sketches {
         return scale;
     }
 
-    /** The array that has the slot's sketch. */
-    short[] chunk(int slot) {
+    private short[] chunk(int slot) {
         return lanes[PathStore.chunk(slot)];
     }
 
-    int start(int slot) {
+    private int start(int slot) {
         return PathStore.within(slot) * size;
     }
 
-    int place(int slot, int ringPlace) {
+    private int place(int slot, int ringPlace) {
         return places[PathStore.chunk(slot)][PathStore.within(slot) * blocks + ringPlace];
-    }
-
-    long spanDm(int slot, int ringPlace) {
-        long units = Scale.unpack(chunk(slot)[start(slot) + Landmarks.LANES * blocks + ringPlace]);
-        return (units << scale.laneShift()) / horizon.period();
     }
 
     /** See {@link Prefetch}. */

@@ -177,10 +177,7 @@ final class TermReader {
             words += paths.vehicle(slots[i]);
         }
         int count = withRiders(unread, unread.size);
-        for (int at = 0; at < horizon.window(); at += 2 * Prefetch.LONGS_PER_LINE) {
-            words += paths.touch(rings, count, at, Math.min(at + Prefetch.LONGS_PER_LINE, horizon.window() - 1));
-        }
-        prefetch.keep(words);
+        prefetch.keep(words + paths.touchWhole(rings, count));
     }
 
     /** Adds the owners' riders to this many {@link #rings}, and returns the new number. */

@@ -73,9 +73,8 @@ public final class BoundsBenchmark {
     }
 
     private static long laneGap(Landmarks landmarks, long point, long other, int lanes) {
-        long[] values = new long[2 * Landmarks.LANES];
-        landmarks.add(point, values, 0);
-        landmarks.add(other, values, Landmarks.LANES);
+        int[] values = new int[2 * Landmarks.LANES];
+        landmarks.sum(new long[] {point, other}, 2, 1, Integer.MAX_VALUE, values);
         return IntStream.range(0, lanes)
                 .mapToLong(lane -> Math.abs(values[lane] - values[Landmarks.LANES + lane]))
                 .max()

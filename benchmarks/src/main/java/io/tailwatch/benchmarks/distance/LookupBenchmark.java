@@ -128,9 +128,8 @@ public final class LookupBenchmark {
             }
         });
         time("landmarks, scattered points", points.length / 1000, 1000, batch -> {
-            for (int i = 0; i < 1000; i++) {
-                index.landmarks().add(points[batch * 1000 + i], sums, i * Landmarks.LANES);
-            }
+            System.arraycopy(points, batch * 1000, out, 0, 1000);
+            index.landmarks().sum(out, 1000, 1, Integer.MAX_VALUE, sums);
         });
     }
 

@@ -8,8 +8,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 public final class FieldMemory {
     static final int NO_ROW = -1;
 
-    /** Room for a vector to be read or written from the last row on. */
-    private static final int PADDING = 64;
+    private static final int INTS_PER_LINE = 16;
 
     /** The junctions at the ends of a path's chains, by handle. */
     final IntArrayList sources = new IntArrayList();
@@ -17,10 +16,31 @@ public final class FieldMemory {
     int[] cells = {};
 
     /** By handle, or by the complement of the rank for a hub that stands for its full label. A row is its first cell. */
-    private final Int2IntOpenHashMap rows = new Int2IntOpenHashMap(0);
+    private final Rows rows = new Rows();
 
-    public FieldMemory() {
-        rows.defaultReturnValue(NO_ROW);
+    @SuppressWarnings("serial")
+    private static final class Rows extends Int2IntOpenHashMap {
+        Rows() {
+            super(0);
+            defaultReturnValue(NO_ROW);
+        }
+
+        int touch() {
+            return sumLines(key, key.length) + sumLines(value, value.length);
+        }
+    }
+
+    /** Reads all of it in order, which is several times quicker than as it is needed. The caller must use the result. */
+    int touch() {
+        return rows.touch() + sumLines(cells, size());
+    }
+
+    private static int sumLines(int[] words, int count) {
+        int sum = 0;
+        for (int at = 0; at < count; at += INTS_PER_LINE) {
+            sum += words[at];
+        }
+        return sum;
     }
 
     int rowOf(int junction) {
@@ -30,7 +50,7 @@ public final class FieldMemory {
     int addRow(int junction) {
         int row = size();
         rows.put(junction, row);
-        cells = IntArrays.grow(cells, size() + PADDING);
+        cells = IntArrays.grow(cells, size());
         return row;
     }
 
@@ -42,7 +62,7 @@ public final class FieldMemory {
     /** Keeps about as much room as was in use. */
     void dropRows() {
         int count = rows.size();
-        cells = cells.length > 4 * (size() + PADDING) ? new int[0] : cells;
+        cells = cells.length > 4 * size() ? new int[0] : cells;
         rows.clear();
         rows.trim(2 * count);
     }

@@ -60,20 +60,6 @@ final class LandmarkTable implements Landmarks {
         }
     }
 
-    @Override
-    public void add(long point, int[] sums, int at) {
-        for (int lane = 0; lane < LANES; lane++) {
-            sums[at + lane] += lane(point, lane);
-        }
-    }
-
-    @Override
-    public void add(long point, long[] sums, int at) {
-        for (int lane = 0; lane < LANES; lane++) {
-            sums[at + lane] += lane(point, lane);
-        }
-    }
-
     /** The lesser of the two ways is at most their mean, which is the same all along an edge. */
     @Override
     public int greatest() {
@@ -91,21 +77,11 @@ final class LandmarkTable implements Landmarks {
     }
 
     @Override
-    public void summarise(long[] points, int from, int blocks, int ticks, int cap, int[] summaries) {
-        for (int block = 0; block < blocks; block++) {
+    public void sum(long[] points, int blocks, int ticks, int cap, int[] sums) {
+        Arrays.fill(sums, 0, blocks * LANES, 0);
+        for (int i = 0; i < blocks * ticks; i++) {
             for (int lane = 0; lane < LANES; lane++) {
-                int sum = 0;
-                int lowest = cap;
-                int highest = 0;
-                for (int i = from + block * ticks; i < from + (block + 1) * ticks; i++) {
-                    int value = Math.min(lane(points[i], lane), cap);
-                    sum += value;
-                    lowest = Math.min(lowest, value);
-                    highest = Math.max(highest, value);
-                }
-                summaries[block * SUMMARY + lane] = sum;
-                summaries[block * SUMMARY + LANES + lane] = lowest;
-                summaries[block * SUMMARY + 2 * LANES + lane] = highest;
+                sums[i / ticks * LANES + lane] += Math.min(lane(points[i], lane), cap);
             }
         }
     }

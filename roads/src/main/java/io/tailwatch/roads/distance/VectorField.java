@@ -63,11 +63,7 @@ final class VectorField implements Field {
             known.sources.clear();
             findColumns(true);
         }
-        int words = 0;
-        for (int at = 0; at < known.size(); at += 16) {
-            words += known.cells[at];
-        }
-        touched += words;
+        touched += known.touch();
     }
 
     /** Says whether every source has one. */

@@ -38,29 +38,23 @@ class LowerBoundsTest {
     }
 
     @Test
-    void bothTwinsSummariseTheCappedLanes() {
+    void bothTwinsSumTheCappedLanes() {
         for (int seed = 0; seed < 60; seed++) {
             RoadGraph graph = TestGraphs.random(seed, 1 + seed);
             MemoryStore store = new MemoryStore();
             StoredIndex.write(graph, StoredIndex.FULL_LABEL_BYTES, store);
             RoadIndex index = new StoredIndex(graph, store.sections(), seed % 2 == 0);
             SplittableRandom random = new SplittableRandom(seed);
-            long[] points = random.ints(7, 0, graph.edgeCount())
+            long[] points = random.ints(6, 0, graph.edgeCount())
                     .mapToLong(edge -> TestGraphs.point(graph, random, edge))
                     .toArray();
             int cap = Math.min(Integer.MAX_VALUE / 3, index.landmarks().greatest() / (1 + seed % 3));
-            int[] summaries = new int[2 * Landmarks.SUMMARY];
-            index.landmarks().summarise(points, 1, 2, 3, cap, summaries);
+            int[] sums = random.ints(2 * Landmarks.LANES).toArray();
+            index.landmarks().sum(points, 2, 3, cap, sums);
             for (int lane = 0; lane < Landmarks.LANES; lane++) {
                 int at = 2 + lane;
-                var second = Arrays.stream(points, 4, 7)
-                        .map(point -> Math.min(cap, lanes(index, point)[at]))
-                        .summaryStatistics();
-                assertThat((long) summaries[Landmarks.SUMMARY + lane]).isEqualTo(second.getSum());
-                assertThat((long) summaries[Landmarks.SUMMARY + Landmarks.LANES + lane])
-                        .isEqualTo(second.getMin());
-                assertThat((long) summaries[Landmarks.SUMMARY + 2 * Landmarks.LANES + lane])
-                        .isEqualTo(second.getMax());
+                assertThat((long) sums[Landmarks.LANES + lane])
+                        .isEqualTo(Arrays.stream(points, 3, 6).map(point -> Math.min(cap, lanes(index, point)[at])).sum());
             }
         }
     }
@@ -88,10 +82,9 @@ class LowerBoundsTest {
     /** x, y, then the landmarks, each checked for its range. */
     private static long[] lanes(RoadIndex index, long point) {
         long[] lanes = new long[2 + Landmarks.LANES];
-        int[] narrow = new int[lanes.length];
-        index.landmarks().add(point, lanes, 2);
-        index.landmarks().add(point, narrow, 2);
-        assertThat(Arrays.stream(narrow).asLongStream().toArray()).isEqualTo(lanes);
+        int[] narrow = new int[Landmarks.LANES];
+        index.landmarks().sum(new long[] {point}, 1, 1, Integer.MAX_VALUE, narrow);
+        Arrays.setAll(lanes, lane -> lane < 2 ? 0 : narrow[lane - 2]);
         assertThat(Arrays.stream(narrow).max().orElseThrow())
                 .isLessThanOrEqualTo(index.landmarks().greatest());
         long located = index.plane().locate(point);
