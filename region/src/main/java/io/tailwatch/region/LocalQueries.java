@@ -17,7 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Follows which queries are at home here, as riders come and go and the set of queries changes. */
 final class LocalQueries implements PathSink {
@@ -31,6 +31,7 @@ final class LocalQueries implements PathSink {
     private final BitSet removedSlots = new BitSet();
 
     private QuerySet queries = QuerySet.EMPTY;
+    private @Nullable RegionView last;
 
     LocalQueries(Engine engine, PathKeys keys) {
         this.engine = engine;
@@ -73,24 +74,29 @@ final class LocalQueries implements PathSink {
             return left;
         });
         removedSlots.clear();
+        boolean handedOver = last == null || last.epoch() != held.epoch() || last.map().number() != held.map().number();
+        long startedTick = handedOver ? Long.MIN_VALUE : held.tick();
+        last = held;
         for (Long rider = arrivedRiders.poll(); rider != null; rider = arrivedRiders.poll()) {
             // It may be on a new trip, with a new centre.
-            adopt(rider, home -> home.centreEpoch = Long.MIN_VALUE);
+            adopt(rider, startedTick, home -> home.centreEpoch = Long.MIN_VALUE);
         }
-        changed.forEach(rider -> adopt(rider, _ -> {}));
+        changed.forEach(rider -> adopt(rider, startedTick, _ -> {}));
         locate(held, workers);
         return inCurveOrder;
     }
 
-    void forEachColdRider(long tick, IntConsumer slots) {
-        inCurveOrder.stream()
-                .filter(home -> home.coldAt(tick))
-                .mapToInt(home -> engine.slotOf(home.query.rider()))
-                .filter(slot -> slot != Engine.ABSENT)
-                .forEach(slots);
+    /** Adds to their riders' costs what the engine cannot foresee. */
+    void chargeUnforeseen(long tick, int period, float[] costs) {
+        for (LocalQuery local : inCurveOrder) {
+            int slot = engine.slotOf(local.query.rider());
+            if (slot != Engine.ABSENT) {
+                costs[slot] += local.unforeseenNanos(tick, period);
+            }
+        }
     }
 
-    private void adopt(long rider, Consumer<LocalQuery> ifKnown) {
+    private void adopt(long rider, long startedTick, Consumer<LocalQuery> ifKnown) {
         int slot = engine.slotOf(rider);
         if (slot == Engine.ABSENT) {
             return;
@@ -98,7 +104,7 @@ final class LocalQueries implements PathSink {
         for (Query query : queries.ofRider(rider)) {
             LocalQuery home = byQuery.get(query.id());
             if (home == null) {
-                home = new LocalQuery(query, slot);
+                home = new LocalQuery(query, slot, startedTick);
                 byQuery.put(query.id(), home);
                 inCurveOrder.add(home);
             } else {

@@ -14,6 +14,9 @@ final class LocalQuery {
     private static final int WARM_NANOS = 250;
     private static final int COLD_NANOS = 5500;
 
+    /** The same a tick over a whole epoch, with its plan and its pairs. */
+    private static final int UPKEEP_NANOS = 1000;
+
     /** Each rank of cost ends at this many times the one before. */
     private static final int RANK_BITS = 4;
 
@@ -34,6 +37,9 @@ final class LocalQuery {
     final long[] leftOut;
 
     int slot;
+
+    /** When it started here, if it did not come with a handover. */
+    private final long startedTick;
     /** The rider's mean position in {@code centreEpoch}, and its place on the curve. */
     long centre;
 
@@ -54,7 +60,8 @@ final class LocalQuery {
     private long guessDm = Watch.NO_LIMIT;
     private Watches.@Nullable Entry entry;
 
-    LocalQuery(Query query, int slot) {
+    LocalQuery(Query query, int slot, long startedTick) {
+        this.startedTick = startedTick;
         this.query = query;
         this.slot = slot;
         leftOut = LongStream.concat(
@@ -80,6 +87,16 @@ final class LocalQuery {
     /** What its next search is expected to take. */
     long nanosAt(long tick) {
         return (long) query.k() * (coldAt(tick) ? COLD_NANOS : WARM_NANOS) + extraNanos;
+    }
+
+    /**
+     * Its cost a tick in the next epoch, beyond what the engine predicts. That is all of it if there was no time to search
+     * it. And queries are expected to go on starting where they did lately, so a new one stands for one more in each epoch.
+     */
+    float unforeseenNanos(long tick, int period) {
+        float unsearched = coldAt(tick) ? UPKEEP_NANOS : 0;
+        float successor = startedTick > tick - period ? UPKEEP_NANOS + (float) COLD_NANOS / period : 0;
+        return query.k() * (unsearched + successor);
     }
 
     /** 0 for a warm query of an ordinary rider; then 1 under half a millisecond, 2 under eight, and so on. */

@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * another load if paths are to change owner. Loading and preparing must overlap nothing else.
  */
 public final class Region {
-    /** A query that the region had no time to search has predicted nothing, but will cost about this much a tick. */
-    private static final float COLD_QUERY_NANOS = 10_000;
-
     private final Window window;
     private final Plane plane;
     private final int server;
@@ -132,7 +129,7 @@ public final class Region {
     public CostProfile profile(long measuredCpuNanosPerTick, boolean byCount) {
         RegionView now = Objects.requireNonNull(held);
         float[] costs = engine.predictedCosts();
-        homes.forEachColdRider(now.tick(), slot -> costs[slot] += COLD_QUERY_NANOS);
+        homes.chargeUnforeseen(now.tick(), window.period(), costs);
         return CostProfile.sample(engine, costs, keys, now, measuredCpuNanosPerTick, byCount);
     }
 
