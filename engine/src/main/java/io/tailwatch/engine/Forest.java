@@ -43,7 +43,8 @@ final class Forest {
         }
         if (trees == null) {
             wakers.join(workers -> {
-                Trees awake = new Trees(new Bunches(roads, paths, lanes, index.horizon()), new LoosePaths(paths, lanes));
+                Trees awake =
+                        new Trees(new Bunches(roads, paths, lanes, index.horizon()), new LoosePaths(paths, lanes));
                 plant(awake, workers);
                 trees = awake;
             });

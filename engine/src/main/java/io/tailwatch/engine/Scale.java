@@ -24,5 +24,4 @@ record Scale(int period, int cap, int laneShift, int placeShift) {
     private static int shift(int greatest) {
         return Math.max(0, Short.SIZE - Integer.numberOfLeadingZeros(greatest));
     }
-
 }

@@ -9,9 +9,21 @@ import java.util.function.IntConsumer;
 
 /** Threads that all need one job done. The first to come leads it, and the others are its workers until it has ended. */
 final class Volunteers {
-    private record Round(int count, IntConsumer task, AtomicInteger taken, AtomicInteger ended, CompletableFuture<Void> done, CompletableFuture<Round> next) {
+    private record Round(
+            int count,
+            IntConsumer task,
+            AtomicInteger taken,
+            AtomicInteger ended,
+            CompletableFuture<Void> done,
+            CompletableFuture<Round> next) {
         Round(int count, IntConsumer task) {
-            this(count, task, new AtomicInteger(), new AtomicInteger(), new CompletableFuture<>(), new CompletableFuture<>());
+            this(
+                    count,
+                    task,
+                    new AtomicInteger(),
+                    new AtomicInteger(),
+                    new CompletableFuture<>(),
+                    new CompletableFuture<>());
         }
 
         void work() {

@@ -19,17 +19,19 @@ class VolunteersTest {
         Phaser together = new Phaser(3);
         AtomicInteger done = new AtomicInteger();
         try (var threads = Executors.newFixedThreadPool(3)) {
-            List<CompletableFuture<Integer>> seen = Stream.generate(() -> CompletableFuture.supplyAsync(() -> {
-                        volunteers.join(workers -> {
-                            for (int round = 0; round < 50; round++) {
-                                workers.run(3, _ -> {
-                                    together.arriveAndAwaitAdvance();
-                                    done.incrementAndGet();
+            List<CompletableFuture<Integer>> seen = Stream.generate(() -> CompletableFuture.supplyAsync(
+                            () -> {
+                                volunteers.join(workers -> {
+                                    for (int round = 0; round < 50; round++) {
+                                        workers.run(3, _ -> {
+                                            together.arriveAndAwaitAdvance();
+                                            done.incrementAndGet();
+                                        });
+                                    }
                                 });
-                            }
-                        });
-                        return done.get();
-                    }, threads))
+                                return done.get();
+                            },
+                            threads))
                     .limit(3)
                     .toList();
             assertThat(seen.stream().map(CompletableFuture::join)).containsExactly(150, 150, 150);

@@ -74,7 +74,9 @@ final class LocalQueries implements PathSink {
             return left;
         });
         removedSlots.clear();
-        boolean handedOver = last == null || last.epoch() != held.epoch() || last.map().number() != held.map().number();
+        boolean handedOver = last == null
+                || last.epoch() != held.epoch()
+                || last.map().number() != held.map().number();
         long startedTick = handedOver ? Long.MIN_VALUE : held.tick();
         last = held;
         for (Long rider = arrivedRiders.poll(); rider != null; rider = arrivedRiders.poll()) {
@@ -104,7 +106,7 @@ final class LocalQueries implements PathSink {
         for (Query query : queries.ofRider(rider)) {
             LocalQuery home = byQuery.get(query.id());
             if (home == null) {
-                home = new LocalQuery(query, slot, startedTick);
+                home = new LocalQuery(query, slot, startedTick, keys.window().size());
                 byQuery.put(query.id(), home);
                 inCurveOrder.add(home);
             } else {

@@ -33,6 +33,9 @@ final class LocalQuery {
     /** From this limit on, a guess that fails is raised in steps: with no limit, most regions would search. */
     private static final long WIDE_DM = 600_000;
 
+    /** A new query looks this far first. A region with few paths near the rider would give it no useful limit. */
+    private static final long FIRST_MEAN_DM = 8000;
+
     final Query query;
     final long[] leftOut;
 
@@ -49,6 +52,7 @@ final class LocalQuery {
     /** What its last search took beyond an ordinary one's, in all regions. */
     long extraNanos;
 
+    private final long firstLimitDm;
     private long kthDm = Watch.NO_LIMIT;
     private long kthTick;
 
@@ -60,7 +64,8 @@ final class LocalQuery {
     private long guessDm = Watch.NO_LIMIT;
     private Watches.@Nullable Entry entry;
 
-    LocalQuery(Query query, int slot, long startedTick) {
+    LocalQuery(Query query, int slot, long startedTick, int window) {
+        firstLimitDm = FIRST_MEAN_DM * window;
         this.startedTick = startedTick;
         this.query = query;
         this.slot = slot;
@@ -112,7 +117,7 @@ final class LocalQuery {
     long guess(Watches watches, long tick) {
         if (coldAt(tick)) {
             long probedDm = entry(watches, tick).probedDm;
-            guessDm = probedDm == Watch.NO_LIMIT ? probedDm : probedDm + probedDm / 32;
+            guessDm = probedDm == Watch.NO_LIMIT ? firstLimitDm : probedDm + probedDm / 32;
             kthDm = Watch.NO_LIMIT;
         }
         return guessDm;
@@ -126,7 +131,9 @@ final class LocalQuery {
     /** The limit to try after one that fewer than k were under. */
     long raise(long failedDm) {
         long stepDm = 3 * (failedDm - guessDm) + guessDm / 16;
-        return failedDm >= WIDE_DM && stepDm < 2 * guessDm ? failedDm + stepDm : Watch.NO_LIMIT;
+        return failedDm >= WIDE_DM && failedDm != firstLimitDm && stepDm < 2 * guessDm
+                ? failedDm + stepDm
+                : Watch.NO_LIMIT;
     }
 
     /** Takes the tick's k-th score, or no limit if it has none. */

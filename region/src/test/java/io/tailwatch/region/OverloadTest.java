@@ -6,6 +6,8 @@ import io.tailwatch.control.QuerySet;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
+import io.tailwatch.paths.Cut;
+import io.tailwatch.paths.PathKeys;
 import io.tailwatch.paths.RegionMap;
 import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.Window;
@@ -16,10 +18,13 @@ import io.tailwatch.roads.distance.RoadIndexes;
 import io.tailwatch.simulator.Scenario;
 import io.tailwatch.simulator.Traffic;
 import io.tailwatch.simulator.oracle.Oracle;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,6 +40,31 @@ class OverloadTest {
 
     /** For all riders together, in a tick with no time for costly work. */
     private static final long CHEAP_LOOKUPS = 3000;
+
+    /** With no limit it would probe them all, and each would wake its forest to find matches from afar. */
+    @Test
+    void aNewQueryAloneInItsRegionProbesOnlyItsNeighbours() {
+        Traffic traffic = new Traffic(GRAPH, Scenario.STEADY, 8000, 1, 5);
+        Query query = Query.of(0, traffic.riders()[0], K);
+        PositionBatch batch = traffic.next(0);
+        int at = new LongArrayList(batch.vehicles()).indexOf(query.rider());
+        long key = new PathKeys(WINDOW, ROADS.plane())
+                .key(ROADS.plane().locate(GRAPH.point(batch.edgeIds()[at], batch.offsetsDm()[at])));
+        RegionMap even = RegionMap.even(1, IntStream.range(0, 64).toArray());
+        TreeMap<Cut, Integer> owners = new TreeMap<>();
+        IntStream.range(0, 64).forEach(range -> owners.put(even.start(range), even.owners()[range]));
+        owners.put(new Cut(key, query.rider()), 64);
+        owners.put(new Cut(key, query.rider() + 1), even.owner(key, query.rider()));
+        SteppedCluster cluster = new SteppedCluster(ROADS, WINDOW);
+        cluster.storeAndSeal(batch);
+        cluster.load(new RegionView(
+                0, 0, RegionMap.of(1, IntStream.rangeClosed(0, 64).toArray(), owners)));
+        Oracle oracle = new Oracle(GRAPH, WINDOW.size());
+        oracle.add(batch);
+        assertThat(cluster.search(new QuerySet(List.of(query))).get(0L))
+                .hasToString(oracle.answer(query, 0).toString());
+        assertThat(cluster.probes()).isBetween(1, 9);
+    }
 
     @ParameterizedTest
     @CsvSource({"1, 0", "3, 0", "3, 60"})

@@ -19,5 +19,4 @@ public interface Landmarks {
 
     /** Reads a word of what the point's lanes are made from, so that a later call finds it in the cache. */
     int touch(long point);
-
 }

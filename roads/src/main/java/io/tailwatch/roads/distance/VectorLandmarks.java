@@ -43,7 +43,11 @@ final class VectorLandmarks implements Landmarks {
             IntVector viaFrom = IntVector.fromMemorySegment(INTS, records, address, ByteOrder.nativeOrder());
             IntVector viaTo =
                     IntVector.fromMemorySegment(INTS, records, address + LandmarkTable.HALF, ByteOrder.nativeOrder());
-            viaFrom.add(offset).min(viaTo.sub(offset)).min(cap).add(IntVector.fromArray(INTS, sums, at + lane)).intoArray(sums, at + lane);
+            viaFrom.add(offset)
+                    .min(viaTo.sub(offset))
+                    .min(cap)
+                    .add(IntVector.fromArray(INTS, sums, at + lane))
+                    .intoArray(sums, at + lane);
         }
     }
 
@@ -51,5 +55,4 @@ final class VectorLandmarks implements Landmarks {
     public int touch(long point) {
         return scalar.touch(point);
     }
-
 }

@@ -54,7 +54,9 @@ class LowerBoundsTest {
             for (int lane = 0; lane < Landmarks.LANES; lane++) {
                 int at = 2 + lane;
                 assertThat((long) sums[Landmarks.LANES + lane])
-                        .isEqualTo(Arrays.stream(points, 3, 6).map(point -> Math.min(cap, lanes(index, point)[at])).sum());
+                        .isEqualTo(Arrays.stream(points, 3, 6)
+                                .map(point -> Math.min(cap, lanes(index, point)[at]))
+                                .sum());
             }
         }
     }
