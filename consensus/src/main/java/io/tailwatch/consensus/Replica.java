@@ -81,6 +81,7 @@ final class Replica implements AutoCloseable {
                 .setStateMachine(machine)
                 .setProperties(RatisSettings.of(folder.root(), local.tuning()))
                 .setParameters(parameters)
+                .setThreadGroup(threadsOf(machine))
                 .build();
         try {
             machine.restore();
@@ -95,6 +96,20 @@ final class Replica implements AutoCloseable {
             server.close();
             throw e;
         }
+    }
+
+    /** Ratis's threads throw when a full disk closes the log under them. The replica is then opened again from its files. */
+    private static ThreadGroup threadsOf(HostedMachine machine) {
+        return new ThreadGroup("replica") {
+            @Override
+            public void uncaughtException(Thread thread, Throwable cause) {
+                if (cause instanceof Error) {
+                    super.uncaughtException(thread, cause);
+                } else {
+                    machine.fail(cause);
+                }
+            }
+        };
     }
 
     RaftServer server() {

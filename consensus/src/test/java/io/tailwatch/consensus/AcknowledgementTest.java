@@ -62,6 +62,21 @@ class AcknowledgementTest {
     }
 
     @Test
+    void anExceptionThatEndsAThreadOfRatisFailsOnlyItsReplica() throws Exception {
+        Replica replica = keeper.replica();
+        var closed = new IllegalStateException("the log is closed");
+        ThreadGroup threads =
+                replica.server().getDivision(RatisNames.groupId(cluster, 1)).getThreadGroup();
+        Thread.ofPlatform()
+                .group(threads)
+                .start(() -> {
+                    throw closed;
+                })
+                .join();
+        assertThat(replica.failure()).contains(closed);
+    }
+
+    @Test
     void entriesThatReplaceOthersCountOnlyOnceTheyAreOnDisk() throws IOException {
         assertThat(succeeds(append(2, TermIndex.valueOf(1, 0), entries(2, 1, 10))))
                 .isTrue();
