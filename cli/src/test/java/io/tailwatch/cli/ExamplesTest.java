@@ -3,6 +3,7 @@ package io.tailwatch.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.roads.GraphFolder;
+import io.tailwatch.runtime.Build;
 import io.tailwatch.tools.ClusterSettings;
 import io.tailwatch.tools.LocalCluster;
 import java.io.IOException;
@@ -69,6 +70,16 @@ class ExamplesTest {
                         .map(MatchResult::group))
                 .isNotEmpty()
                 .allSatisfy(name -> assertThat(metrics).containsPattern("\n" + name + "[ {]"));
+    }
+
+    @Test
+    void theCommandTheStatusAndTheMetricsNameTheSameRelease() throws IOException, InterruptedException {
+        assertThat(new Main.Version().getVersion()[0])
+                .matches("tailwatch \\d+\\.\\d+\\.\\d+, commit ([0-9a-f]{7,}(-dirty)?|unknown)");
+        assertThat(output(start("curl", "--silent", url + "/v1/status", url + "/metrics")))
+                .contains("\"version\":\"%s\",\"commit\":\"%s\"".formatted(Build.VERSION, Build.COMMIT))
+                .contains(
+                        "tailwatch_build_info{commit=\"%s\",version=\"%s\"} 1".formatted(Build.COMMIT, Build.VERSION));
     }
 
     private static Process start(String... command) throws IOException {

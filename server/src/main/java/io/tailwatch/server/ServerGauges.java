@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.tailwatch.region.tick.TickStats;
+import io.tailwatch.runtime.Build;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 
@@ -24,6 +25,10 @@ final class ServerGauges {
     static void register(MeterRegistry registry, Supplier<ServerStatus> status) {
         new JvmMemoryMetrics().bindTo(registry);
         new ProcessorMetrics().bindTo(registry);
+        Gauge.builder("tailwatch.build.info", () -> 1)
+                .description("The release that this server runs")
+                .tags("version", Build.VERSION, "commit", Build.COMMIT)
+                .register(registry);
         ServerGauges gauges = new ServerGauges(registry, status);
         gauges.add(
                 "servers.down",

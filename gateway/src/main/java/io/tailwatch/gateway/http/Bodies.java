@@ -9,10 +9,6 @@ import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.InputStream;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -118,21 +114,14 @@ final class Bodies {
             if (!encoding.matches("(?i)(x-)?gzip")) {
                 throw new Refusal(400, "the Content-Encoding " + Numbers.quote(encoding) + " is not read; use gzip");
             }
-            var plain = new ByteArrayOutputStream();
-            try (InputStream in = PackedFiles.gunzip(new ByteArrayInputStream(packed))) {
-                for (byte[] piece = in.readNBytes(1 << 16); piece.length > 0; piece = in.readNBytes(1 << 16)) {
-                    if (piece.length > maxBytes - plain.size()) {
-                        throw tooLarge();
-                    }
-                    if (!share.add(piece.length)) {
-                        throw RequestMemory.full();
-                    }
-                    plain.writeBytes(piece);
+            return PackedFiles.gunzip(packed, (bytes, soFar) -> {
+                if (bytes > maxBytes - soFar) {
+                    throw tooLarge();
                 }
-                return plain.toByteArray();
-            } catch (IOException e) {
-                throw new Refusal(400, "the body cannot be unpacked: " + PackedFiles.cause(e));
-            }
+                if (!share.add(bytes)) {
+                    throw RequestMemory.full();
+                }
+            });
         }
 
         private Refusal tooLarge() {

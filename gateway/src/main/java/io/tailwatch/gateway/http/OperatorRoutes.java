@@ -2,9 +2,7 @@ package io.tailwatch.gateway.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.micrometer.core.instrument.Gauge;
 import io.tailwatch.model.wire.Json;
-import io.tailwatch.runtime.Build;
 import io.tailwatch.transport.Member;
 import io.vertx.ext.web.RoutingContext;
 import java.util.Map;
@@ -22,10 +20,6 @@ final class OperatorRoutes {
         this.parts = parts;
         this.bodies = bodies;
         this.loads = loads;
-        Gauge.builder("tailwatch.build.info", () -> 1)
-                .description("The release that this server runs")
-                .tags("version", Build.VERSION, "commit", Build.COMMIT)
-                .register(parts.registry());
     }
 
     static CompletableFuture<?> health() {

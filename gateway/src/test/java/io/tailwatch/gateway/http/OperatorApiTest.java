@@ -100,12 +100,4 @@ class OperatorApiTest {
             }
         }
     }
-
-    @Test
-    void theMetricsNameTheRelease() {
-        try (TestGateway server = new TestGateway(Schedule.MANUAL)) {
-            assertThat(server.get("/metrics").body())
-                    .containsPattern("tailwatch_build_info\\{commit=\"[-\\w]+\",version=\"\\d");
-        }
-    }
 }

@@ -1,6 +1,9 @@
 package io.tailwatch.roads.csv;
 
+import io.tailwatch.model.BadInputException;
 import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,6 +15,10 @@ import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /** Opens text files that may be compressed. Unlike the JDK's gzip reader, this does not drop bytes after the data. */
 public final class PackedFiles {
+    public interface Growth {
+        void by(int bytes, int bytesSoFar);
+    }
+
     private PackedFiles() {}
 
     /** Unpacks the file if its name ends in {@code .gz} or {@code .bz2}. */
@@ -29,7 +36,21 @@ public final class PackedFiles {
         }
     }
 
-    public static InputStream gunzip(InputStream bytes) throws IOException {
+    /** Unpacks gzip data. Before each piece is kept, {@code growth} hears of it and may throw. */
+    public static byte[] gunzip(byte[] packed, Growth growth) {
+        var plain = new ByteArrayOutputStream();
+        try (InputStream in = gunzip(new ByteArrayInputStream(packed))) {
+            for (byte[] piece = in.readNBytes(1 << 16); piece.length > 0; piece = in.readNBytes(1 << 16)) {
+                growth.by(piece.length, plain.size());
+                plain.writeBytes(piece);
+            }
+            return plain.toByteArray();
+        } catch (IOException e) {
+            throw new BadInputException("cannot be unpacked: " + cause(e), e);
+        }
+    }
+
+    private static InputStream gunzip(InputStream bytes) throws IOException {
         return GzipCompressorInputStream.builder()
                 .setInputStream(bytes)
                 .setDecompressConcatenated(true)

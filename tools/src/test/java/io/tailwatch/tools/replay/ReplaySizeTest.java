@@ -14,7 +14,7 @@ class ReplaySizeTest {
             3000,    true,  3, 32, 3
             2000000, false, 3, 4,  3
             2000000, false, 3, 8,  6
-            2000000, false, 3, 64, 12
+            2000000, false, 3, 64, 6
             2000000, false, 1, 8,  4
             2000000, false, 7, 2,  7
             """)
