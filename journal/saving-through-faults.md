@@ -34,6 +34,12 @@ silence, but in an election every server is silent, so it had none to copy to. I
 tick's last 250 ms to a server that fails just then is still late. Sending all such requests to two servers would save them, at about 7% more
 load all day, and was not built.
 
+## Through a collector's pause
+
+Under too much matching, on two servers of two cores, no server was suspected, but 0.04% of positions were late. Collector pauses of 30 to 160 ms fell
+across closes, and the seal's timer then ran before the sockets were read. A leader that notices a close over 10 ms late now waits 10 ms more. A
+*gateway* that pauses then still loses what it holds: waiting for all gateways would put the slowest server into every tick's latency.
+
 ## A shard that is down
 
 A gateway gives up at once if fewer than two of the shard's voters are up, or if its attempts have failed for 1.2 s already. The second rule covers

@@ -4,6 +4,7 @@ import io.tailwatch.consensus.Groups;
 import io.tailwatch.log.Outcomes.Refusal;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.transport.Failures;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * applied, on another thread and from a budget of their own. So however many are sent again after a fault, they take
  * nothing from the disks, the followers or the open ticks.
  *
- * <p>A new leader puts off its first seal for a moment. Gateways are holding what reached them during the election, and
- * a tick may have closed meanwhile.
+ * <p>A leader that has not been listening puts off its seal for a moment. After an election gateways are holding positions
+ * that came in time, and after a stall such positions lie in its sockets.
  */
 final class ShardLeader {
     /** What the leaders of one server share. */
@@ -81,7 +82,8 @@ final class ShardLeader {
     private @Nullable PendingEntry pending;
 
     private boolean leading;
-    private long leadingSince;
+    private long noticedClose = -1;
+    private long sealFromNanos;
 
     // What has been proposed. Forgotten when a proposal fails.
     private long sealed = -1;
@@ -92,6 +94,7 @@ final class ShardLeader {
         this.shard = shard;
         this.parts = parts;
         this.admission = admission;
+        sealFromNanos = parts.nanos().getAsLong();
         rounds = new Rounds(parts.clock().schedule());
     }
 
@@ -102,8 +105,13 @@ final class ShardLeader {
 
     /** What came before the close goes first. A seal gets an entry of its own, which commits soonest. */
     void sealIfOwed(long closed) {
+        if (closed > noticedClose
+                && parts.clock().millisSinceClose(closed) > rounds.gathering().toMillis()) {
+            putOffSeal(rounds.gathering());
+        }
+        noticedClose = Math.max(noticedClose, closed);
         if (mayPropose()
-                && parts.nanos().getAsLong() - leadingSince >= rounds.grace().toNanos()
+                && parts.nanos().getAsLong() - sealFromNanos >= 0
                 && ((awaitsSeal(closed) && sealed < closed)
                         || parts.clock().published() - RELEASE_TICKS >= published)) {
             proposeEntry();
@@ -209,8 +217,15 @@ final class ShardLeader {
                 .whenCompleteAsync((_, _) -> {}, parts.loop());
     }
 
+    private void putOffSeal(Duration wait) {
+        long until = parts.nanos().getAsLong() + wait.toNanos();
+        sealFromNanos = until - sealFromNanos > 0 ? until : sealFromNanos;
+    }
+
     private boolean mayPropose() {
-        leadingSince = leading ? leadingSince : parts.nanos().getAsLong();
+        if (!leading) {
+            putOffSeal(rounds.grace());
+        }
         leading = parts.shards().liveness().hasMajority()
                 && parts.shards().groups().leads(Shards.group(shard));
         return leading;

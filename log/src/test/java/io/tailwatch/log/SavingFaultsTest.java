@@ -69,6 +69,18 @@ class SavingFaultsTest {
     }
 
     @Test
+    void aLeaderThatStallsOverACloseStillSavesWhatWasSentToItInTime() {
+        var cluster = new SimulatedLog(9, 3, 1, Schedule.WALL);
+        var sender = new Sender(cluster, UNLIMITED);
+        sender.gateway = () -> 1 + cluster.random.nextInt(2);
+        sender.plan(0, 300, 3, () -> 490);
+        cluster.advance(2400);
+        cluster.stall(0, 160);
+        cluster.advance(3000);
+        assertThat(sender.outcomes()).containsExactly(ACCEPTED);
+    }
+
+    @Test
     void aServerWithoutAMajoritySavesAndSealsNothing() {
         var cluster = new SimulatedLog(2, 3, 3, Schedule.WALL);
         cluster.cutOff(0);

@@ -107,6 +107,13 @@ final class SimulatedLog {
         });
     }
 
+    /** Its clock and its sockets stand still, as in a collector's pause. */
+    void stall(int server, long millis) {
+        Server stalled = servers.get(server);
+        stalled.stalledFrom = time.wall().millis();
+        stalled.stalledUntil = stalled.stalledFrom + millis;
+    }
+
     private Duration hop() {
         return Duration.ofNanos(random.nextLong(500_000, 1_500_000));
     }
@@ -124,6 +131,8 @@ final class SimulatedLog {
         private final int id;
         private final Map<Topic, Handler> handlers = new EnumMap<>(Topic.class);
         final Map<Integer, Machine> machines = new TreeMap<>();
+        private long stalledFrom;
+        private long stalledUntil;
         private boolean cut;
         private boolean down;
 
@@ -184,7 +193,10 @@ final class SimulatedLog {
             if (other == this) {
                 arrival.run();
             } else if (!cut && !other.cut) {
-                world.after(hop(), arrival);
+                world.after(
+                        hop().plusMillis(Math.max(
+                                0, other.stalledUntil - time.wall().millis())),
+                        arrival);
             }
         }
 
@@ -264,7 +276,8 @@ final class SimulatedLog {
 
         @Override
         public long nowMillis() {
-            return time.wall().millis() + clockError;
+            long now = time.wall().millis();
+            return (now < stalledUntil ? stalledFrom : now) + clockError;
         }
 
         @Override
