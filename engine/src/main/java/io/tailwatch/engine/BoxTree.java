@@ -126,8 +126,4 @@ final class BoxTree {
     int item(int entry) {
         return items[entry];
     }
-
-    long bytes() {
-        return (long) items.length * (Integer.BYTES + blocks * LANES * Short.BYTES * 5 / 4);
-    }
 }

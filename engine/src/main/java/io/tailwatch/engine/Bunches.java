@@ -183,8 +183,4 @@ final class Bunches {
     int firstMember(int bunch) {
         return firstMembers[bunch];
     }
-
-    long bytes() {
-        return members.bytes() + tree.bytes() + 4L * Long.BYTES * firstMembers.length;
-    }
 }

@@ -1,6 +1,6 @@
 package io.tailwatch.engine;
 
-/** Predicts each slot's CPU time a tick from what the watches' forecasts say will come due, and counts the memory. */
+/** Predicts each slot's CPU time a tick from what the watches' forecasts say will come due. */
 final class Costs {
     // Nanoseconds, from profiles of the city. Only their ratios steer the partitioning.
     private static final float PATH = 50;
@@ -21,11 +21,6 @@ final class Costs {
     static final int PARKED = 200;
     static final int STAYS = 60;
     static final int LABEL = 700;
-
-    /** Besides its points and its sketch: its id twice, its newest point, its silence, and its entries. */
-    private static final int SLOT_BYTES = 58;
-
-    private static final int WATCH_BYTES = 900;
 
     private Costs() {}
 
@@ -61,18 +56,5 @@ final class Costs {
             costs[cursor == null ? forecast.pairs.slot(i) : cursor.slots[i]] += each;
         }
         return 0;
-    }
-
-    static long bytes(PathStore paths, PathIndex index, Tracker[] trackers) {
-        long slots = (long) Math.ceilDiv(paths.slotCount(), PathStore.CHUNK_SLOTS) * PathStore.CHUNK_SLOTS;
-        long bytes = slots
-                * (index.horizon().window() * Long.BYTES + index.sketches().bytesPerSlot() + SLOT_BYTES);
-        for (Tracker tracker : trackers) {
-            Forecast forecast = tracker.forecast();
-            bytes += WATCH_BYTES + forecast.pairs.bytes() + forecast.sleepers.bytes();
-            bytes += forecast.cursor == null ? 0 : forecast.cursor.bytes();
-            bytes += (long) forecast.rider.remotePoints().length * Long.BYTES;
-        }
-        return bytes;
     }
 }

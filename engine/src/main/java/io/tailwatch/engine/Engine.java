@@ -55,11 +55,6 @@ public interface Engine extends PathSink {
      */
     float[] predictedCosts();
 
-    /** The heap that it holds, by its own estimate. */
-    default long bytes() {
-        return 0;
-    }
-
     /** Position-to-position distances read from the index so far. */
     long lookups();
 }

@@ -3,6 +3,7 @@ package io.tailwatch.engine;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.roads.distance.RoadIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Forest {
     record Trees(Bunches bunches, LoosePaths loose) {}
+
+    private static final int MOST_PATHS_PER_LATE = 8;
 
     final CoarseLanes lanes;
 
@@ -70,11 +73,23 @@ final class Forest {
         tick = paths.tick();
     }
 
+    /** Plants it again if many paths have come since, as after the loss of a server: bunches would bound them better. */
+    void tidy(Workers workers) {
+        Trees awake = trees;
+        if (awake != null && awake.loose.late.count(0) > paths.pathCount() / MOST_PATHS_PER_LATE) {
+            plant(awake, workers);
+        }
+    }
+
     private void plant(Trees awake, Workers workers) {
         generation = index.generation();
         tick = paths.tick();
-        gridsSeen = 1;
-        awake.bunches.plant(index.grids().getFirst().slots(), strays, workers);
+        gridsSeen = index.grids().size();
+        int[] slots = index.grids().stream()
+                .flatMapToInt(grid -> Arrays.stream(grid.slots()))
+                .filter(paths::holds)
+                .toArray();
+        awake.bunches.plant(slots, strays, workers);
         awake.loose.plant(newlyLoose(), workers);
     }
 
@@ -91,10 +106,5 @@ final class Forest {
 
     boolean isAwake() {
         return trees != null;
-    }
-
-    long bytes() {
-        Trees awake = trees;
-        return awake == null ? 0 : awake.bunches.bytes() + awake.loose.bytes();
     }
 }

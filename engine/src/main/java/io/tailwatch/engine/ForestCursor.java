@@ -40,8 +40,4 @@ final class ForestCursor {
         int taken = Math.clamp(searchNanos, 1, Integer.MAX_VALUE);
         nanos += nanos == 0 ? taken : (taken - nanos) / SMOOTHING;
     }
-
-    long bytes() {
-        return (long) slots.length * (Integer.BYTES + Long.BYTES) + distances.bytes();
-    }
 }

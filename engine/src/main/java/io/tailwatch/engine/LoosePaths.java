@@ -4,7 +4,9 @@ import io.tailwatch.paths.Workers;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.shorts.ShortArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The paths that are in no {@link Bunches bunch}, because they leap or have only just come. Each has a row with its
@@ -37,12 +39,18 @@ final class LoosePaths {
         late = new BoxTree(lanes.blocks);
     }
 
+    /** Draws the rows twice: once to find their order in the tree, and then in that order, in which they are read. */
     void plant(IntArrayList loose, Workers workers) {
+        earlyRows = loose.size();
+        traces.subList(Math.min(traces.size(), 2 * earlyRows / ROWS_PER_CHUNK + 1), traces.size())
+                .clear();
         slots.clear();
         draw(loose, workers);
-        earlyRows = slots.size();
-        plant(early, 0, workers);
-        plant(late, earlyRows, workers);
+        int[] order = CompactOrder.of(0, earlyRows, summaries, summarySize, workers);
+        slots.clear();
+        draw(IntArrayList.toList(Arrays.stream(order).map(loose::getInt)), workers);
+        early.plant(IntStream.range(0, earlyRows).toArray(), summaries, workers);
+        late.plant(new int[0], summaries, workers);
     }
 
     /** Takes in the newest points. Call it once for each tick, and then {@link #add}. */
@@ -69,11 +77,7 @@ final class LoosePaths {
 
     void add(IntArrayList loose, Workers workers) {
         draw(loose, workers);
-        plant(late, earlyRows, workers);
-    }
-
-    private void plant(BoxTree tree, int firstRow, Workers workers) {
-        tree.plant(CompactOrder.of(firstRow, slots.size(), summaries, summarySize, workers), summaries, workers);
+        late.plant(CompactOrder.of(earlyRows, slots.size(), summaries, summarySize, workers), summaries, workers);
     }
 
     private void draw(IntArrayList loose, Workers workers) {
@@ -115,14 +119,5 @@ final class LoosePaths {
             words += chunk[at];
         }
         return words;
-    }
-
-    int size() {
-        return slots.size();
-    }
-
-    long bytes() {
-        long shorts = (long) traces.size() * ROWS_PER_CHUNK * lanes.traceSize() + summaries.length;
-        return shorts * Short.BYTES + stays.bytes() + early.bytes() + late.bytes();
     }
 }

@@ -180,10 +180,6 @@ final class Pairs {
         table.clear(FIRST_TAIL, firstBlock);
     }
 
-    long bytes() {
-        return (long) rows * table.columns() * Integer.BYTES;
-    }
-
     /** Starts loading the rows that {@link #nextEpoch} will use. */
     long touchBlocks() {
         long sum = 0;

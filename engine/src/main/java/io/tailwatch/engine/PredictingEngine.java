@@ -89,7 +89,11 @@ public final class PredictingEngine implements Engine {
 
     @Override
     public void plan(Workers workers, BooleanSupplier hurry) {
-        if (hurry.getAsBoolean() || !index.advance(workers)) {
+        if (hurry.getAsBoolean()) {
+            return;
+        }
+        if (!index.advance(workers)) {
+            forest.tidy(workers);
             return;
         }
         forest.follow(workers);
@@ -175,11 +179,6 @@ public final class PredictingEngine implements Engine {
     @Override
     public float[] predictedCosts() {
         return Costs.predict(paths, horizon, trackers.all(), forest);
-    }
-
-    @Override
-    public long bytes() {
-        return Costs.bytes(paths, index, trackers.all()) + forest.bytes();
     }
 
     @Override

@@ -134,10 +134,6 @@ final class Sketches {
         return (long) Math.max(0, gaps - blocks) << scale.laneShift();
     }
 
-    int bytesPerSlot() {
-        return size * Short.BYTES + blocks * Integer.BYTES;
-    }
-
     /**
      * How far apart on either axis two centres can be if the pair's key sums to at most this. True means differ by at
      * most the mean distance, and a centre is rounded down twice, so by less than two units.

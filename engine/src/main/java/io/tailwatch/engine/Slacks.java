@@ -14,8 +14,9 @@ final class Slacks {
     /** The slack of a member that has been removed or has strayed. */
     static final int GONE = -1;
 
-    /** A member strays when its mean distance may be over this. */
-    private static final int MOST_MEAN_DM = 8000;
+    // A member strays when its mean distance may be over 300 m and this much a tick, as at 120 km/h.
+    private static final int LEAST_STRAY_DM = 3000;
+    private static final int STRAY_DM_PER_TICK = 85;
 
     private static final int RUN = 256;
 
@@ -34,7 +35,7 @@ final class Slacks {
     Slacks(PathStore paths, int window) {
         this.paths = paths;
         this.window = window;
-        most = MOST_MEAN_DM * window;
+        most = (LEAST_STRAY_DM + STRAY_DM_PER_TICK * window) * window;
     }
 
     void reserve(int count) {
@@ -67,10 +68,6 @@ final class Slacks {
             found = Math.max(found, slacks[member]);
         }
         return found;
-    }
-
-    long bytes() {
-        return (long) slots.length * (3 * Integer.BYTES + 2 * Long.BYTES);
     }
 
     /** Measures a run of members, one tick at a time. Only a member that has changed its edge needs the road index. */

@@ -64,10 +64,6 @@ final class Sleepers {
         first++;
     }
 
-    long bytes() {
-        return (long) keys.length * Long.BYTES;
-    }
-
     int size() {
         return end - first;
     }

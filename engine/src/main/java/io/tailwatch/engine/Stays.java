@@ -111,8 +111,4 @@ final class Stays {
                 + boxes[row * each * BOX + each * LANES]
                 + boxes[(row + 1) * each * BOX - 1];
     }
-
-    long bytes() {
-        return (long) ticks.length * Long.BYTES + (long) boxes.length * Short.BYTES;
-    }
 }

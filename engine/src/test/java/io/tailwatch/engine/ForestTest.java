@@ -178,9 +178,9 @@ class ForestTest {
         Engine engine = regions.engine(0);
         long rider = traffic.riders()[0];
         Watch watch = engine.watch(3, new long[] {rider});
-        long[] bytes = new long[100];
-        float[] costs = new float[bytes.length];
-        for (int tick = 0; tick < bytes.length; tick++) {
+        float[] upkeep = new float[100];
+        float[] costs = new float[upkeep.length];
+        for (int tick = 0; tick < upkeep.length; tick++) {
             PositionBatch batch = traffic.next(tick);
             if (tick == 15) {
                 int at = new LongArrayList(batch.vehicles()).indexOf(rider);
@@ -190,14 +190,14 @@ class ForestTest {
             regions.advance(batch, _ -> false);
             watch.search(engine.slotOf(rider), Watch.NO_LIMIT);
             engine.plan(Workers.INLINE, () -> false);
-            bytes[tick] = engine.bytes();
+            upkeep[tick] = engine.predictedCosts()[engine.slotOf(traffic.riders()[1])];
             costs[tick] = engine.predictedCosts()[engine.slotOf(rider)];
             if (tick < 15 || tick > 30) {
                 assertThat(watch.extraNanos()).isZero();
             }
         }
         assertThat(costs[20]).isGreaterThan(3 * costs[14]);
-        assertThat(bytes[80] - bytes[99]).isGreaterThan(6000L * 20);
+        assertThat(upkeep[99]).isEqualTo(upkeep[14]).isLessThan(upkeep[80] / 2);
     }
 
     private static int farthestEdge(long from) {

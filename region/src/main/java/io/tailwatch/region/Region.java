@@ -137,11 +137,6 @@ public final class Region {
         return engine.pathCount();
     }
 
-    /** The heap that its paths, index and predictions take, by its own estimate. Not during a load or a plan. */
-    public long bytes() {
-        return engine.bytes();
-    }
-
     /** Exact distances read so far. */
     public long lookups() {
         return engine.lookups();

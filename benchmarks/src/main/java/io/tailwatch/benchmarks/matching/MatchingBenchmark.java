@@ -137,7 +137,7 @@ public final class MatchingBenchmark implements Callable<Integer> {
         int count = tick == firstTick ? 1 : span;
         double perTickMs = 1e-6 / count;
         System.out.printf(
-                "%s to tick %3d, CPU ms a tick: load %6.1f search %6.1f (worst %5.0f) plan %6.1f total %6.1f; %.2fM lookups; %d MB, %d paths%n",
+                "%s to tick %3d, CPU ms a tick: load %6.1f search %6.1f (worst %5.0f) plan %6.1f total %6.1f; %.2fM lookups; %d paths%n",
                 design,
                 tick,
                 run.loadNanos * perTickMs,
@@ -146,7 +146,6 @@ public final class MatchingBenchmark implements Callable<Integer> {
                 run.planNanos * perTickMs,
                 (run.loadNanos + run.searchNanos + run.planNanos) * perTickMs,
                 lookups * perTickMs,
-                run.engine.bytes() / 1_000_000,
                 run.engine.pathCount());
         run.riderCosts.report(count);
         run.loadNanos = run.searchNanos = run.planNanos = run.slowestSearchNanos = 0;

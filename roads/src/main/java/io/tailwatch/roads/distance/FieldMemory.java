@@ -66,8 +66,4 @@ public final class FieldMemory {
         rows.clear();
         rows.trim(2 * count);
     }
-
-    public long bytes() {
-        return (cells.length + 4L * rows.size()) * Integer.BYTES;
-    }
 }
