@@ -19,6 +19,8 @@ public final class Ticks {
     private static final Pattern FRACTION =
             Pattern.compile("(?![1-9]\\d{0,2}\\.\\d{3}$)\\d+\\.\\d+([eE]\\+?\\d{1,2})?");
 
+    private static final int MAX_TIME_CHARS = 80;
+
     private Ticks() {}
 
     /**
@@ -28,7 +30,7 @@ public final class Ticks {
      * @throws NumberFormatException for anything else
      */
     public static long parse(String text) {
-        if (text.indexOf(':') >= 0 || text.indexOf('T') >= 0) {
+        if (isTime(text)) {
             return unixSecond(text);
         }
         if (text.indexOf('.') >= 0 && FRACTION.matcher(text).matches()) {
@@ -38,6 +40,19 @@ public final class Ticks {
             }
         }
         return WholeNumbers.parse(text);
+    }
+
+    /** The digits of an ISO 8601 time's Unix second. Any other text is returned as it is. */
+    public static String timeToDigits(String text) {
+        try {
+            return isTime(text) ? Long.toString(unixSecond(text)) : text;
+        } catch (NumberFormatException ignored) {
+            return text;
+        }
+    }
+
+    private static boolean isTime(String text) {
+        return text.length() <= MAX_TIME_CHARS && (text.indexOf(':') >= 0 || text.indexOf('T') >= 0);
     }
 
     private static long unixSecond(String text) {

@@ -3,16 +3,14 @@ package io.tailwatch.gateway.http;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.RoutingContext;
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.Stream;
 
 /** Lets a map that one member served call any other, for when that one dies. Tokens are needed as ever. */
 record MemberPages(Gateway.Parts parts) {
-    /** As browsers write them. People type localhost for 127.0.0.1. */
+    /** People type localhost for 127.0.0.1. */
     List<String> origins() {
         return parts.liveness().members().stream()
-                .map(member -> member.url(parts.keys() != null).toLowerCase(Locale.ROOT))
-                .map(url -> url.replaceFirst("^(https:.*):443$|^(http:.*):80$", "$1$2"))
+                .map(member -> member.origin(parts.keys() != null))
                 .flatMap(url -> Stream.of(url, url.replace("//127.0.0.1:", "//localhost:")))
                 .distinct()
                 .toList();

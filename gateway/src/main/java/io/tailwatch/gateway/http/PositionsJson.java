@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.ObjectReader;
 import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.Ticks;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.roads.Fix;
 import io.tailwatch.roads.Point;
@@ -80,7 +81,7 @@ final class PositionsJson {
             if ((name.equals("tick") && tick != null) || (name.equals("positions") && listed)) {
                 throw new Refusal(400, name + " is given twice");
             } else if (name.equals("tick")) {
-                tick = in.getText();
+                tick = Ticks.timeToDigits(in.getText());
             } else if (name.equals("positions")) {
                 list();
                 listed = true;
@@ -132,7 +133,8 @@ final class PositionsJson {
         String fault = null;
         for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
             in.nextToken();
-            String problem = name.equals("tick") ? ownTick() : field(FIELDS.get(name));
+            Field field = FIELDS.get(name);
+            String problem = name.equals("tick") ? ownTick() : field != null ? set(field) : null;
             fault = fault == null ? problem : fault;
             in.skipChildren();
         }
@@ -176,10 +178,7 @@ final class PositionsJson {
     }
 
     /** Returns a fault that {@link PositionFields} cannot see, if there is one. */
-    private @Nullable String field(@Nullable Field field) throws IOException {
-        if (field == null) {
-            return null;
-        }
+    private @Nullable String set(Field field) throws IOException {
         if (in.hasToken(JsonToken.VALUE_NUMBER_INT) && in.getNumberType() != JsonParser.NumberType.BIG_INTEGER) {
             fields.set(field, in.getLongValue());
         } else if (!in.hasToken(JsonToken.VALUE_NULL)) {
@@ -195,7 +194,7 @@ final class PositionsJson {
         }
         try {
             if (!in.hasToken(JsonToken.VALUE_NULL)) {
-                long own = Numbers.tick("tick", in.getText());
+                long own = Numbers.tick("tick", Ticks.timeToDigits(in.getText()));
                 ownTicks.add(index);
                 ownTicks.add(own);
             }

@@ -97,6 +97,13 @@ class PositionsApiTest {
     }
 
     @Test
+    void aTickMayBeATimeWithItsZone() {
+        post("{'tick':'1970-01-01T01:00:01.5+0100','positions':[" + GOOD + "]}")
+                .assertJson("{'tick':1,'accepted':1,'rejected':[]}");
+        post("{'tick':'1970-01-01T00:00:01','positions':[]}").assertRefused(400, "tick must be");
+    }
+
+    @Test
     void aGzippedBodyIsReadWithinTheLimitOfAPlainOne() throws IOException {
         byte[] packed = gzip(("{'tick':1,'positions':[" + GOOD + "]}").replace('\'', '"'));
         postEncoded(packed, "gzip").assertJson("{'tick':1,'accepted':1,'rejected':[]}");
