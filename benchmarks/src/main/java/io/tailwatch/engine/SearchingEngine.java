@@ -104,6 +104,8 @@ public final class SearchingEngine implements Engine {
     public void plan(Workers workers, BooleanSupplier hurry) {
         if (index.advance(workers)) {
             forest.follow(workers);
+        } else {
+            forest.tidy(workers);
         }
     }
 

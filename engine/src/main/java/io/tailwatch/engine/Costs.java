@@ -4,7 +4,7 @@ package io.tailwatch.engine;
 final class Costs {
     // Nanoseconds, from profiles of the city. Only their ratios steer the partitioning.
     private static final float PATH = 50;
-    private static final float PATH_IN_FOREST = 90;
+    private static final float PATH_IN_FOREST = 170;
     private static final float WATCH = 2500;
     private static final float PAIR = 120;
     private static final float EXAMINED = 90;

@@ -3,14 +3,15 @@ package io.tailwatch.engine;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.roads.distance.RoadIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Every path of the index in one of three trees, whose bounds hold for the whole window at the loaded tick. Most paths
- * are in {@link Bunches}, and the rest are {@link LoosePaths}. They are planted whenever the index is rebuilt.
+ * are in {@link Bunches}, and the rest are {@link LoosePaths}. They are planted once an epoch, a few ticks after the index
+ * is rebuilt, so that no tick pays for both.
  *
  * <p>The forest is kept up only from when a search asks for it until none has for a whole window.
  */
@@ -26,7 +27,9 @@ final class Forest {
     private final PathIndex index;
     private final IntArrayList strays = new IntArrayList();
     private Volunteers wakers = new Volunteers();
-    private long generation;
+    private final BitSet members = new BitSet();
+    private long plantedGeneration;
+    private long seenGeneration;
     private long tick;
     private int gridsSeen;
     private volatile @Nullable Trees trees;
@@ -61,43 +64,57 @@ final class Forest {
         if (awake == null || Math.abs(paths.tick() - wantedTick) > Math.max(lanes.window, Horizon.USUAL_WINDOW)) {
             trees = null;
             wakers = new Volunteers();
-        } else if (generation != index.generation() || (tick != paths.tick() && tick != paths.tick() - 1)) {
+        } else if (plantedGeneration < index.generation() - 1 || paths.tick() < tick || paths.tick() > tick + 1) {
+            // After two rebuilds a slot may have another path: see PathStore.recycle.
             plant(awake, workers);
         } else {
             if (tick != paths.tick()) {
+                tick++;
                 awake.bunches.advance(strays, workers);
                 awake.loose.advance(workers);
             }
-            awake.loose.add(newlyLoose(), workers);
+            strays.addAll(newcomers());
+            awake.loose.add(takeStrays(), workers);
         }
-        tick = paths.tick();
     }
 
-    /** Plants it again if many paths have come since, as after the loss of a server: bunches would bound them better. */
+    /** Between ticks, plants it again if that is due, or if many paths have come, as after the loss of a server. */
     void tidy(Workers workers) {
         Trees awake = trees;
-        if (awake != null && awake.loose.late.count(0) > paths.pathCount() / MOST_PATHS_PER_LATE) {
+        boolean due = plantedGeneration < index.generation()
+                && index.head() >= index.horizon().period() / 3;
+        if (awake != null && (due || awake.loose.late.count(0) > paths.pathCount() / MOST_PATHS_PER_LATE)) {
             plant(awake, workers);
         }
     }
 
     private void plant(Trees awake, Workers workers) {
-        generation = index.generation();
+        plantedGeneration = index.generation();
         tick = paths.tick();
-        gridsSeen = index.grids().size();
-        int[] slots = index.grids().stream()
-                .flatMapToInt(grid -> Arrays.stream(grid.slots()))
-                .filter(paths::holds)
-                .toArray();
-        awake.bunches.plant(slots, strays, workers);
-        awake.loose.plant(newlyLoose(), workers);
+        members.clear();
+        gridsSeen = 0;
+        awake.bunches.plant(newcomers().toIntArray(), strays, workers);
+        awake.loose.plant(takeStrays(), workers);
     }
 
-    /** The strays and the newcomers, in order of slot, so that no tree depends on which thread ended first. */
-    private IntArrayList newlyLoose() {
+    /** Makes members of the index's paths that are none yet. */
+    private IntArrayList newcomers() {
+        IntArrayList found = new IntArrayList();
+        gridsSeen = seenGeneration == index.generation() ? gridsSeen : 0;
+        seenGeneration = index.generation();
         for (List<Grid> grids = index.grids(); gridsSeen < grids.size(); gridsSeen++) {
-            strays.addElements(strays.size(), grids.get(gridsSeen).slots());
+            for (int slot : grids.get(gridsSeen).slots()) {
+                if (paths.holds(slot) && !members.get(slot)) {
+                    members.set(slot);
+                    found.add(slot);
+                }
+            }
         }
+        return found;
+    }
+
+    /** In order of slot, so that no tree depends on which thread ended first. */
+    private IntArrayList takeStrays() {
         IntArrayList taken = new IntArrayList(strays);
         strays.clear();
         taken.unstableSort(null);
