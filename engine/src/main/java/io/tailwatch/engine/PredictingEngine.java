@@ -217,6 +217,15 @@ public final class PredictingEngine implements Engine {
         }
 
         @Override
+        public boolean hasLeapt(int riderSlot) {
+            SearchBatch convoy = ownConvoy();
+            Rider rider = tracker.forecast().rider;
+            return convoy.take(tracker, riderSlot) == null
+                    && rider.slot() == riderSlot
+                    && convoy.search().leaps(rider);
+        }
+
+        @Override
         public int extraNanos() {
             ForestCursor cursor = tracker.forecast().cursor;
             return cursor == null ? 0 : cursor.nanos;

@@ -138,6 +138,10 @@ final class Search {
         }
     }
 
+    boolean leaps(Rider path) {
+        return rider.leaps(path);
+    }
+
     private ForestCursor giveUp(Forecast forecast) {
         ForestCursor cursor = forecast.cursor == null ? new ForestCursor() : forecast.cursor;
         cursor.givenUpIn = index.generation();

@@ -21,6 +21,11 @@ public interface Watch {
         return 0;
     }
 
+    /** For the thread that has just {@link Engine#expect expected} it: whether an ordinary rider has leapt, and is now costly. */
+    default boolean hasLeapt(int riderSlot) {
+        return false;
+    }
+
     /** Forgets the query. */
     void close();
 }

@@ -18,7 +18,7 @@ public final class Agenda {
     /** Merging replies finishes queries that are paid for already. */
     private static final int MERGING = -1;
 
-    private static final int LONGEST_RUN = 64;
+    private static final int[] RUN_BY_RANK = {64, 16, 16, 4, 1};
 
     private record Step(int turn, long serial, Runnable job) {}
 
@@ -28,7 +28,7 @@ public final class Agenda {
 
     /** How many searches of that {@link LocalQuery#rankAt rank} make a step: enough to share caches, and a few milliseconds' work. */
     static int runLength(int rank) {
-        return Math.max(1, LONGEST_RUN >> (2 * rank));
+        return RUN_BY_RANK[Math.min(rank, RUN_BY_RANK.length - 1)];
     }
 
     void addMerge(Runnable job) {
@@ -52,7 +52,7 @@ public final class Agenda {
         return steps.size();
     }
 
-    /** Whether the next step is for queries that cost more than ordinary ones. */
+    /** Whether the next step is for queries that cost more than warm ordinary ones. */
     synchronized boolean nextIsCostly() {
         return !steps.isEmpty() && steps.element().turn > 1;
     }

@@ -1,5 +1,6 @@
 package io.tailwatch.region;
 
+import io.tailwatch.engine.Engine;
 import io.tailwatch.engine.Matches;
 import io.tailwatch.engine.Watch;
 import io.tailwatch.model.Query;
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A query whose rider's path is in this region, and what its last search learnt. */
 final class LocalQuery {
+    static final int FIRST_COSTLY_RANK = 2;
+
     // CPU nanoseconds for each match, when the query is warm and when it is cold.
     private static final int WARM_NANOS = 250;
     private static final int COLD_NANOS = 5500;
@@ -21,6 +24,9 @@ final class LocalQuery {
     private static final int RANK_BITS = 4;
 
     private static final int FIRST_RANK_BITS = 19;
+
+    /** Until its first costly search has been measured. */
+    private static final long LEAPT_NANOS = 250_000;
 
     /**
      * A k-th score is expected to go on rising as it did, plus a margin. That is a quarter of it, but at least the first
@@ -104,10 +110,13 @@ final class LocalQuery {
         return query.k() * (unsearched + successor);
     }
 
-    /** 0 for a warm query of an ordinary rider; then 1 under half a millisecond, 2 under eight, and so on. */
+    /** For an ordinary rider, 0 if it is warm and 1 if cold. For a costly one, 2 under half a millisecond, 3 under eight, and so on. */
     int rankAt(long tick) {
+        if (extraNanos == 0) {
+            return coldAt(tick) ? 1 : 0;
+        }
         int bits = Long.SIZE - Long.numberOfLeadingZeros(nanosAt(tick) >> FIRST_RANK_BITS);
-        return extraNanos == 0 && !coldAt(tick) ? 0 : 1 + Math.ceilDiv(bits, RANK_BITS);
+        return FIRST_COSTLY_RANK + Math.ceilDiv(bits, RANK_BITS);
     }
 
     /**
@@ -126,6 +135,20 @@ final class LocalQuery {
     /** Whether its probes should leave before its search here, which is slow or is unlikely to lower their limit. */
     boolean probesAheadAt(long tick) {
         return !coldAt(tick) && guessDm != Watch.NO_LIMIT && (fellShort || extraNanos > 0);
+    }
+
+    /** Whether the rider has turned costly in this tick, which puts its query behind the others. After {@link Engine#expect}. */
+    boolean noticesLeap() {
+        if (entry != null && extraNanos == 0 && entry.watch().hasLeapt(slot)) {
+            extraNanos = LEAPT_NANOS;
+            return true;
+        }
+        return false;
+    }
+
+    /** There was no time for it. It may have become cheaper, and would never find out from behind the costliest. */
+    void missed() {
+        extraNanos = Math.ceilDiv(extraNanos, 2);
     }
 
     /** The limit to try after one that fewer than k were under. */

@@ -110,6 +110,12 @@ public final class TickSearch {
         return IntStream.range(0, ranks.length).allMatch(index -> results.get(index) != null);
     }
 
+    /** Whether every ordinary rider's query has its result, new ones too. */
+    public boolean hasOnlyCostlyLeft() {
+        return IntStream.range(0, ranks.length)
+                .allMatch(index -> ranks[index] >= LocalQuery.FIRST_COSTLY_RANK || results.get(index) != null);
+    }
+
     /** The exact results so far. */
     public List<Result> results() {
         return IntStream.range(0, ranks.length)
@@ -125,8 +131,7 @@ public final class TickSearch {
             LocalQuery local = queries.get(index);
             Result result = results.get(index);
             if (result == null) {
-                // It may have become cheaper, and would never find out from behind the costliest.
-                local.extraNanos /= 2;
+                local.missed();
             }
             all.add(result == null ? Result.incomplete(local.query.id(), here.tick) : result);
         }
@@ -145,13 +150,21 @@ public final class TickSearch {
         here.engine.expect(
                 LocalQuery.watches(Arrays.stream(indexes).mapToObj(queries::get).toList()));
         for (int index : indexes) {
-            LocalQuery local = queries.get(index);
-            PendingMerge pending = ahead[index];
-            if (pending == null) {
-                search(index, local.guess(here.watches, here.tick));
+            if (ranks[index] == 0 && queries.get(index).noticesLeap()) {
+                ranks[index] = queries.get(index).rankAt(here.tick);
+                agenda.addSearch(ranks[index], step(() -> search(index, ahead[index])));
             } else {
-                merge(pending, local.search(here.watches, here.tick, pending.limitDm), 0);
+                search(index, ahead[index]);
             }
+        }
+    }
+
+    private void search(int index, @Nullable PendingMerge ahead) {
+        LocalQuery local = queries.get(index);
+        if (ahead == null) {
+            search(index, local.guess(here.watches, here.tick));
+        } else {
+            merge(ahead, local.search(here.watches, here.tick, ahead.limitDm), 0);
         }
     }
 

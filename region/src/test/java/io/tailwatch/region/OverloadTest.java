@@ -99,6 +99,11 @@ class OverloadTest {
             for (Query query : queries) {
                 Result result = results.get(query.id());
                 boolean excused = split && query.id() == TELEPORTED;
+                if (excused && tick == JUMP_TICK && percentOfCostlyWorkDone == 0) {
+                    assertThat(result)
+                            .as("it ranks as costly in the very tick of its jump")
+                            .hasToString(Result.incomplete(query.id(), tick).toString());
+                }
                 if (excused && Result.incomplete(query.id(), tick).toString().equals(String.valueOf(result))) {
                     givenUp++;
                 } else {

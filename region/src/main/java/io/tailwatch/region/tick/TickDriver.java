@@ -46,6 +46,10 @@ public final class TickDriver implements AutoCloseable {
     private Found found = new Found(-1, List.of());
     private CompletableFuture<Void> released = new CompletableFuture<>();
     private boolean shortOfTime;
+
+    /** Whether the last search had all of its time, and still had work left. */
+    private boolean ranOut;
+
     private long loadedMs;
     private long handoverMillis;
     private long alarmMillis;
@@ -208,14 +212,24 @@ public final class TickDriver implements AutoCloseable {
 
     private Phase search(Task now) {
         SearchRound own = Objects.requireNonNull(round);
-        if (!own.ended() && !hasCome(stopMillis(now))) {
+        boolean stops = hasCome(stopMillis(now));
+        if (!own.ended() && !stops && !makesWayForTurn(now, own)) {
             return phase;
         }
         shortOfTime = own.isShortOfTime();
+        ranOut = stops && shortOfTime;
         own.conclude(!own.ended(), results -> found = new Found(now.tick(), results));
         released = barrier.arrive(now);
         loop.when(released, (_, _) -> step());
         return Phase.FINISHED;
+    }
+
+    /** Without a plan for the next epoch, its first tick would be too slow for ordinary riders as well. */
+    private boolean makesWayForTurn(Task now, SearchRound own) {
+        return ranOut
+                && parts.window().epochOf(now.tick() + 1) > now.tick()
+                && hasCome(parts.clock().afterClose(now.tick(), parts.timing().searchBeforeTurnMillis()))
+                && own.hasOnlyCostlyLeft();
     }
 
     private Phase leaveTick(Task now) {

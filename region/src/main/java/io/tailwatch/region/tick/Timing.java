@@ -30,4 +30,9 @@ record Timing(long tickMillis) {
     long searchMillis() {
         return tickMillis * 3 / 4;
     }
+
+    /** When an overloaded region leaves its costly riders in an epoch's last tick. The next epoch's plan needs the rest. */
+    long searchBeforeTurnMillis() {
+        return tickMillis * 2 / 5;
+    }
 }
