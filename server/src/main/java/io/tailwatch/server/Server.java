@@ -1,5 +1,6 @@
 package io.tailwatch.server;
 
+import java.util.concurrent.TimeUnit;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tailwatch.consensus.DataStamp;
@@ -33,6 +34,9 @@ import org.slf4j.LoggerFactory;
 /** One server of a cluster. Every server plays every role. */
 public final class Server implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+
+    /** About as long as the rest of a restart takes. Readiness waits for it. */
+    private static final int WARM_UP_SECONDS = 5;
 
     /** What has been started, newest first. */
     private final ArrayDeque<AutoCloseable> started = new ArrayDeque<>();
@@ -72,7 +76,7 @@ public final class Server implements AutoCloseable {
         Platform platform = own(new ThreadPlatform(threads));
         CompletableFuture<?> warm = config.schedule().manual()
                 ? CompletableFuture.completedFuture(null)
-                : WarmUp.start(roads, new Window(config.window()), platform);
+                : WarmUp.start(roads, new Window(config.window()), platform).completeOnTimeout(0L, WARM_UP_SECONDS, TimeUnit.SECONDS);
         Vertx vertx = Network.newVertx();
         onClose(() -> vertx.close().await());
         Network network = own(Network.start(vertx, config, self, data, graph, identity.keys()));

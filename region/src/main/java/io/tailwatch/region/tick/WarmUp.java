@@ -14,7 +14,6 @@ import io.tailwatch.region.Region;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.Priority;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,13 +21,10 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * Matches made-up traffic while a new server has none, so that the first real ticks and the first recovery run compiled code.
- * It shares nothing with the real run but the read-only index.
+ * Matches made-up traffic while a server starts, since vector code is many times slower until it has been compiled. It shares
+ * nothing with the real region but the read-only index.
  */
 public final class WarmUp {
-    /** About as long as the rest of a start takes. */
-    private static final Duration LONGEST = Duration.ofSeconds(5);
-
     /** A small graph carries little traffic, and its server should start at once. */
     private static final int NODES_PER_VEHICLE = 25;
 
@@ -63,24 +59,20 @@ public final class WarmUp {
                 .toList());
     }
 
-    /** Gives how many results it computed. */
+    /** Gives how many results it computed. It stops if the future is completed sooner. */
     public static CompletableFuture<Long> start(RoadIndex roads, Window window, Platform platform) {
         int vehicles = Math.min(MOST_VEHICLES, roads.graph().nodeCount() / NODES_PER_VEHICLE);
         if (vehicles < VEHICLES_PER_QUERY) {
             return CompletableFuture.completedFuture(0L);
         }
-        return CompletableFuture.supplyAsync(
-                () -> new WarmUp(roads, window, vehicles).play(platform), platform.workers(Priority.BACKGROUND));
+        var end = new CompletableFuture<Long>();
+        return end.completeAsync(() -> new WarmUp(roads, window, vehicles).play(end), platform.workers(Priority.BACKGROUND));
     }
 
-    private long play(Platform platform) {
-        long endNanos = platform.nanos() + LONGEST.toNanos();
+    private long play(CompletableFuture<?> end) {
         long results = 0;
         RegionMap map = dividing(1, SERVERS);
-        for (long tick = 0; tick < window.size() + 2L * window.period(); tick++) {
-            if (platform.nanos() - endNanos > 0) {
-                break;
-            }
+        for (long tick = 0; tick < window.size() + 2L * window.period() && !end.isDone(); tick++) {
             traffic.report(tick, table);
             table.seal(tick);
             results += search(tick, map);
