@@ -14,5 +14,10 @@
       <groupId>io.tailwatch</groupId>
       <artifactId>tailwatch-roads</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.tailwatch</groupId>
+      <artifactId>tailwatch-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -86,9 +86,6 @@ public interface QueryBook {
     /** The first so many of those. */
     List<StandingQuery> ofFeed(String feed, long tick, int limit);
 
-    /** Cheap. */
-    QueryLoad load();
-
     /** The newest tick whose set of queries can no longer change, or -1. */
     long fixedThrough();
 

@@ -133,11 +133,6 @@ public final class ReplicatedQueryBook implements QueryBook {
     }
 
     @Override
-    public QueryLoad load() {
-        return view.queryLoad();
-    }
-
-    @Override
     public long fixedThrough() {
         return view.layout().fixedThrough();
     }

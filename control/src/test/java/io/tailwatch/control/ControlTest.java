@@ -99,7 +99,7 @@ class ControlTest {
         cluster.await(add(voter, feed("app", 7000, 1)));
 
         assertThat(cluster.await(follower.book.endFeed("app", since)).ended()).isEqualTo(6000);
-        assertThat(follower.book.load().standing()).isEqualTo(11);
+        assertThat(follower.control.view().queryLoad().standing()).isEqualTo(11);
     }
 
     @Test
@@ -169,10 +169,10 @@ class ControlTest {
         long since = cluster.await(voter.book.version());
         cluster.advanceMillis(100);
         follower.up = true;
-        assertThat(follower.book.load().standing()).isOne();
+        assertThat(follower.control.view().queryLoad().standing()).isOne();
 
         CompletableFuture<?> batch = follower.book.add(List.of(feed("app", 0, 6000)), since);
         cluster.await(batch);
-        assertThat(follower.book.load().standing()).isEqualTo(6000);
+        assertThat(follower.control.view().queryLoad().standing()).isEqualTo(6000);
     }
 }

@@ -1,5 +1,6 @@
 package io.tailwatch.log;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.tailwatch.consensus.Machine;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
@@ -21,7 +22,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -52,11 +52,11 @@ final class ShardMachine implements Machine {
     /** Only while regions read here. */
     private final AtomicReference<@Nullable PathServer> serving = new AtomicReference<>();
 
+    private final AtomicLong sealsSinceRead = new AtomicLong();
     private final Retention retention;
     private final Runnable onSeal;
     private final NavigableMap<Long, Mark> markOfSpan = new TreeMap<>();
     private final List<Stray> strays = new ArrayList<>();
-    private final AtomicLong strayBytes = new AtomicLong();
     /** The entry being applied lies at its end. */
     private byte[] entryBytes = {};
 
@@ -64,7 +64,6 @@ final class ShardMachine implements Machine {
     /** A checkpoint's retention is newer than its mark, so it already allows for the entries up to here. */
     private long retentionIndex = -1;
 
-    private final AtomicLong sealsSinceRead = new AtomicLong();
     private volatile boolean closed;
 
     ShardMachine(ClusterConfig config, Plane plane, Scratch scratch, Platform platform, Runnable onSeal) {
@@ -106,12 +105,6 @@ final class ShardMachine implements Machine {
         return NumberedPositions.shorten(batch, table);
     }
 
-    /** Takes no lock. */
-    long heapBytes() {
-        PathServer paths = serving.get();
-        return table.heapBytes() + strayBytes.get() + (paths == null ? 0 : paths.heapBytes());
-    }
-
     @Override
     public byte[] apply(long index, ByteBuffer bytes) {
         // An entry after the seal, when the tick's reads no longer need the cores.
@@ -133,7 +126,7 @@ final class ShardMachine implements Machine {
         var verdicts = new ArrayList<Outcomes>(entry.batches().size());
         for (PackedPositions batch : entry.batches()) {
             if (batch.tick() - STRAY_TICKS > table.sealed()) {
-                keepStray(new Stray(index, batch.copy()));
+                strays.add(new Stray(index, batch.copy()));
             } else if (batch.tick() > table.sealed() && batch.tick() >= TickSpans.startOf(retention.keepFrom())) {
                 markOfSpan.putIfAbsent(TickSpans.startOf(batch.tick()), before);
             }
@@ -174,7 +167,7 @@ final class ShardMachine implements Machine {
         dropExpired();
         while (in.hasMore()) {
             var stray = new Stray(applied, PackedPositions.read(in).copy());
-            keepStray(stray);
+            strays.add(stray);
             stray.batch().storeIn(table);
         }
         table.seal(sealed);
@@ -195,19 +188,12 @@ final class ShardMachine implements Machine {
         return Entry.read(new ByteReader(entryBytes, from));
     }
 
-    private void keepStray(Stray stray) {
-        strays.add(stray);
-        strayBytes.addAndGet(stray.batch().bytes());
-    }
-
     private void dropExpired() {
         long keepFrom = retention.keepFrom();
         if (keepFrom > table.retainedFrom()) {
             table.dropBefore(keepFrom);
             markOfSpan.headMap(TickSpans.startOf(keepFrom)).clear();
             strays.removeIf(stray -> stray.batch().tick() < keepFrom);
-            strayBytes.set(
-                    strays.stream().mapToLong(stray -> stray.batch().bytes()).sum());
         }
     }
 }

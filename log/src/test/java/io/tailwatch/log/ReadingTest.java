@@ -3,6 +3,7 @@ package io.tailwatch.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tailwatch.testkit.ArrayBytes;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.Window;
 import java.util.HashMap;
@@ -60,7 +61,7 @@ class ReadingTest {
         }
         var follower = (ShardMachine)
                 Objects.requireNonNull(other.servers.get(1).machines.get(0));
-        long keyBytes = follower.heapBytes() - follower.table().heapBytes();
+        long keyBytes = ArrayBytes.of(follower.paths(), follower.table());
         assertThat(keyBytes > 12L * follower.vehicleCount()).isEqualTo(ready);
 
         long tick = follower.table().sealed();

@@ -62,11 +62,6 @@ final class Centres {
         return keyBySlot;
     }
 
-    long heapBytes() {
-        return Long.BYTES
-                * periodMeans.values().stream().mapToLong(means -> means.length).sum();
-    }
-
     /**
      * A path stands still through a period without a report, so its place at the start is its mean, and serves until it
      * reports again.

@@ -187,14 +187,6 @@ final class Column {
         return size;
     }
 
-    long heapBytes() {
-        return array.length;
-    }
-
-    long scratchBytes() {
-        return (long) bytes.length() - array.length;
-    }
-
     /** Eight bytes that start with the slot's code, or zero. */
     private static long codeAt(byte[] bytes, int entry, int slot, int codesStart, int width) {
         long present = ((long) LONGS.get(bytes, entry) >>> slot) & 1;

@@ -6,17 +6,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
 
-/** A table's sealed ticks that have positions. All but the sizes need the table's lock. */
+/** A table's sealed ticks that have positions. It needs the table's lock. */
 final class Columns {
     private final TreeMap<Long, Column> byTick = new TreeMap<>();
 
     /** The slots that each span uses, so that finding the unused ones reads few sets, and no page that may be on disk. */
     private final TreeMap<Long, BitSet> slotsBySpan = new TreeMap<>();
 
-    private final AtomicLong heapBytes = new AtomicLong();
-    private final AtomicLong scratchBytes = new AtomicLong();
 
     /** Every region asks for the same ticks, so the list of their columns is made once. */
     private Column[] lastRun = {};
@@ -26,39 +23,28 @@ final class Columns {
     void add(long tick, Column column, OpenTick source) {
         if (column.size() > 0) {
             byTick.put(tick, column);
-            count(column, 1);
-            BitSet slots = slotsBySpan.computeIfAbsent(TickSpans.startOf(tick), _ -> new BitSet());
-            heapBytes.addAndGet(-slots.size() / Byte.SIZE);
-            source.addSlotsTo(slots);
-            heapBytes.addAndGet(slots.size() / Byte.SIZE);
+            source.addSlotsTo(slotsBySpan.computeIfAbsent(TickSpans.startOf(tick), _ -> new BitSet()));
         }
     }
 
     /** Puts a copy in the scratch in the place of the tick's column, unless that has been dropped meanwhile. */
     void replace(long tick, Column moved) {
-        Column onHeap = byTick.replace(tick, moved);
-        if (onHeap == null) {
+        if (byTick.replace(tick, moved) == null) {
             moved.release();
             return;
         }
-        count(onHeap, -1);
-        count(moved, 1);
         lastRun = new Column[0];
     }
 
     /** Says whether some slots may now be unused. */
     boolean dropBefore(long tick) {
         Map<Long, Column> expired = byTick.headMap(tick);
-        for (Column column : expired.values()) {
-            count(column, -1);
-            column.release();
-        }
+        expired.values().forEach(Column::release);
         expired.clear();
         lastRun = lastRunFrom < tick ? new Column[0] : lastRun;
         Map<Long, BitSet> spans =
                 slotsBySpan.headMap(byTick.isEmpty() ? Long.MAX_VALUE : TickSpans.startOf(byTick.firstKey()));
         boolean any = !spans.isEmpty();
-        spans.values().forEach(slots -> heapBytes.addAndGet(-slots.size() / Byte.SIZE));
         spans.clear();
         return any;
     }
@@ -91,18 +77,5 @@ final class Columns {
 
     void addSlotsTo(BitSet set) {
         slotsBySpan.values().forEach(set::or);
-    }
-
-    long heapBytes() {
-        return heapBytes.get();
-    }
-
-    long scratchBytes() {
-        return scratchBytes.get();
-    }
-
-    private void count(Column column, int sign) {
-        heapBytes.addAndGet(sign * column.heapBytes());
-        scratchBytes.addAndGet(sign * column.scratchBytes());
     }
 }

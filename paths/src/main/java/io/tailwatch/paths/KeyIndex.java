@@ -57,10 +57,6 @@ final class KeyIndex {
         return new Cut(entry >>> RANK_BITS, ticks.vehicle(slotsByVehicle[(int) (entry & ((1 << RANK_BITS) - 1))]));
     }
 
-    long heapBytes() {
-        return (long) (Integer.BYTES + Long.BYTES) * entries.length;
-    }
-
     private int countBefore(SealedTicks ticks, Cut cut) {
         int rank = ticks.countBelow(slotsByVehicle, 0, slotsByVehicle.length, cut.vehicle());
         int found = Arrays.binarySearch(entries, cut.key() << RANK_BITS | rank);

@@ -1,6 +1,5 @@
 package io.tailwatch.paths;
 
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -30,9 +29,5 @@ final class Memo<K, V> {
             values.put(key, value);
         }
         return value;
-    }
-
-    Collection<V> values() {
-        return values.values();
     }
 }

@@ -69,10 +69,6 @@ final class Numbering {
         }
     }
 
-    long bytes() {
-        return Integer.BYTES * ((long) slotByNumber.length + numberBySlot.length);
-    }
-
     private void give(int slot, long vehicle) {
         if (slot >= numberBySlot.length) {
             numberBySlot = Arrays.copyOf(numberBySlot, slot + slot / 4 + 1);

@@ -27,10 +27,6 @@ final class OpenTick {
                 }
             }
         }
-
-        long bytes() {
-            return CHUNK * ((long) Integer.BYTES * slots.size() + (long) Long.BYTES * points.size());
-        }
     }
 
     private final Spares spares;
@@ -47,7 +43,6 @@ final class OpenTick {
     private int[][] places = {};
 
     private int indexed;
-    private int placeChunks;
 
     OpenTick(Spares spares) {
         this.spares = spares;
@@ -112,11 +107,6 @@ final class OpenTick {
         return size;
     }
 
-    long bytes() {
-        return CHUNK * ((long) Integer.BYTES * (slots.size() + placeChunks) + (long) Long.BYTES * points.size())
-                + (long) Long.BYTES * present.length;
-    }
-
     private int slotAt(int place) {
         return slots.get(place / CHUNK)[place % CHUNK];
     }
@@ -127,7 +117,6 @@ final class OpenTick {
         }
         if (places[slot / CHUNK] == null) {
             places[slot / CHUNK] = new int[CHUNK];
-            placeChunks++;
         }
         return places[slot / CHUNK];
     }

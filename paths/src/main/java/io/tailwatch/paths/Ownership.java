@@ -106,16 +106,6 @@ final class Ownership {
                 tick, epoch, List.of(Cut.FIRST, keyed(ticks, tick, epoch).index.cutAfter(ticks, paths)));
     }
 
-    long heapBytes() {
-        return centres.heapBytes()
-                + epochs.values().stream()
-                        .mapToLong(keyed -> keyed.index.heapBytes())
-                        .sum()
-                + turnovers.values().stream()
-                        .mapToLong(turnover -> (Integer.BYTES + 2L * Long.BYTES) * turnover.slots.length)
-                        .sum();
-    }
-
     private Keyed keyed(SealedTicks ticks, long tick, long epoch) {
         return epochs.get(epoch, known -> known.tick <= tick && isOpen(ticks, known), () -> {
             BitSet slots = live(ticks, tick);

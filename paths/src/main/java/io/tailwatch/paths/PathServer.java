@@ -27,11 +27,7 @@ public final class PathServer {
     }
 
     /** Both ends of a reader's last request, for its next one starts from one of them, and what was sealed then. */
-    private record Asked(List<Members> ends, long sealed) {
-        long paths() {
-            return (long) ends.getFirst().slots.length + ends.getLast().slots.length;
-        }
-    }
+    private record Asked(List<Members> ends, long sealed) {}
 
     private static final int MAX_READERS = 4096;
 
@@ -52,8 +48,6 @@ public final class PathServer {
 
     private @Nullable Share standbyShare;
     private long forgotAt = -1;
-    private long rememberedPaths;
-    private volatile long heapBytes;
 
     public PathServer(PositionTable table, Window window, Plane plane) {
         this(table, window, plane, Workers.INLINE);
@@ -64,11 +58,6 @@ public final class PathServer {
         this.window = window;
         this.workers = workers;
         ownership = new Ownership(window, plane, workers);
-    }
-
-    /** What it remembers to make the next answers quick. Takes no lock. */
-    public long heapBytes() {
-        return heapBytes;
     }
 
     /**
@@ -175,15 +164,8 @@ public final class PathServer {
         if (sealed > forgotAt || lastAsked.size() >= MAX_READERS) {
             boolean all = lastAsked.size() >= MAX_READERS;
             lastAsked.values().removeIf(asked -> all || asked.sealed < sealed - REMEMBERED_TICKS);
-            rememberedPaths =
-                    lastAsked.values().stream().mapToLong(Asked::paths).sum();
             forgotAt = sealed;
         }
-        Asked asked = new Asked(ends, sealed);
-        Asked replaced = lastAsked.put(reader, asked);
-        rememberedPaths += asked.paths() - (replaced == null ? 0 : replaced.paths());
-        heapBytes = Integer.BYTES * rememberedPaths
-                + ownership.heapBytes()
-                + onHeap.values().stream().mapToLong(Column::heapBytes).sum();
+        lastAsked.put(reader, new Asked(ends, sealed));
     }
 }

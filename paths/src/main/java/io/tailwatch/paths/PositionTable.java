@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,8 +61,6 @@ public final class PositionTable {
     private volatile long offloadedThrough = -1;
     private volatile long retainedFrom;
     private volatile int vehicleCount;
-    private volatile long slotBytes;
-    private final AtomicLong otherBytes = new AtomicLong();
 
     /** A table that stays on the heap. */
     public PositionTable(Window window) {
@@ -157,7 +154,7 @@ public final class PositionTable {
         spares.trim(slots.size());
         numberings.headMap(TickSpans.startOf(throughTick + 1)).clear();
         sealed = throughTick;
-        measure();
+        vehicleCount = slots.size();
     }
 
     /** Moves newly sealed ticks into the scratch, and holds no lock while it writes. If that fails, close the table. */
@@ -193,16 +190,6 @@ public final class PositionTable {
     /** The first tick that has not expired; 0 at first. */
     public long retainedFrom() {
         return retainedFrom;
-    }
-
-    /** Takes no lock. */
-    public long heapBytes() {
-        return columns.heapBytes() + otherBytes.get() + slotBytes;
-    }
-
-    /** Takes no lock. */
-    public long scratchBytes() {
-        return columns.scratchBytes();
     }
 
     /** The vehicles with positions, and for up to 16 ticks those whose last one has expired. Takes no lock. */
@@ -324,7 +311,6 @@ public final class PositionTable {
     /** The batch's slots must have been found. A position whose slot is absent is invalid. */
     private void storeOpen(long tick, long[] points, int count, byte[] outcomes) {
         OpenTick positions = open.computeIfAbsent(tick, _ -> new OpenTick(spares));
-        long before = positions.bytes() + spares.bytes();
         for (int i = 0; i < count; i++) {
             int slot = batchSlots[i];
             if ((slot | points[i]) < 0) {
@@ -333,8 +319,7 @@ public final class PositionTable {
                 outcomes[i] = positions.claim(slot, points[i]) ? ACCEPTED : repeat(positions.point(slot), points[i]);
             }
         }
-        otherBytes.addAndGet(positions.bytes() + spares.bytes() - before);
-        measureSlots();
+        vehicleCount = slots.size();
     }
 
     private static byte repeat(long stored, long offered) {
@@ -366,25 +351,11 @@ public final class PositionTable {
             numberings.values().forEach(numbering -> numbering.addSlotsTo(used));
             slots.keepOnly(used);
         }
-        measure();
+        vehicleCount = slots.size();
     }
 
     private static void release(Map<Long, OpenTick> ticks) {
         ticks.values().forEach(OpenTick::release);
         ticks.clear();
-    }
-
-    private void measure() {
-        long bytes = numberings.values().stream().mapToLong(Numbering::bytes).sum() + spares.bytes();
-        for (OpenTick positions : open.values()) {
-            bytes += positions.bytes();
-        }
-        otherBytes.set(bytes);
-        measureSlots();
-    }
-
-    private void measureSlots() {
-        vehicleCount = slots.size();
-        slotBytes = slots.bytes();
     }
 }

@@ -103,10 +103,6 @@ final class VehicleSlots {
         return size;
     }
 
-    long bytes() {
-        return (long) Integer.BYTES * buckets.length + (long) Long.BYTES * vehicles.length + used.size() / Byte.SIZE;
-    }
-
     private int newSlot() {
         if (size == MAX_SLOTS) {
             throw new IllegalStateException("a shard cannot hold more than " + MAX_SLOTS + " vehicles");

@@ -2,6 +2,7 @@ package io.tailwatch.paths;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.testkit.ArrayBytes;
 import io.tailwatch.roads.Point;
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -42,6 +43,6 @@ class ColumnTest {
         for (int slot = 0; slot < 4096; slot++) {
             tick.claim(slot, Point.of(random.nextInt(7_700_000), random.nextInt(50_000)));
         }
-        assertThat(tick.pack().heapBytes()).isLessThan(4096 * 53L / 10);
+        assertThat(ArrayBytes.of(tick.pack())).isLessThan(4096 * 53L / 10);
     }
 }

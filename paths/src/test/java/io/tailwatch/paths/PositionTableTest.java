@@ -3,6 +3,7 @@ package io.tailwatch.paths;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tailwatch.testkit.ArrayBytes;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.roads.Point;
 import java.util.Map;
@@ -55,31 +56,32 @@ class PositionTableTest {
     void farApartTicksCostAFewBitsASlot() {
         PositionTable table = new PositionTable(WINDOW);
         fill(table, 0, 0, 100_000);
-        long before = table.heapBytes();
+        long before = ArrayBytes.of(table);
         for (long i = 1; i <= 1000; i++) {
             fill(table, i * 1_000_000_000L, 97 * i, 1);
         }
-        assertThat(table.heapBytes() - before).as("open").isLessThan(1000 * (4500 + 100_000 / 8));
+        assertThat(ArrayBytes.of(table) - before).as("open").isLessThan(1000 * (4500 + 100_000 / 8));
         table.seal(1000 * 1_000_000_000L);
-        assertThat(table.heapBytes() - before).as("sealed").isLessThan(1000 * (3 * 100_000 / 8));
+        assertThat(ArrayBytes.of(table) - before).as("sealed").isLessThan(1000 * (3 * 100_000 / 8));
         assertThat(saved(table, 97)).containsOnlyKeys(0L, 1_000_000_000L);
     }
 
     @Test
     void theHeapHoldsUnderAHundredBytesAVehicleAndShrinksWithTheFleet() {
-        PositionTable table = new PositionTable(WINDOW, new Samples.ReusedScratch());
+        var scratch = new Samples.ReusedScratch();
+        PositionTable table = new PositionTable(WINDOW, scratch);
         for (long tick = 0; tick < 400; tick++) {
             fill(table, tick + 1, 0, tick < 200 ? 10_000 : 100);
             table.seal(tick);
             table.offload();
             table.dropBefore(tick - 100);
             if (tick == 199) {
-                assertThat(table.heapBytes() / 10_000).isBetween(40L, 100L);
-                assertThat(table.scratchBytes() / (101 * 10_000.0)).isBetween(4.0, 4.5);
+                assertThat(ArrayBytes.of(table, scratch.copies.toArray()) / 10_000).isBetween(40L, 100L);
+                assertThat(scratch.bytes() / (101 * 10_000.0)).isBetween(4.0, 4.5);
             }
         }
         assertThat(table.vehicleCount()).isEqualTo(100);
-        assertThat(table.heapBytes()).isLessThan(30_000);
+        assertThat(ArrayBytes.of(table, scratch.copies.toArray())).isLessThan(30_000);
     }
 
     @Test
@@ -93,7 +95,7 @@ class PositionTableTest {
             table.close();
             assertThat(reading.column(0).point(7)).isEqualTo(pointOf(7));
         }
-        assertThat(scratch.copies).hasValue(0);
+        assertThat(scratch.copies).isEmpty();
         byte[] outcome = new byte[1];
         table.store(0, new long[] {7}, new long[] {pointOf(7)}, 1, outcome);
         assertThat(outcome).containsExactly(Outcome.UNAVAILABLE.code());

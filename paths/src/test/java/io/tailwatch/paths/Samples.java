@@ -1,5 +1,8 @@
 package io.tailwatch.paths;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.distance.Plane;
 import java.util.Arrays;
@@ -7,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** Random inputs for this package's tests. */
 final class Samples {
@@ -23,12 +25,16 @@ final class Samples {
 
     /** Copies out of the heap, and spoils what is released, as using its room again would. */
     static final class ReusedScratch implements Scratch {
-        final AtomicInteger copies = new AtomicInteger();
+        final Set<HeapBytes> copies = ConcurrentHashMap.newKeySet();
+
+        long bytes() {
+            return copies.stream().mapToLong(HeapBytes::length).sum();
+        }
 
         @Override
         public Copy copy(byte[] bytes) {
-            copies.incrementAndGet();
             var heap = new HeapBytes(bytes.clone());
+            copies.add(heap);
             return new Copy() {
                 @Override
                 public int length() {
@@ -47,7 +53,7 @@ final class Samples {
 
                 @Override
                 public void release() {
-                    copies.decrementAndGet();
+                    assertThat(copies.remove(heap)).isTrue();
                     Arrays.fill(heap.array(), (byte) 0x5A);
                 }
             };

@@ -46,10 +46,6 @@ public final class ShardSet {
         return Math.floorMod(HashCommon.mix(vehicle), tables.length);
     }
 
-    public long storedBytes() {
-        return Stream.of(tables).mapToLong(PositionTable::heapBytes).sum();
-    }
-
     /** As when replicas that have not been serving take over. */
     public void forgetCaches() {
         Arrays.setAll(servers, this::coldReplica);

@@ -90,18 +90,14 @@ public final class StoreBenchmark {
         forgetCaches();
         long followers = liveHeap();
         loseAServer(new RegionView(tick - 1, tick, map), vehicles);
-        long mapped = Stream.of(tables).mapToLong(PositionTable::scratchBytes).sum();
-        long counted = Stream.of(tables).mapToLong(PositionTable::heapBytes).sum();
         forgetCaches();
         long withTables = liveHeap();
         Arrays.setAll(tables, _ -> new PositionTable(WINDOW));
         forgetCaches();
         System.out.printf(
-                "bytes a vehicle: %d of heap (%d counted), %d more on a leader, %d mapped%n",
+                "bytes a vehicle: %d of heap, %d more on a leader%n",
                 (withTables - liveHeap()) / vehicles,
-                counted / vehicles,
-                (leaders - followers) / vehicles,
-                mapped / vehicles);
+                (leaders - followers) / vehicles);
     }
 
     /** Every shard gets a new leader, which is far more than one server's loss brings. */

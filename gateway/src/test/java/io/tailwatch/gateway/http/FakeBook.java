@@ -131,15 +131,6 @@ public final class FakeBook implements QueryBook {
                 .toList();
     }
 
-    @Override
-    public QueryLoad load() {
-        List<StandingQuery> standing = select(life -> life.lastTick() > fixedThrough);
-        return new QueryLoad(
-                select(_ -> true).size(),
-                standing.size(),
-                standing.stream().mapToLong(life -> life.query().k()).sum());
-    }
-
     private List<StandingQuery> select(Predicate<StandingQuery> test) {
         return lives.values().stream().flatMap(List::stream).filter(test).toList();
     }

@@ -91,11 +91,6 @@ final class Archive {
         }
     }
 
-    /** One of them has been found damaged. */
-    void dropFiles() {
-        List.copyOf(inFiles).forEach(this::drop);
-    }
-
     /** Starts at a quarter of the heap's share, so that the rest can absorb a slow disk. */
     private void moveOldest() {
         if (moving || heapBytes <= space.heapBytes() / 4 || unmoved.size() <= 2) {
