@@ -3,9 +3,9 @@ package io.tailwatch.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tailwatch.testkit.ArrayBytes;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.Window;
+import io.tailwatch.testkit.ArrayBytes;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;

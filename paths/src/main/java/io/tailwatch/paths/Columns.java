@@ -14,7 +14,6 @@ final class Columns {
     /** The slots that each span uses, so that finding the unused ones reads few sets, and no page that may be on disk. */
     private final TreeMap<Long, BitSet> slotsBySpan = new TreeMap<>();
 
-
     /** Every region asks for the same ticks, so the list of their columns is made once. */
     private Column[] lastRun = {};
 

@@ -2,8 +2,8 @@ package io.tailwatch.paths;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tailwatch.testkit.ArrayBytes;
 import io.tailwatch.roads.Point;
+import io.tailwatch.testkit.ArrayBytes;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;

@@ -3,9 +3,9 @@ package io.tailwatch.paths;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tailwatch.testkit.ArrayBytes;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.roads.Point;
+import io.tailwatch.testkit.ArrayBytes;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -76,7 +76,8 @@ class PositionTableTest {
             table.offload();
             table.dropBefore(tick - 100);
             if (tick == 199) {
-                assertThat(ArrayBytes.of(table, scratch.copies.toArray()) / 10_000).isBetween(40L, 100L);
+                assertThat(ArrayBytes.of(table, scratch.copies.toArray()) / 10_000)
+                        .isBetween(40L, 100L);
                 assertThat(scratch.bytes() / (101 * 10_000.0)).isBetween(4.0, 4.5);
             }
         }

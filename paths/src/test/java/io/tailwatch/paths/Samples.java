@@ -1,15 +1,16 @@
 package io.tailwatch.paths;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
+
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.distance.Plane;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Random inputs for this package's tests. */
 final class Samples {
@@ -38,7 +39,7 @@ final class Samples {
             return new Copy() {
                 @Override
                 public int length() {
-                    return bytes.length;
+                    return heap.length();
                 }
 
                 @Override

@@ -1,6 +1,5 @@
 package io.tailwatch.server;
 
-import java.util.concurrent.TimeUnit;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tailwatch.consensus.DataStamp;
@@ -26,6 +25,8 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,7 +36,7 @@ import org.slf4j.LoggerFactory;
 public final class Server implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
 
-    /** About as long as the rest of a restart takes. Readiness waits for it. */
+    /** Readiness waits this long for the warm-up, which is about what the rest of a restart takes. */
     private static final int WARM_UP_SECONDS = 5;
 
     /** What has been started, newest first. */
@@ -74,9 +75,9 @@ public final class Server implements AutoCloseable {
         int threads =
                 options.threads() > 0 ? options.threads() : Runtime.getRuntime().availableProcessors();
         Platform platform = own(new ThreadPlatform(threads));
-        CompletableFuture<?> warm = config.schedule().manual()
-                ? CompletableFuture.completedFuture(null)
-                : WarmUp.start(roads, new Window(config.window()), platform).completeOnTimeout(0L, WARM_UP_SECONDS, TimeUnit.SECONDS);
+        AtomicBoolean busy = new AtomicBoolean(config.schedule().manual());
+        CompletableFuture<?> warm = WarmUp.start(roads, new Window(config.window()), platform, busy::get)
+                .completeOnTimeout(0L, WARM_UP_SECONDS, TimeUnit.SECONDS);
         Vertx vertx = Network.newVertx();
         onClose(() -> vertx.close().await());
         Network network = own(Network.start(vertx, config, self, data, graph, identity.keys()));
@@ -96,6 +97,7 @@ public final class Server implements AutoCloseable {
                 ResultSpace.in(data),
                 registry));
         core = parts;
+        var _ = parts.ticks().whenBusy().thenRun(() -> busy.set(true));
         // Before HTTP, so that the replicas load meanwhile.
         parts.start();
 

@@ -56,7 +56,8 @@ public final class ArrayBytes {
             case Map<?, ?> map when closed -> map.values().stream();
             case Collection<?> items when closed -> items.stream();
             default ->
-                Stream.<Class<?>>iterate(object.getClass(), type -> !type.getModule().isNamed(), Class::getSuperclass)
+                Stream.<Class<?>>iterate(
+                                object.getClass(), type -> !type.getModule().isNamed(), Class::getSuperclass)
                         .flatMap(type -> Arrays.stream(type.getDeclaredFields()))
                         .filter(field -> !Modifier.isStatic(field.getModifiers()))
                         .flatMap(field -> valueOf(field, object));

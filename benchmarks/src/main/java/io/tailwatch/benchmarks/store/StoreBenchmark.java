@@ -96,8 +96,7 @@ public final class StoreBenchmark {
         forgetCaches();
         System.out.printf(
                 "bytes a vehicle: %d of heap, %d more on a leader%n",
-                (withTables - liveHeap()) / vehicles,
-                (leaders - followers) / vehicles);
+                (withTables - liveHeap()) / vehicles, (leaders - followers) / vehicles);
     }
 
     /** Every shard gets a new leader, which is far more than one server's loss brings. */

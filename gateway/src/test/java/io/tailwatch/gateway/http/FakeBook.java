@@ -1,7 +1,6 @@
 package io.tailwatch.gateway.http;
 
 import io.tailwatch.control.QueryBook;
-import io.tailwatch.control.QueryLoad;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import java.util.HashSet;

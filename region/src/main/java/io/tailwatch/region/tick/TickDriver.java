@@ -36,6 +36,7 @@ public final class TickDriver implements AutoCloseable {
     private final Jobs jobs;
     private final RegionFeed feed;
     private final ProbeQueue probes = new ProbeQueue();
+    private final CompletableFuture<Void> busy = new CompletableFuture<>();
     private volatile Phase phase = Phase.IDLE;
 
     /** The task whose tick the region holds. */
@@ -90,6 +91,11 @@ public final class TickDriver implements AutoCloseable {
     /** The last ticks that this server's region finished, oldest first. */
     public List<TickStats> recentTicks() {
         return meter.recent();
+    }
+
+    /** Completes once this server's region has had paths. */
+    public CompletableFuture<Void> whenBusy() {
+        return busy;
     }
 
     /** For any thread. */
@@ -194,6 +200,9 @@ public final class TickDriver implements AutoCloseable {
     /** A tick that can no longer be on time is not searched. Its paths are only a step towards the next. */
     private Phase beginSearch(Task now) {
         Region region = feed.region();
+        if (region.pathCount() > 0) {
+            busy.complete(null);
+        }
         loadedMs = parts.clock().millisSinceClose(now.tick());
         shortOfTime = hasCome(stopMillis(now));
         if (shortOfTime) {

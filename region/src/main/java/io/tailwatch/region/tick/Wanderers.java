@@ -7,21 +7,23 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.SplittableRandom;
 
-/** Vehicles that drive at random in one district, as densely as in a city. Some park, miss a report or leap. */
+/** Vehicles that drive at random in one district, as densely as in a city. Some park, miss a report, leap or flicker. */
 final class Wanderers {
     private static final int VEHICLES_PER_NODE = 4;
     private static final int TOP_SPEED_DM = 150;
     private static final int ONE_PARKED_IN = 16;
     private static final int ONE_SILENT_IN = 50;
     private static final int ONE_LEAP_IN = 500;
+    private static final int ONE_FLICKERING_IN = 25;
 
     private final RoadGraph graph;
-    private final SplittableRandom random = new SplittableRandom(1);
+    private final SplittableRandom random;
     private final int[] arcs;
     private final int[] drivenDm;
 
-    Wanderers(RoadGraph graph, int vehicles) {
+    Wanderers(RoadGraph graph, int vehicles, long seed) {
         this.graph = graph;
+        random = new SplittableRandom(seed);
         int[] district = district(Math.min(graph.nodeCount(), Math.ceilDiv(vehicles, VEHICLES_PER_NODE)));
         arcs = new int[vehicles];
         Arrays.setAll(arcs, _ -> anyArcOf(district[random.nextInt(district.length)]));
@@ -72,10 +74,17 @@ final class Wanderers {
             }
             if (random.nextInt(ONE_SILENT_IN) != 0) {
                 vehicles[count] = vehicle;
-                points[count++] = luck == 1 ? Point.of(random.nextInt(graph.edgeCount()), 0) : point(vehicle);
+                points[count++] = luck == 1 ? Point.of(random.nextInt(graph.edgeCount()), 0) : fix(vehicle);
             }
         }
         table.store(tick, vehicles, points, count, new byte[count]);
+    }
+
+    /** One that flickers reports one of a few distant places half of the time. */
+    private long fix(int vehicle) {
+        return vehicle % ONE_FLICKERING_IN == 1 && random.nextBoolean()
+                ? Point.of(graph.edgeCount() / (2 + vehicle % 3), 0)
+                : point(vehicle);
     }
 
     private void drive(int vehicle, int stepDm) {

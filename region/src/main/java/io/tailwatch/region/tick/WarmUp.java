@@ -17,6 +17,7 @@ import io.tailwatch.runtime.Priority;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -32,6 +33,9 @@ public final class WarmUp {
     private static final int VEHICLES_PER_QUERY = 40;
     private static final int SERVERS = 3;
 
+    /** Each starts from nothing, so that a first load is compiled too. */
+    private static final int ROUNDS = 3;
+
     private final Window window;
     private final Workers workers = Workers.INLINE;
     private final Wanderers traffic;
@@ -41,9 +45,9 @@ public final class WarmUp {
     private final QuerySet queries;
     private final long[] startKeys;
 
-    private WarmUp(RoadIndex roads, Window window, int vehicles) {
+    private WarmUp(RoadIndex roads, Window window, int vehicles, int seed) {
         this.window = window;
-        traffic = new Wanderers(roads.graph(), vehicles);
+        traffic = new Wanderers(roads.graph(), vehicles, seed);
         PathKeys keys = new PathKeys(window, roads.plane());
         startKeys = IntStream.range(0, vehicles)
                 .mapToLong(vehicle -> keys.key(roads.plane().locate(traffic.point(vehicle))))
@@ -59,20 +63,22 @@ public final class WarmUp {
                 .toList());
     }
 
-    /** Gives how many results it computed. It stops if the future is completed sooner. */
-    public static CompletableFuture<Long> start(RoadIndex roads, Window window, Platform platform) {
+    /** Gives how many results it computed. It ends early once there is real work, which warms the code better. */
+    public static CompletableFuture<Long> start(
+            RoadIndex roads, Window window, Platform platform, BooleanSupplier realWork) {
         int vehicles = Math.min(MOST_VEHICLES, roads.graph().nodeCount() / NODES_PER_VEHICLE);
-        if (vehicles < VEHICLES_PER_QUERY) {
-            return CompletableFuture.completedFuture(0L);
-        }
-        var end = new CompletableFuture<Long>();
-        return end.completeAsync(() -> new WarmUp(roads, window, vehicles).play(end), platform.workers(Priority.BACKGROUND));
+        return CompletableFuture.supplyAsync(
+                () -> IntStream.range(0, vehicles < VEHICLES_PER_QUERY ? 0 : ROUNDS)
+                        .takeWhile(_ -> !realWork.getAsBoolean())
+                        .mapToLong(round -> new WarmUp(roads, window, vehicles, round).play(realWork))
+                        .sum(),
+                platform.workers(Priority.BACKGROUND));
     }
 
-    private long play(CompletableFuture<?> end) {
+    private long play(BooleanSupplier realWork) {
         long results = 0;
         RegionMap map = dividing(1, SERVERS);
-        for (long tick = 0; tick < window.size() + 2L * window.period() && !end.isDone(); tick++) {
+        for (long tick = 0; tick < window.size() + 2L * window.period() && !realWork.getAsBoolean(); tick++) {
             traffic.report(tick, table);
             table.seal(tick);
             results += search(tick, map);

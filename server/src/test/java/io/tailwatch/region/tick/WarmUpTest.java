@@ -20,9 +20,17 @@ class WarmUpTest {
     private final SimulatedTime time = new SimulatedTime(1, Instant.EPOCH);
 
     private long warmUp(RoadIndex roads, int window) {
-        CompletableFuture<Long> results = WarmUp.start(roads, new Window(window), time);
+        CompletableFuture<Long> results = WarmUp.start(roads, new Window(window), time, () -> false);
         time.advance(Duration.ZERO);
         return results.resultNow();
+    }
+
+    @Test
+    void makesWayForRealWork() {
+        RoadIndex roads = RoadIndexes.build(CityGenerator.generate(3000, 1));
+        CompletableFuture<Long> results = WarmUp.start(roads, new Window(60), time, () -> true);
+        time.advance(Duration.ZERO);
+        assertThat(results.resultNow()).isZero();
     }
 
     @ParameterizedTest
