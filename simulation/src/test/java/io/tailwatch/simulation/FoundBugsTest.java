@@ -56,6 +56,23 @@ class FoundBugsTest {
         });
     }
 
+    @Test
+    void anEmptiedServerRejoinsThoughEveryOtherThatItKnowsHasRetired() {
+        Script script = (crew, injector) -> {
+            for (int founder = 1; founder <= 2; founder++) {
+                for (Fault change : List.of(Fault.ADD_SERVER, Fault.RETIRE_SERVER)) {
+                    crew.world.run(8000);
+                    injector.inject(change, crew.cluster.server(founder), 0);
+                    assertThat(crew.world.runUntil(injector::isIdle, 60_000)).isTrue();
+                }
+            }
+            crew.world.run(8000);
+            injector.inject(Fault.EMPTY_DISK, crew.cluster.server(0), 500);
+            crew.world.run(3000);
+        };
+        Simulation.pass(new Scenario(1, 3, 2, 3, false, 20, script));
+    }
+
     private static void pass(int seeds, boolean manual, Script script) {
         LongStream.range(0, seeds).forEach(seed -> Simulation.pass(new Scenario(seed, 5, 3, 3, manual, 20, script)));
     }

@@ -157,8 +157,9 @@ final class PeerWatch {
         return latest != null && latest.echo().run() == ownRun ? latest.echo().newsCount() : 0;
     }
 
+    /** One that is not up may be back with an empty disk, and then answers nobody that it does not know. */
     boolean hasMembers(long version) {
-        return version == 0 || (latest != null && latest.membersVersion() >= version);
+        return version == 0 || (verdict == Verdict.UP && latest != null && latest.membersVersion() >= version);
     }
 
     /** The peer's wall clock minus our monotonic clock. */
