@@ -17,6 +17,9 @@ final class ForestSearch {
     /** Fewer, until there is a k-th score to rule any out. */
     private static final int FIRST_BATCH = 6;
 
+    /** Opening a node is cheaper than measuring its centre, unless the lanes turn out to rule out little. */
+    private static final int NODES_ON_TRUST = 24;
+
     // A lead is an entry of one of the three trees, or a path. It packs that kind, a level, and the entry or the slot.
     private static final int BUNCHED = 0;
     private static final int EARLY = 1;
@@ -37,6 +40,7 @@ final class ForestSearch {
 
     private final long[] floors = new long[FAN_OUT];
     private long nanos;
+    private int nodesOnTrust;
 
     // The leads being followed, by kind.
     private final int[] bunched = new int[BATCH];
@@ -61,6 +65,7 @@ final class ForestSearch {
         rider.take(forecast.rider);
         scorer.start(forecast.k, limit, cursor, index.generation());
         nanos = Costs.FOREST_SEARCH;
+        nodesOnTrust = NODES_ON_TRUST;
         queue.clear();
         if (trees.bunches().tree.height() > 0) {
             openBunched(trees.bunches(), trees.bunches().tree.height(), 0, 0);
@@ -121,9 +126,17 @@ final class ForestSearch {
         followLoose(trees, looseCount);
     }
 
-    private void followBunched(Bunches bunches, int count) {
-        for (int i = 0; i < count; i++) {
-            centres[i] = bunches.level(level(bunched[i])).centres()[entry(bunched[i])];
+    private void followBunched(Bunches bunches, int taken) {
+        int count = 0;
+        for (int i = 0; i < taken; i++) {
+            int lead = bunched[i];
+            if (level(lead) > 0 && nodesOnTrust > 0) {
+                nodesOnTrust--;
+                openBunched(bunches, level(lead), entry(lead), 0);
+            } else {
+                bunched[count] = lead;
+                centres[count++] = bunches.level(level(lead)).centres()[entry(lead)];
+            }
         }
         scorer.scoreParked(centres, count, parkedScores);
         for (int i = 0; i < count; i++) {

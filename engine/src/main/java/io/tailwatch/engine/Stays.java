@@ -33,8 +33,14 @@ final class Stays {
 
     void draw(int row, short[] trace, int at) {
         Arrays.fill(ticks, row * each * words, (row + 1) * each * words, 0);
-        for (int place = 0; place < lanes.window; place++) {
-            add(row, place, trace, at);
+        int stay = add(row, 0, trace, at);
+        for (int place = 1; place < lanes.window; place++) {
+            // Most ticks are at the place of the one before.
+            if (isNear(stay, trace, at + place)) {
+                join(stay, false, place, trace, at);
+            } else {
+                stay = add(row, place, trace, at);
+            }
         }
     }
 
@@ -46,7 +52,8 @@ final class Stays {
         add(row, place, trace, at);
     }
 
-    private void add(int row, int place, short[] trace, int at) {
+    /** Returns the stay that it chose. */
+    private int add(int row, int place, short[] trace, int at) {
         int chosen = (row + 1) * each - 1;
         boolean empty = false;
         for (int stay = row * each; stay < (row + 1) * each; stay++) {
@@ -59,8 +66,13 @@ final class Stays {
                 break;
             }
         }
-        ticks[chosen * words + place / Long.SIZE] |= 1L << place;
-        for (int lane = 0, low = chosen * BOX; lane < LANES; lane++, low++) {
+        join(chosen, empty, place, trace, at);
+        return chosen;
+    }
+
+    private void join(int stay, boolean empty, int place, short[] trace, int at) {
+        ticks[stay * words + place / Long.SIZE] |= 1L << place;
+        for (int lane = 0, low = stay * BOX; lane < LANES; lane++, low++) {
             short value = trace[at + place + lane * lanes.ringSize];
             boxes[low] = empty ? value : (short) Math.min(boxes[low], value);
             boxes[low + LANES] = empty ? value : (short) Math.max(boxes[low + LANES], value);
