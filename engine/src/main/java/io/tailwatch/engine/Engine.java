@@ -21,7 +21,7 @@ public interface Engine extends PathSink {
     void endLoad(Workers workers);
 
     /**
-     * Prepares for the next tick, off the critical path, after any paths have changed owner for it. Answers are exact
+     * Prepares for the next tick, off the critical path. Answers are exact
      * without it, so it gives up early when told to hurry.
      */
     void plan(Workers workers, BooleanSupplier hurry);

@@ -32,6 +32,7 @@ final class Forest {
     private long seenGeneration;
     private long tick;
     private int gridsSeen;
+    private boolean crowded;
     private volatile @Nullable Trees trees;
     private volatile long wantedTick;
 
@@ -70,6 +71,7 @@ final class Forest {
         } else {
             if (tick != paths.tick()) {
                 tick++;
+                crowded = awake.loose.late.count(0) > paths.pathCount() / MOST_PATHS_PER_LATE;
                 awake.bunches.advance(strays, workers);
                 awake.loose.advance(workers);
             }
@@ -78,12 +80,15 @@ final class Forest {
         }
     }
 
-    /** Between ticks, plants it again if that is due, or if many paths have come, as after the loss of a server. */
+    /**
+     * Between ticks, plants it again if that is due, which is soon after the epoch's handover. So it does if many paths came in
+     * an earlier tick, as after the loss of a server.
+     */
     void tidy(Workers workers) {
         Trees awake = trees;
         boolean due = plantedGeneration < index.generation()
-                && index.head() >= index.horizon().period() / 3;
-        if (awake != null && (due || awake.loose.late.count(0) > paths.pathCount() / MOST_PATHS_PER_LATE)) {
+                && index.head() >= index.horizon().lag();
+        if (awake != null && (due || crowded)) {
             plant(awake, workers);
         }
     }
@@ -91,6 +96,7 @@ final class Forest {
     private void plant(Trees awake, Workers workers) {
         plantedGeneration = index.generation();
         tick = paths.tick();
+        crowded = false;
         members.clear();
         gridsSeen = 0;
         awake.bunches.plant(newcomers().toIntArray(), strays, workers);

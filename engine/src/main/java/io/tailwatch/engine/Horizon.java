@@ -31,12 +31,17 @@ record Horizon(int window, int period, int blocks) {
 
     /** The earliest epoch whose key lies in this tick's window. */
     long epochFor(long tick) {
-        return Math.ceilDiv(tick + 1 - lastHead(), period) * period;
+        return Math.ceilDiv(tick + 1 - lastHead() - lag(), period) * period + lag();
+    }
+
+    /** Its epochs start this long after the {@link Window}'s, so that no tick pays for both a new key and a handover. */
+    int lag() {
+        return period * 3 / 5;
     }
 
     /** Where a block of the epoch's key, 0 being the oldest, sits in a ring of blocks. */
     int ringPlace(long epoch, int block) {
-        return Math.floorMod(epoch / period + block, blocks);
+        return Math.floorMod(Math.floorDiv(epoch, period) + block, blocks);
     }
 
     int[] ringPlaces(long epoch) {
