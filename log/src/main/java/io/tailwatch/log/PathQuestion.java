@@ -2,10 +2,12 @@ package io.tailwatch.log;
 
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.paths.PathServer;
 import io.tailwatch.paths.PositionTable;
 import io.tailwatch.runtime.Priority;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 
 /** Something that any replica of the shard can answer once it has sealed the tick. */
 record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
@@ -79,6 +81,30 @@ record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
             answer = PathAnswer.of(PathAnswer.Kind.ELSEWHERE);
         }
         return machine.isClosed() ? PathAnswer.of(PathAnswer.Kind.ELSEWHERE) : answer;
+    }
+
+    /** Runs what answers these questions, once the replica has done the work that they share. */
+    static void together(List<PathQuestion> questions, ShardMachine machine, Runnable answer) {
+        List<byte[]> requests = questions.stream()
+                .filter(question -> question.kind == Kind.PATHS)
+                .map(PathQuestion::request)
+                .toList();
+        if (requests.size() < 2) {
+            answer.run();
+            return;
+        }
+        PathServer paths = machine.paths();
+        try {
+            paths.expect(requests);
+        } catch (RuntimeException e) {
+            // Each answer that needs those ticks meets the same failure, and tells its reader.
+            if (!(e instanceof PositionTable.ExpiredException)
+                    && machine.damage().isEmpty()) {
+                throw e;
+            }
+        }
+        answer.run();
+        paths.rest();
     }
 
     private byte[] body(ShardMachine machine) {

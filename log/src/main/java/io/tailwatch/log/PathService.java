@@ -170,8 +170,11 @@ final class PathService {
         lane.working = true;
         platform.workers(lane.priority).execute(() -> {
             long before = platform.threadCpuNanos();
-            reads.forEach(read ->
-                    read.reply.complete(read.question.answerFrom(read.machine).write()));
+            PathQuestion.together(
+                    reads.stream().map(read -> read.question).toList(),
+                    reads.getFirst().machine,
+                    () -> reads.forEach(read -> read.reply.complete(
+                            read.question.answerFrom(read.machine).write())));
             cpuNanos.add(platform.threadCpuNanos() - before);
             loop.execute(() -> {
                 lane.working = false;

@@ -65,9 +65,19 @@ record PathRequest(
         }
     }
 
+    /** The wanted tick, for a reader that holds nothing. */
+    long heldTick() {
+        return held == null ? want.tick() : held.tick();
+    }
+
+    /** Whether every path that arrives must have started in the wanted tick. */
+    boolean bringsOnlyNewTrips() {
+        return held != null && steps() == 1 && want.sameOwnership(held);
+    }
+
     /** How many new points each path that stays needs. */
     long steps() {
-        return held == null ? 0 : want.tick() - held.tick();
+        return want.tick() - heldTick();
     }
 
     private static void writeBounds(List<Cut> bounds, ByteWriter out) {

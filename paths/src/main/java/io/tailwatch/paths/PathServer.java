@@ -26,6 +26,9 @@ public final class PathServer {
         }
     }
 
+    /** What a request comes to, before any point is read. */
+    private record Change(PathRequest asked, Members now, int[] departures, int[] staying, int[] arrivals) {}
+
     /** Both ends of a reader's last request, for its next one starts from one of them, and what was sealed then. */
     private record Asked(List<Members> ends, long sealed) {}
 
@@ -47,6 +50,9 @@ public final class PathServer {
     private final NavigableMap<Long, Column> onHeap = new TreeMap<>();
 
     private @Nullable Share standbyShare;
+    /** Only between {@link #expect} and {@link #rest}. */
+    private @Nullable EncodedWindows expected;
+
     private long forgotAt = -1;
 
     public PathServer(PositionTable table, Window window, Plane plane) {
@@ -89,49 +95,90 @@ public final class PathServer {
         answer(new PathRequest(-1, -1, 0, held, standbyShare));
     }
 
+    /**
+     * Reads the windows that these requests will need, all in one pass. Each region's arrivals are a sparse sample of the shard, and cost
+     * several times as much when they are read alone. Call {@link #rest} once they have been answered.
+     *
+     * @throws PositionTable.ExpiredException as {@link #answer} does
+     */
+    public synchronized void expect(List<byte[]> requests) {
+        List<PathRequest> all = requests.stream()
+                .map(PathRequest::decode)
+                .filter(asked -> !asked.bringsOnlyNewTrips())
+                .toList();
+        if (all.size() < 2) {
+            return;
+        }
+        long tick = all.stream().mapToLong(asked -> asked.want().tick()).max().orElseThrow();
+        List<PathRequest> newest =
+                all.stream().filter(asked -> asked.want().tick() == tick).toList();
+        try (SealedTicks ticks = table.read(
+                newest.stream().mapToLong(PathRequest::heldTick).min().orElseThrow(), tick)) {
+            BitSet arrivals = new BitSet();
+            newest.forEach(asked -> Arrays.stream(change(ticks, asked).arrivals).forEach(arrivals::set));
+            expected = new EncodedWindows(ticks, arrivals, tick, window.size(), workers);
+        }
+    }
+
+    /** Lets go of what {@link #expect} read. */
+    public synchronized void rest() {
+        expected = null;
+    }
+
     private synchronized byte[] answer(PathRequest asked) {
+        try (SealedTicks ticks = table.read(asked.heldTick(), asked.want().tick())) {
+            return reply(ticks, change(ticks, asked)).encode();
+        }
+    }
+
+    private Change change(SealedTicks ticks, PathRequest asked) {
         asked.check(window);
         Share heldShare = asked.held();
         Share want = asked.want();
         Reader reader = new Reader(asked.readerId(), asked.server());
-        long first = heldShare == null ? want.tick() : heldShare.tick();
-        try (SealedTicks ticks = table.read(first, want.tick())) {
-            Asked last = lastAsked.get(reader);
-            List<Members> known = last == null ? List.of() : last.ends;
-            Members held = heldShare == null ? Members.none(want) : members(ticks, heldShare, known);
-            Members now = find(want, known).orElseGet(() -> {
-                int[] slots = heldShare != null && want.sameOwnership(heldShare)
-                        ? ownership.follow(ticks, held.slots, heldShare.tick(), want)
-                        : ownership.slots(ticks, want);
-                return after(held, ticks, want, slots);
-            });
-            remember(reader, heldShare == null ? List.of(now) : List.of(held, now));
-            return difference(asked, ticks, held, now).encode();
-        }
+        Asked last = lastAsked.get(reader);
+        List<Members> known = last == null ? List.of() : last.ends;
+        Members held = heldShare == null ? Members.none(want) : members(ticks, heldShare, known);
+        Members now = find(want, known).orElseGet(() -> {
+            int[] slots = heldShare != null && want.sameOwnership(heldShare)
+                    ? ownership.follow(ticks, held.slots, heldShare.tick(), want)
+                    : ownership.slots(ticks, want);
+            return after(held, ticks, want, slots);
+        });
+        remember(reader, heldShare == null ? List.of(now) : List.of(held, now));
+        RosterChange leaving = new RosterChange(
+                ticks, held.slots, ownership.unbroken(ticks, now.slots, asked.heldTick(), want.tick()));
+        int[] staying = leaving.staying();
+        return new Change(
+                asked, now, leaving.departures(), staying, new RosterChange(ticks, staying, now.slots).arrivals());
     }
 
-    private PathReply difference(PathRequest asked, SealedTicks ticks, Members held, Members now) {
-        long tick = now.share.tick();
-        long heldTick = held.share.tick();
-        RosterChange leaving =
-                new RosterChange(ticks, held.slots, ownership.unbroken(ticks, now.slots, heldTick, tick));
-        int[] staying = leaving.staying();
-        int[] arrivals = new RosterChange(ticks, staying, now.slots).arrivals();
-        boolean onlyNewTrips = asked.steps() == 1 && now.share.sameOwnership(held.share);
-        BitSet liveBefore = asked.held() == null ? new BitSet() : ownership.live(ticks, heldTick);
+    private PathReply reply(SealedTicks ticks, Change change) {
+        PathRequest asked = change.asked;
+        long tick = asked.want().tick();
+        BitSet liveBefore = asked.held() == null ? new BitSet() : ownership.live(ticks, asked.heldTick());
         return new PathReply(
                 tick,
-                now.share.epoch(),
+                asked.want().epoch(),
                 asked.mapNumber(),
-                now.slots.length,
-                now.digest,
-                leaving.departures(),
-                ticks.vehicles(arrivals),
-                (int) Arrays.stream(arrivals).filter(liveBefore::get).count(),
-                steps(ticks, staying, heldTick, tick),
-                onlyNewTrips
-                        ? WindowCodec.writeNewTrips(ticks.column(tick), arrivals, window.size())
-                        : WindowCodec.writeAll(ticks, arrivals, tick, window.size(), workers));
+                change.now.slots.length,
+                change.now.digest,
+                change.departures,
+                ticks.vehicles(change.arrivals),
+                (int) Arrays.stream(change.arrivals).filter(liveBefore::get).count(),
+                steps(ticks, change.staying, asked.heldTick(), tick),
+                asked.bringsOnlyNewTrips()
+                        ? WindowCodec.writeNewTrips(ticks.column(tick), change.arrivals, window.size())
+                        : windows(ticks, change.arrivals, tick));
+    }
+
+    private byte[] windows(SealedTicks ticks, int[] slots, long tick) {
+        if (expected != null && expected.has(tick, slots)) {
+            return expected.of(slots);
+        }
+        BitSet members = new BitSet();
+        Arrays.stream(slots).forEach(members::set);
+        return new EncodedWindows(ticks, members, tick, window.size(), workers).of(slots);
     }
 
     private List<Steps> steps(SealedTicks ticks, int[] slots, long heldTick, long tick) {

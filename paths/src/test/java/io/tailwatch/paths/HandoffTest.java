@@ -45,6 +45,12 @@ class HandoffTest {
                 for (int load = 0; load < loads; load++) {
                     map = world.random.nextInt(5) == 0 ? world.newMap(map, tick) : map;
                     RegionView want = new RegionView(tick, world.window.epochOf(tick + world.random.nextInt(2)), map);
+                    for (int shard = 0; shard < SHARDS && load == 0; shard++) {
+                        int asked = shard;
+                        world.servers[shard][0].expect(regions.stream()
+                                .map(region -> region.roster.request(asked, want))
+                                .toList());
+                    }
                     regions.forEach(region -> region.loadAndCheck(want));
                 }
                 if (step >= skipsTo) {

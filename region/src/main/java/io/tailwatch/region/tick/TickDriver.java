@@ -250,9 +250,11 @@ public final class TickDriver implements AutoCloseable {
         boolean nextIsWaiting = isNextWaiting(now);
         standing.finished(now, shortOfTime || (now.rehearsal() && nextIsWaiting));
         meter.searched(new TickMeter.Timeline(loadedMs, parts.clock().millisSinceClose(now.tick()), shortOfTime));
-        boolean delivers = !shortOfTime && !parts.clock().manual();
-        handoverMillis =
-                delivers ? parts.liveness().nowMillis() + parts.timing().deliveryMillis() : 0;
+        handoverMillis = parts.clock().manual()
+                ? 0
+                : Math.min(
+                        parts.liveness().nowMillis() + parts.timing().deliveryMillis(),
+                        parts.clock().afterClose(now.tick(), parts.timing().latestHandoverMillis()));
         return nextIsWaiting || feed.region().holds(itinerary.handoverAfter(now))
                 ? plan(now, _ -> {})
                 : Phase.DELIVERING;

@@ -26,6 +26,11 @@ record Timing(long tickMillis) {
         return tickMillis / 16;
     }
 
+    /** A handover waits for the delivery no longer than this after the close, or the turn would not fit before the next. */
+    long latestHandoverMillis() {
+        return tickMillis / 4;
+    }
+
     /** What a tick's search may take. The rest of the time to the deadline is for delivering the results. */
     long searchMillis() {
         return tickMillis * 3 / 4;
