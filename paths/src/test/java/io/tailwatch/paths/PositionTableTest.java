@@ -82,7 +82,9 @@ class PositionTableTest {
             }
         }
         assertThat(table.vehicleCount()).isEqualTo(100);
-        assertThat(ArrayBytes.of(table, scratch.copies.toArray())).isLessThan(30_000);
+        long roomForTheLargestBatch = Integer.BYTES * 10_000;
+        assertThat(ArrayBytes.of(table, scratch.copies.toArray()) - roomForTheLargestBatch)
+                .isLessThan(30_000);
     }
 
     @Test

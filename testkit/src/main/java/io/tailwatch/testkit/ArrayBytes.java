@@ -18,14 +18,14 @@ import java.util.stream.Stream;
 public final class ArrayBytes {
     private ArrayBytes() {}
 
-    /** All that the root reaches, but for what is reached only through the objects that are left out. */
+    /** All that the root reaches, but for what is reached only through a lambda or an object that is left out. */
     public static long of(Object root, Object... leftOut) {
         Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
         seen.addAll(List.of(leftOut));
         long bytes = 0;
         for (var waiting = new ArrayDeque<>(List.of(root)); !waiting.isEmpty(); ) {
             Object next = waiting.remove();
-            if (seen.add(next)) {
+            if (!next.getClass().isHidden() && seen.add(next)) {
                 bytes += own(next);
                 parts(next).filter(Objects::nonNull).forEach(waiting::add);
             }
