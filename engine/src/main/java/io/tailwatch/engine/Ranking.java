@@ -11,7 +11,7 @@ final class Ranking {
     private final PathStore paths;
     private int k;
     private int size;
-    private long limit;
+    private long bar;
 
     Ranking(PathStore paths) {
         this.paths = paths;
@@ -19,12 +19,12 @@ final class Ranking {
 
     void reset(int k, long limit) {
         this.k = k;
-        this.limit = limit;
+        bar = limit;
         size = 0;
     }
 
     void offer(long vehicle, int slot, long score) {
-        if (score > bar() || vehicle == Pairs.LEFT_OUT) {
+        if (score > bar || vehicle == Pairs.LEFT_OUT) {
             return;
         }
         int at = size;
@@ -37,6 +37,7 @@ final class Ranking {
         vehicles[at] = vehicle;
         slots[at] = slot;
         size = Math.min(k, size + 1);
+        bar = size == k ? scores[k - 1] : bar;
     }
 
     int vacancies() {
@@ -45,7 +46,7 @@ final class Ranking {
 
     /** No score above this can enter. */
     long bar() {
-        return size == k ? scores[k - 1] : limit;
+        return bar;
     }
 
     int[] slots() {
