@@ -105,3 +105,14 @@ it last saw its group, and a voter is indispensable if any replica that answers 
 | In step, with a voter away for over 1 s | The voters that were up | One of three is long dead: the other two can restart together, but neither can resume with the dead one. |
 | Out of step, knowing that too many voters had stopped to commit anything | Nobody | Two processes end: the survivor resumes with either. |
 | Out of step for over 1 s otherwise | The voters that it last worked with | It is cut off, or two machines of three lose power: both are needed again. |
+
+## When a rolled-back disk still loses entries
+
+- A rolled-back disk loses entries only if the one other replica that holds them stays away, no server that answers saw a
+  later counter, and the snapshot was taken
+  - within about 2 s of the third replica's being killed or restarted, which leaves the same disks as a power cut; or
+  - while the group was stopped; or
+  - as the third replica was cut off by a firewall that refuses connections, as an ended process does; or
+  - while the intact replica was away, and it returned only after the third had lost touch.
+
+  When the intact replica returns, it logs an error and reports `saved data was lost`, if at least a second's entries are missing.

@@ -164,3 +164,13 @@ roles() { for kind; do printf '%s:control,%s:shard,%s:gateway,' $kind $kind $kin
 ./tailwatch faults --out j --seed 8 --random 12
 ./tailwatch faults --out k --seed 10 --servers 10 --faults restart:control,pause-5s:shard,isolate:gateway,mute:shard,deaf:control,cut-link:control,cut-link:shard,even-split,add-server,retire-server:shard
 ```
+
+## What is checked
+
+| Promise | Checked |
+| --- | --- |
+| 1 | All replies about a position agree, also when it is sent again 2W ticks later. Refused positions lie on top of riders, so that saving one would show. |
+| 2 | Every copy of every result equals the [oracle's](../docs/simulator.md), over exactly the accepted positions. |
+| 3 | Subscribers stay, move and go back up to 60 ticks, while queries come, go and share ids. Each event holds exactly the queries of its tick. A result that anyone has had is never `incomplete` on a reconnect, unless two servers were away within 8 s. No event comes over 1.25 s after its deadline and its stream's opening, unless two were away or its own was. |
+| 4 | An event 250 ms past its deadline is stale, and no tick closes 250 ms early. Within 60 s of a fault every server is exact for three ticks. |
+| 5 | From 2 s after a cut, a server without a majority refuses everything and has no stream open. |

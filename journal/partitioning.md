@@ -190,3 +190,12 @@ By thread CPU time, on a shared machine. Costly probes are those of riders in th
 
 Regions of equal cost held from 1,429 to 129,588 paths. When a crowd starts a fifth of all queries in one place over 10 ticks,
 the busiest of 40 servers is at 3.40 in those ticks and 1.17 in the next 10.
+
+## Drawing the prediction
+
+```sh
+./tailwatch graph generate --intersections 500000 --seed 1 --out city
+mvn -q -DskipTests package
+java --add-modules=jdk.incubator.vector -Xmx14g -cp 'benchmarks/target/classes:cli/target/lib/*' \
+  io.tailwatch.benchmarks.regions.PartitionBenchmark city RUSH_HOUR cost 40 2000000 50000 200 docs/predicted-cost.svg
+```

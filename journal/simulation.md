@@ -4,7 +4,7 @@
 
 The fault test runs real processes, so a fault costs it a minute, its faults never overlap, and a failure cannot be repeated. The bugs that
 remained needed two or three things to happen within a few milliseconds. With coordination rebuilt as state machines that are handed their
-clock and network, it could run in one thread. [docs/simulation.md](../docs/simulation.md) says how that works.
+clock and network, it could run in one thread. [docs/testing.md](../docs/testing.md) says how that works.
 
 ## What it found
 

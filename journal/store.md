@@ -128,3 +128,22 @@ We expected the segment's loop to be nearly free. Vectors are, but a small `repl
 
 A tick that could not be written used to stay on the heap, outside the memory account. Now either failure stops the replica, and the
 existing repair reopens it from its log. That replaced the scratch's own watch on the disk.
+
+## Costs in 0.2.0
+
+Nanoseconds of thread CPU time on five cores of a busy AMD EPYC host, one run, with everyday traffic and 40 regions. Raft and messages are not included.
+
+| For each | ns |
+| --- | --- |
+| Position, numbered by the leader | 24 |
+| Position, stored, sealed and written by each replica | 21 |
+| Position, served and loaded by its region | 20 |
+| Path, at an epoch's turn | 75 |
+| Path, keyed by a new leader | 970 |
+| Window of a lost region | 11,000 |
+
+```sh
+mvn -q -DskipTests package
+java --add-modules=jdk.incubator.vector -Xmx2g -XX:+UseTransparentHugePages -cp 'benchmarks/target/classes:cli/target/lib/*' \
+  io.tailwatch.benchmarks.store.StoreBenchmark city . EVERYDAY 450000 40 3
+```

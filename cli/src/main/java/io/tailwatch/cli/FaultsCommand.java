@@ -46,7 +46,7 @@ final class FaultsCommand implements Callable<Integer> {
             paramLabel = "KIND[:TARGET]",
             split = ",",
             defaultValue = "restart:control,pause-5s:gateway,empty-disk:shard,all-down",
-            description = "The faults in order, or all. docs/promises.md lists them (default: ${DEFAULT-VALUE}).")
+            description = "The faults in order, or all. docs/testing.md lists them (default: ${DEFAULT-VALUE}).")
     private List<String> faults;
 
     @Option(names = "--random", paramLabel = "N", description = "Draw this many faults from the seed instead.")
