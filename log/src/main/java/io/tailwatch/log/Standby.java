@@ -38,8 +38,8 @@ final class Standby {
         }
         practised = tick;
         busy = true;
-        // By then the tick's matching is over, and the next close is far off.
-        loop.after(Duration.ofMillis(clock.schedule().tickMillis() / 4), () -> {
+        // Keying takes cores from any search, and by then none is left.
+        loop.after(Duration.ofMillis(clock.schedule().tickMillis() * 3 / 4), () -> {
             List<ShardMachine> followers = followersAt(tick);
             if (followers.isEmpty()) {
                 busy = false;

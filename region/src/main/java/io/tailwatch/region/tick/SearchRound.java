@@ -30,6 +30,7 @@ final class SearchRound {
     private @Nullable TickSearch search;
     private Loop.@Nullable Timer overdue;
     private boolean begun;
+    private boolean gathering;
     private boolean concluded;
 
     SearchRound(TickParts parts, Loop loop, Jobs jobs, Runnable onNews, Task task, Region region) {
@@ -58,7 +59,7 @@ final class SearchRound {
                         agenda.work(stop, jobs.after(parts.timing().slice()));
                         return true;
                     },
-                    _ -> sendProbes());
+                    _ -> gatherProbes());
         }
     }
 
@@ -101,6 +102,20 @@ final class SearchRound {
             search = own;
             parts.results().inProgress(task.tick(), own::results);
             sendProbes();
+        }
+    }
+
+    /** A message to every region costs more than a probe does, so while there is other work, probes wait for company. */
+    private void gatherProbes() {
+        if (agenda.size() == 0) {
+            sendProbes();
+        } else if (!gathering) {
+            gathering = true;
+            loop.after(parts.timing().gathering(), () -> {
+                gathering = false;
+                sendProbes();
+                onNews.run();
+            });
         }
     }
 

@@ -21,6 +21,11 @@ record Timing(long tickMillis) {
         return Duration.ofMillis(tickMillis).dividedBy(32);
     }
 
+    /** How long a busy region collects probes before it sends them. */
+    Duration gathering() {
+        return slice().dividedBy(2);
+    }
+
     /** A healthy tick's results have reached their subscribers this long after the last region finished. */
     long deliveryMillis() {
         return tickMillis / 16;
