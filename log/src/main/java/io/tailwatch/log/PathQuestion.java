@@ -83,28 +83,36 @@ record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
         return machine.isClosed() ? PathAnswer.of(PathAnswer.Kind.ELSEWHERE) : answer;
     }
 
-    /** Runs what answers these questions, once the replica has done the work that they share. */
+    /** Runs what answers these questions, with the work that they share before it and what can wait after it. */
     static void together(List<PathQuestion> questions, ShardMachine machine, Runnable answer) {
-        List<byte[]> requests = questions.stream()
+        List<PathQuestion> forPaths = questions.stream()
                 .filter(question -> question.kind == Kind.PATHS)
-                .map(PathQuestion::request)
                 .toList();
-        if (requests.size() < 2) {
+        if (forPaths.isEmpty()) {
             answer.run();
             return;
         }
         PathServer paths = machine.paths();
+        ifReadable(
+                machine,
+                () -> paths.expect(forPaths.stream().map(PathQuestion::request).toList()));
+        answer.run();
+        ifReadable(
+                machine,
+                () -> paths.rest(
+                        forPaths.stream().mapToLong(PathQuestion::tick).max().orElseThrow()));
+    }
+
+    /** For work that only saves time. An answer that needs the same ticks meets the same failure, and tells its reader. */
+    private static void ifReadable(ShardMachine machine, Runnable work) {
         try {
-            paths.expect(requests);
+            work.run();
         } catch (RuntimeException e) {
-            // Each answer that needs those ticks meets the same failure, and tells its reader.
             if (!(e instanceof PositionTable.ExpiredException)
                     && machine.damage().isEmpty()) {
                 throw e;
             }
         }
-        answer.run();
-        paths.rest();
     }
 
     private byte[] body(ShardMachine machine) {

@@ -1,8 +1,10 @@
 package io.tailwatch.paths;
 
+import io.tailwatch.roads.distance.Plane;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /** Works out the curve keys of all of a shard's live paths, locating each position once. */
 final class Centres {
@@ -23,6 +25,8 @@ final class Centres {
      */
     private final Memo<Long, long[]> periodMeans;
 
+    private @Nullable PeriodSums underWay;
+
     Centres(Window window, PathKeys keys, Workers workers) {
         this.keys = keys;
         this.workers = workers;
@@ -37,7 +41,9 @@ final class Centres {
         long[][] means = new long[periods][];
         for (int i = 0; i < periods; i++) {
             long firstTick = firstKeyTick + (long) i * period;
-            means[i] = periodMeans.get(firstTick, () -> meansOf(ticks, firstTick));
+            means[i] = periodMeans.get(
+                    firstTick,
+                    () -> sumsThrough(ticks, firstTick, firstTick + period - 1).means());
         }
         int[] slots = SealedTicks.toArray(live);
         int[] keyBySlot = new int[ticks.slotLimit()];
@@ -53,13 +59,20 @@ final class Centres {
                     places[n] = batch[n] < means[i].length ? means[i][batch[n]] : SILENT;
                 }
                 placeSilent(ticks, batch, firstKeyTick + (long) i * period, tick, places, standing, buffer);
-                add(places, xSums, ySums);
+                add(places, xSums, ySums, 0);
             }
             for (int n = 0; n < count; n++) {
                 keyBySlot[slots[from + n]] = (int) keys.key(keys.centreOfSums(xSums[n], ySums[n]));
             }
         });
         return keyBySlot;
+    }
+
+    /** Adds the tick to its period's sums. Done at every tick, that leaves little for the handover to wait for. */
+    void workAhead(SealedTicks ticks, long tick) {
+        if (periods > 0) {
+            underWay = sumsThrough(ticks, keys.window().epochOf(tick), tick);
+        }
     }
 
     /**
@@ -95,41 +108,16 @@ final class Centres {
         }
     }
 
-    /** Goes through runs of consecutive slots, whose positions lie side by side. Those that are silent stay at point 0. */
-    private long[] meansOf(SealedTicks ticks, long firstTick) {
-        long lastTick = firstTick + period - 1;
-        BitSet reporting = ticks.reporting(firstTick, lastTick);
-        BitSet lateStarters = SealedTicks.without(reporting, ticks.reporting(firstTick, firstTick));
-        long[] means = new long[reporting.length()];
-        inBatches(means.length, (from, count, buffer) -> {
-            long[] points = new long[Math.ceilDiv(count, Long.SIZE) * Long.SIZE];
-            long[] places = new long[count];
-            long[] xSums = new long[count];
-            long[] ySums = new long[count];
-            int[] late = SealedTicks.toArray(lateStarters.get(from, from + count));
-            if (late.length > 0) {
-                Arrays.setAll(late, i -> from + late[i]);
-                ticks.pointsAt(late, 0, late.length, firstTick, lastTick, places, buffer);
-                for (int i = 0; i < late.length; i++) {
-                    points[late[i] - from] = places[i];
-                }
-            }
-            for (long tick = firstTick; tick <= lastTick; tick++) {
-                ticks.column(tick).overwrite(from / Long.SIZE, points, buffer);
-                keys.plane().locate(points, count, places);
-                add(places, xSums, ySums);
-            }
-            for (int n = 0; n < count; n++) {
-                means[from + n] = reporting.get(from + n) ? PathKeys.mean(xSums[n], ySums[n], period) : SILENT;
-            }
-        });
-        return means;
+    private PeriodSums sumsThrough(SealedTicks ticks, long firstTick, long lastTick) {
+        PeriodSums sums = underWay != null && underWay.firstTick == firstTick ? underWay : new PeriodSums(firstTick);
+        sums.addThrough(ticks, lastTick);
+        return sums;
     }
 
-    private static void add(long[] places, long[] xSums, long[] ySums) {
+    private static void add(long[] places, long[] xSums, long[] ySums, int from) {
         for (int n = 0; n < places.length; n++) {
-            xSums[n] += places[n] >>> Integer.SIZE;
-            ySums[n] += places[n] & 0xFFFF_FFFFL;
+            xSums[from + n] += places[n] >>> Integer.SIZE;
+            ySums[from + n] += places[n] & 0xFFFF_FFFFL;
         }
     }
 
@@ -141,5 +129,70 @@ final class Centres {
                 batch.run(from, Math.min(SealedTicks.BATCH, slots - from), buffer);
             }
         });
+    }
+
+    /** Each slot's places in one period, added up so far. The sums of a slot that has not reported mean nothing. */
+    private final class PeriodSums {
+        final long firstTick;
+        private final BitSet reported = new BitSet();
+        private long nextTick;
+        private long[] latest = {};
+        private long[] xTotals = {};
+        private long[] yTotals = {};
+
+        PeriodSums(long firstTick) {
+            this.firstTick = firstTick;
+            nextTick = firstTick;
+        }
+
+        /** Goes through runs of consecutive slots, whose positions lie side by side. */
+        void addThrough(SealedTicks ticks, long lastTick) {
+            if (lastTick < nextTick) {
+                return;
+            }
+            reported.or(ticks.reporting(firstTick, firstTick));
+            BitSet lateStarters = SealedTicks.without(ticks.reporting(nextTick, lastTick), reported);
+            reported.or(lateStarters);
+            if (latest.length < reported.length()) {
+                int room = (reported.length() + reported.length() / 16) / Long.SIZE * Long.SIZE + Long.SIZE;
+                latest = Arrays.copyOf(latest, room);
+                xTotals = Arrays.copyOf(xTotals, room);
+                yTotals = Arrays.copyOf(yTotals, room);
+            }
+            inBatches(reported.length(), (from, count, buffer) -> {
+                start(ticks, SealedTicks.toArray(lateStarters.get(from, from + count)), from, lastTick, buffer);
+                long[] points = Arrays.copyOfRange(latest, from, from + Math.ceilDiv(count, Long.SIZE) * Long.SIZE);
+                long[] places = new long[count];
+                for (long tick = nextTick; tick <= lastTick; tick++) {
+                    ticks.column(tick).overwrite(from / Long.SIZE, points, buffer);
+                    keys.plane().locate(points, count, places);
+                    add(places, xTotals, yTotals, from);
+                }
+                System.arraycopy(points, 0, latest, from, count);
+            });
+            nextTick = lastTick + 1;
+        }
+
+        /** Until its first report in the period, a path stands at the point that it has for the period's first tick. */
+        private void start(SealedTicks ticks, int[] late, int from, long lastTick, byte[] buffer) {
+            if (late.length > 0) {
+                Arrays.setAll(late, i -> from + late[i]);
+                long[] points = new long[late.length];
+                ticks.pointsAt(late, 0, late.length, firstTick, lastTick, points, buffer);
+                for (int i = 0; i < late.length; i++) {
+                    long place = keys.plane().locate(points[i]);
+                    latest[late[i]] = points[i];
+                    xTotals[late[i]] = (nextTick - firstTick) * Plane.x(place);
+                    yTotals[late[i]] = (nextTick - firstTick) * Plane.y(place);
+                }
+            }
+        }
+
+        long[] means() {
+            long[] means = new long[reported.length()];
+            Arrays.setAll(
+                    means, slot -> reported.get(slot) ? PathKeys.mean(xTotals[slot], yTotals[slot], period) : SILENT);
+            return means;
+        }
     }
 }

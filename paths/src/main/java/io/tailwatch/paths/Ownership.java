@@ -100,6 +100,10 @@ final class Ownership {
         return joining.isEmpty() ? staying : ticks.mergeByVehicle(staying, staying.length, joining.toIntArray());
     }
 
+    void workAhead(SealedTicks ticks, long tick) {
+        centres.workAhead(ticks, tick);
+    }
+
     /** A share of at most so many paths, which stays small even if a fleet is only just arriving. */
     Share first(SealedTicks ticks, long tick, long epoch, int paths) {
         return new Share(

@@ -120,9 +120,16 @@ public final class PathServer {
         }
     }
 
-    /** Lets go of what {@link #expect} read. */
-    public synchronized void rest() {
+    /**
+     * For when a tick's readers have their answers: lets go of what {@link #expect} read, and does that tick's part of the next epoch's keys.
+     *
+     * @throws PositionTable.ExpiredException as {@link #answer} does
+     */
+    public synchronized void rest(long tick) {
         expected = null;
+        try (SealedTicks ticks = table.read(tick, tick)) {
+            ownership.workAhead(ticks, tick);
+        }
     }
 
     private synchronized byte[] answer(PathRequest asked) {

@@ -53,6 +53,11 @@ class HandoffTest {
                     }
                     regions.forEach(region -> region.loadAndCheck(want));
                 }
+                for (int shard = 0; shard < SHARDS; shard++) {
+                    if (world.random.nextInt(4) > 0) {
+                        world.servers[shard][0].rest(step == 0 ? tick : tick - world.random.nextInt(2));
+                    }
+                }
                 if (step >= skipsTo) {
                     skipping.loadAndCheck(
                             new RegionView(tick, world.window.epochOf(tick + world.random.nextInt(2)), map));

@@ -48,8 +48,8 @@ public final class TickDriver implements AutoCloseable {
     private CompletableFuture<Void> released = new CompletableFuture<>();
     private boolean shortOfTime;
 
-    /** Whether the last search had all of its time, and still had work left. */
-    private boolean ranOut;
+    /** How many searches in a row had all of their time and did not end. One may be a fault's doing. */
+    private int overruns;
 
     private long loadedMs;
     private long handoverMillis;
@@ -226,17 +226,17 @@ public final class TickDriver implements AutoCloseable {
             return phase;
         }
         shortOfTime = own.isShortOfTime();
-        ranOut = stops && shortOfTime;
+        overruns = stops && !own.ended() ? overruns + 1 : 0;
         own.conclude(!own.ended(), results -> found = new Found(now.tick(), results));
         released = barrier.arrive(now);
         loop.when(released, (_, _) -> step());
         return Phase.FINISHED;
     }
 
-    /** Without a plan for the next epoch, its first tick would be too slow for ordinary riders as well. */
+    /** Without time for a turn, the tick after it would be too slow for ordinary riders as well. */
     private boolean makesWayForTurn(Task now, SearchRound own) {
-        return ranOut
-                && parts.window().epochOf(now.tick() + 1) > now.tick()
+        return overruns >= 2
+                && feed.region().turnsAfter(now.tick())
                 && hasCome(parts.clock().afterClose(now.tick(), parts.timing().searchBeforeTurnMillis()))
                 && own.hasOnlyCostlyLeft();
     }

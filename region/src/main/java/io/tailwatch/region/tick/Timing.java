@@ -41,7 +41,7 @@ record Timing(long tickMillis) {
         return tickMillis * 3 / 4;
     }
 
-    /** When an overloaded region leaves its costly riders in an epoch's last tick. The next epoch's plan needs the rest. */
+    /** When an overloaded region leaves its costly riders before a handover or a long plan, which needs the rest. */
     long searchBeforeTurnMillis() {
         return tickMillis * 2 / 5;
     }
