@@ -45,10 +45,10 @@ final class LoosePaths {
         traces.subList(Math.min(traces.size(), 2 * earlyRows / ROWS_PER_CHUNK + 1), traces.size())
                 .clear();
         slots.clear();
-        draw(loose, workers);
+        draw(loose, false, workers);
         int[] order = CompactOrder.of(0, earlyRows, summaries, summarySize, workers);
         slots.clear();
-        draw(IntArrayList.toList(Arrays.stream(order).map(loose::getInt)), workers);
+        draw(IntArrayList.toList(Arrays.stream(order).map(loose::getInt)), true, workers);
         early.plant(IntStream.range(0, earlyRows).toArray(), summaries, workers);
         late.plant(new int[0], summaries, workers);
     }
@@ -76,11 +76,11 @@ final class LoosePaths {
     }
 
     void add(IntArrayList loose, Workers workers) {
-        draw(loose, workers);
+        draw(loose, true, workers);
         late.plant(CompactOrder.of(earlyRows, slots.size(), summaries, summarySize, workers), summaries, workers);
     }
 
-    private void draw(IntArrayList loose, Workers workers) {
+    private void draw(IntArrayList loose, boolean withStays, Workers workers) {
         int first = slots.size();
         slots.addAll(loose);
         summaries = ShortArrays.grow(summaries, slots.size() * summarySize);
@@ -93,7 +93,9 @@ final class LoosePaths {
             for (int row = first + from; row < first + to; row++) {
                 paths.copy(slots.getInt(row), 0, lanes.window, reader.points, 0);
                 reader.draw(paths.tick(), chunk(row), start(row), summaries, row * summarySize);
-                stays.draw(row, chunk(row), start(row));
+                if (withStays) {
+                    stays.draw(row, chunk(row), start(row));
+                }
             }
         });
     }
