@@ -58,6 +58,14 @@ The rule for a reconnect had been "never `incomplete`". It is now "never `incomp
 when, so the injectors record that. The second rule's first form blamed three seeds in 3,000 for a pause of the control group: a server that returns with an empty disk cannot vote
 until the other missing one is back too. On real processes it also blamed servers that had been launched but were still starting, so one now counts as away until it is well.
 
+What the new runs found:
+
+| Bug | How it showed | Cause | Fix |
+| --- | --- | --- | --- |
+| **A server with an empty disk never rejoined** | 1 seed of 6,000, as a gap of 4 s; for good in a scripted run | It knew only the founders, who had retired. The others believed, from its last run, that it had the newer list | A peer that is not up is always sent the list |
+| **A full disk stopped a server** | 1 of 3 such faults, on real processes | Ratis closed a log under its own thread, and the handler for bugs halted the process | Such an exception fails only the replica |
+| **A resumed stream was held for 1.4 s** | Real processes, short of cores | It waited for a starting server that had stalled | [The last to answer gets 250 ms](two-copies.md) |
+
 ## Choices
 
 - **A model of Raft, not a second Raft.** Ratis has threads and clocks of its own. A small Raft over the fake network would have added messages to every

@@ -52,3 +52,14 @@ Three servers shared 4 cores of a busy machine, with 200,000 vehicles and 5,000 
 | Stale results of `bench` | 0 | 0 |
 
 In both, nearly all of that time went on opening the connections, so the run shows that nothing got slower and little else.
+
+With the clean city on five machines of 4 cores, timestamps inside four of the servers gave these means over 24 ticks of one run. Their clocks differed too much to time the hops between them.
+
+| Step | ms |
+| --- | --- |
+| Packing a region's 10,000 results | 5 to 6 |
+| Answering five gateways | 2 to 8 |
+| Handing over the copy, after that | 0.4 to 2.5 |
+| From the last reply to the last byte of ten feeds | 7 to 16 |
+
+Over half of the last row is decoding each result and encoding it again. A binary frame could be spliced from the stored records; that was not tried.
