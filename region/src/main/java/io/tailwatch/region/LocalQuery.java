@@ -39,7 +39,7 @@ final class LocalQuery {
     /** From this limit on, a guess that fails is raised in steps: with no limit, most regions would search. */
     private static final long WIDE_DM = 600_000;
 
-    /** A new query looks this far first. A region with few paths near the rider would give it no useful limit. */
+    /** A new query looks this far first, as does one whose guess was too low. A region with few paths near the rider would give it no useful limit. */
     private static final long FIRST_MEAN_DM = 8000;
 
     final Query query;
@@ -153,6 +153,9 @@ final class LocalQuery {
 
     /** The limit to try after one that fewer than k were under. */
     long raise(long failedDm) {
+        if (failedDm < firstLimitDm) {
+            return firstLimitDm;
+        }
         long stepDm = 3 * (failedDm - guessDm) + guessDm / 16;
         return failedDm >= WIDE_DM && failedDm != firstLimitDm && stepDm < 2 * guessDm
                 ? failedDm + stepDm
