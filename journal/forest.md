@@ -1,5 +1,7 @@
 # A forest for the riders that prediction does not suit
 
+It has since given way to [bunches](bunches.md).
+
 ## The problem
 
 Phones that start from a cached place give about 3,000 of the city's 50,000 riders a split window, at 192 ms a search against 8 µs.

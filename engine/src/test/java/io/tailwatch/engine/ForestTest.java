@@ -3,6 +3,8 @@ package io.tailwatch.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.Query;
+import io.tailwatch.simulator.oracle.Oracle;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.roads.GraphBuilder;
 import io.tailwatch.roads.Point;
@@ -92,13 +94,14 @@ class ForestTest {
 
     /** The landmarks are all at the ends of other country roads, so by their floors half the town may be as good as the best. */
     @Test
-    void aRiderSplitEvenlyBetweenTwoPlacesReadsFewPaths() {
+    void aRiderSplitEvenlyBetweenTwoPlacesIsExactAndReadsFewPaths() {
         RoadGraph graph = CountryRoads.around(CityGenerator.generate(20_000, 3), 24, 3);
         RoadIndex roads = RoadIndexes.build(graph);
         int vehicles = 40_000;
         Traffic traffic = new Traffic(graph, Scenario.LONELY, vehicles, 600, 1);
         long[] riders = traffic.riders();
         TwoRegions regions = new TwoRegions(roads, 12);
+        Oracle oracle = new Oracle(graph, 12);
         for (int tick = 0; tick < 14; tick++) {
             PositionBatch batch = traffic.next(tick);
             LongArrayList order = new LongArrayList(batch.vehicles());
@@ -109,10 +112,13 @@ class ForestTest {
                 batch.offsetsDm()[to] = batch.offsetsDm()[from];
             }
             regions.advance(batch, _ -> false);
+            oracle.add(batch);
         }
         Engine engine = regions.engine(0);
         long most = 0;
         for (int split = 2; split < riders.length; split += 25) {
+            Matches found = engine.watch(100, new long[] {riders[split]}).search(engine.slotOf(riders[split]), Watch.NO_LIMIT);
+            assertThat(found.vehicles()).isEqualTo(oracle.answer(Query.of(0, riders[split], 100), 13).vehicles());
             long before = engine.lookups();
             engine.watch(10, new long[] {riders[split]}).search(engine.slotOf(riders[split]), Watch.NO_LIMIT);
             most = Math.max(most, engine.lookups() - before);
