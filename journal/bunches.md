@@ -72,7 +72,8 @@ These are everyday traffic with mobile delay on five 4-core machines, one run a 
 | All at the turn | 99.51% | 487 / 868 | 4.6 | 7.7 |
 | Planting three ticks later; two runs | 99.03%, 99.90% | 522 / 909, 504 / 844 | 5.6, 5.4 | 9.0, 8.6 |
 | Epochs six ticks later too | 99.93% | 647 / 885 | 6.3 | 10.2 |
-FINAL
+| The same, later | 99.33% | 676 / 909 | 6.7 | 10.6 |
+
 The search after the close is bound by CPU: it shares four cores with the next tick's positions, the collector and the compiler. So the goal of 150 ms needs about a quarter of the work.
 
 ## Balance
@@ -89,7 +90,7 @@ from single ticks on single servers, while other work shared the cores. A failed
 ## Tests
 
 We broke five rules on purpose: the slack, a node's reach, a stay's ticks, the rounding, and the reuse of slots. The flicker test caught four. Its fleets are too small for a node's centre to be
-measured, so the test of an even split now asks the oracle too.
+measured, so `BunchesTest` checks the reach itself.
 
 ## What is left
 

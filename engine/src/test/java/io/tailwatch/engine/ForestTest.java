@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
-import io.tailwatch.simulator.oracle.Oracle;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.roads.GraphBuilder;
 import io.tailwatch.roads.Point;
@@ -16,6 +15,7 @@ import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.roads.distance.RoadIndexes;
 import io.tailwatch.simulator.Scenario;
 import io.tailwatch.simulator.Traffic;
+import io.tailwatch.simulator.oracle.Oracle;
 import io.tailwatch.testkit.OddGraphs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Comparator;
@@ -117,8 +117,11 @@ class ForestTest {
         Engine engine = regions.engine(0);
         long most = 0;
         for (int split = 2; split < riders.length; split += 25) {
-            Matches found = engine.watch(100, new long[] {riders[split]}).search(engine.slotOf(riders[split]), Watch.NO_LIMIT);
-            assertThat(found.vehicles()).isEqualTo(oracle.answer(Query.of(0, riders[split], 100), 13).vehicles());
+            Matches found =
+                    engine.watch(100, new long[] {riders[split]}).search(engine.slotOf(riders[split]), Watch.NO_LIMIT);
+            assertThat(found.vehicles())
+                    .isEqualTo(
+                            oracle.answer(Query.of(0, riders[split], 100), 13).vehicles());
             long before = engine.lookups();
             engine.watch(10, new long[] {riders[split]}).search(engine.slotOf(riders[split]), Watch.NO_LIMIT);
             most = Math.max(most, engine.lookups() - before);
