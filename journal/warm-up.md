@@ -17,7 +17,7 @@ With 150,000 vehicles in each replica and a full log:
 | Touching the heap | 1.5 to 7 | Gone |
 | TLS, links and HTTP, mostly loading classes | 2 | Raft loads its logs meanwhile |
 | Loading the logs, and elections | 2 | The same |
-| Replaying them | 4.5 | 2.5, since the compiler keeps up |
+| Replaying them | 4.5 | About 3, since the compiler keeps up |
 | The first read and load | 2 | The same |
 | Cold searches | 7 | 1 to 3, since vector code is compiled first |
 
@@ -41,7 +41,7 @@ the cache could then not be assembled. Plain loops cost a quarter more matching 
 took 87 MB, and 50 s of training that each machine would have to repeat. Try again when the Vector API leaves incubation.
 
 The third row shows what a cold search is. Vector code allocates every vector until the optimising compiler has had it, so the first ticks
-took twenty times the CPU of later ones, and 1.7 GB of garbage.
+took twenty times the CPU of later ones, and grew each heap by 0.8 GB.
 
 ## The compiler's turn
 
@@ -50,7 +50,7 @@ restarts in three runs:
 
 | Compiler | Vector classes first | Warm-up | Saved | On time | Matching in 20 s, core-s |
 | --- | --- | --- | --- | --- | --- |
-| Nice 5 | No | Yes | 10.5, 11.2 | 18.5, 19.2 | 11.4, 12.1 |
+| Nice 5 | No | Yes | 9.5, 11.2 | 18.5, 19.2 | 11.4, 12.1 |
 | Nice 0 | No | No | 8.4 | 15.4 | 7.9 |
 | Nice 0 | Yes | No | 8.5 | 12.5 | 4.3 |
 | **Nice 0** | **Yes** | **Yes** | 9.2, 9.1 | 12.2, 11.1 | 4.0, 3.2 |
@@ -63,8 +63,10 @@ At nice 5 the compiler got an eighth of a core while the logs were replayed, whi
 
 - **One warm-up**, `WarmUp`, until the region has real paths. At first it was cut off after 5 s, in which a starting server gave it under one
   core-second. It needs about 10. Readiness still waits only 5 s for it.
-- **Rehearsal and `Standby`** are for a server that joins or takes over in a running cluster. They load real paths and keys, which no warm-up can. Neither was measured again.
-- **`Stint` and the class archive** serve `replay` and `demo`, whose whole run is a start ([starts.md](starts.md)).
+- **Rehearsal and `Standby`** are for a server that joins or takes over in a running cluster. They load real paths and keys, which no warm-up can. Neither was measured by itself again. With both, on three servers that shared four cores, a shard's leader crashed and
+  returned twice. Nothing was refused, and 1.9% of one tick was stale.
+- **`Stint` and the class archive** serve `replay` and `demo`, whose whole run is a start ([starts.md](starts.md)). The archive takes a
+  server on two cores from 3.2–3.7 s to 2.4–2.6 s before it listens. A release's server does not make one: that takes 17 s, in the middle of an upgrade.
 
 A warm-up through HTTP and Raft was not built. The commit before this work, with all six, is `782b04d`.
 

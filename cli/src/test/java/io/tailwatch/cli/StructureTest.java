@@ -7,6 +7,11 @@ import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nam
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
+import java.util.stream.Collectors;
+import java.util.regex.Pattern;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.AccessTarget.CodeUnitAccessTarget;
 import com.tngtech.archunit.core.domain.JavaAccess;
@@ -39,7 +44,7 @@ class StructureTest {
                     "io.tailwatch.control.steering..",
                     "io.tailwatch.region.results..",
                     "io.tailwatch.gateway.streams..")
-            .or(nameMatching("io\\.tailwatch\\.(server\\.Core|net\\.(FailureDetector|Verdicts|PeerWatch|PeerClock"
+            .or(nameMatching("io\\.tailwatch\\.(server\\.Core|transport\\.(FailureDetector|Verdicts|PeerWatch|PeerClock"
                     + "|MajorityClock|Announcements))(\\$.*)?"));
 
     private static final DescribedPredicate<JavaAccess<?>> UNSIMULATED =
@@ -72,6 +77,22 @@ class StructureTest {
     @Test
     void coordinationReadsNoClockAndNeverWaits() {
         noClasses().that(COORDINATION).should().accessTargetWhere(UNSIMULATED).check(PRODUCT);
+    }
+
+    @Test
+    void serversCompileEveryClassWithVectorCodeFirst() throws IOException {
+        Pattern flag = Pattern.compile("BackgroundCompilation,(.*)::");
+        String patterns = flag.matcher(Files.readString(Path.of("../server/src/main/resources/server-jvm.options")))
+                .results()
+                .map(match -> match.group(1).replace("*", ".*"))
+                .collect(Collectors.joining("|"));
+        noClasses()
+                .that()
+                .haveNameNotMatching(patterns)
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("jdk.incubator.vector")
+                .check(PRODUCT);
     }
 
     /** An {@code Async} method without an executor uses the common pool, and a generator without a seed the clock. */

@@ -12,9 +12,8 @@ import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
 
 /**
- * Real threads and clocks. Each priority has its own pool, and the kernel makes the lower ones yield: the server's JVM
- * flags turn the thread priorities into nice levels. A thread inherits its starter's level and may not rise above it, so
- * all are started at once, and this and its loops must be made on an ordinary thread.
+ * Real threads and clocks. The server's JVM flags turn the lower thread priority into a nice level. A thread inherits its
+ * starter's level and may not rise above it, so all are started at once, and this and its loops must be made on an ordinary thread.
  */
 public final class ThreadPlatform implements Platform {
     private final Map<Priority, ThreadPool> pools = new EnumMap<>(Priority.class);

@@ -20,14 +20,10 @@ final class ThreadPool implements Executor {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final int size;
-    private final int threadPriority;
-    private final String name;
     private final List<Thread> threads = new CopyOnWriteArrayList<>();
     private final ThreadPoolExecutor pool;
 
     ThreadPool(String name, int size, int threadPriority) {
-        this.threadPriority = threadPriority;
-        this.name = name;
         this.size = size;
         pool = new ThreadPoolExecutor(
                 size,
@@ -35,13 +31,13 @@ final class ThreadPool implements Executor {
                 0,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                this::newThread,
+                work -> newThread(work, name, threadPriority),
                 new ThreadPoolExecutor.DiscardPolicy());
         pool.prestartAllCoreThreads();
     }
 
     @SuppressWarnings("ThreadPriorityCheck")
-    private Thread newThread(Runnable work) {
+    private Thread newThread(Runnable work, String name, int threadPriority) {
         Thread thread = Thread.ofPlatform()
                 .name(name + "-" + threads.size())
                 .daemon()

@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.http;
 
+import io.tailwatch.transport.Failures;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.log.PositionLog;
@@ -8,7 +9,6 @@ import io.tailwatch.transport.Liveness;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -56,7 +56,7 @@ final class Refusal extends RuntimeException {
     /** For a step that stores nothing of the request: whatever went wrong, the answer is "unavailable". */
     static <T> CompletableFuture<T> unavailableIfFails(CompletableFuture<T> step, String what) {
         return step.exceptionally(failure -> {
-            Throwable cause = unwrap(failure);
+            Throwable cause = Failures.cause(failure);
             throw cause instanceof BadInputException
                     ? of(cause)
                     : new Refusal(503, "cannot " + what + " just now: " + describe(cause));
@@ -65,7 +65,7 @@ final class Refusal extends RuntimeException {
 
     /** The answer to a request that failed in this way. */
     static Refusal of(Throwable failure) {
-        Throwable cause = unwrap(failure);
+        Throwable cause = Failures.cause(failure);
         String message = describe(cause);
         return switch (cause) {
             case Refusal refusal -> refusal;
@@ -102,9 +102,5 @@ final class Refusal extends RuntimeException {
 
     private static String describe(Throwable cause) {
         return Objects.requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName());
-    }
-
-    private static Throwable unwrap(Throwable failure) {
-        return failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
     }
 }
