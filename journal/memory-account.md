@@ -48,7 +48,7 @@ counts would give over 3. No rent is charged until a region is nearly full.
 The launcher used to read the size of `edges.csv` and, for a city, take and touch the whole heap, because a collection that is first to
 touch a page is many times slower ([collector.md](collector.md)). With a limit of 60% that would pin 10 GB on a machine that needs one. The
 server now allocates what the account predicts for a city's traffic on its map, in blocks that the collector never copies, and drops
-them. Five servers went from 31 GB of anonymous memory to 15, and forty from 127 to 70. Later the touching [went altogether](warm-up.md).
+them. Five servers went from 31 GB of anonymous memory to 15, and forty from 127 to 70. Now [only a new server](warm-up.md) does this.
 
 ## A flood of new ids
 

@@ -14,15 +14,18 @@ With 150,000 vehicles in each replica and a full log:
 | Step | Seconds | Now |
 | --- | --- | --- |
 | The JVM, the graph's fingerprint, the index's checksum | 0.6, 0.1, 0.2 | The same |
-| Touching the heap | 1.5 to 7 | Gone |
+| Touching the heap | 1.5 to 7 | Only with a new data folder |
 | TLS, links and HTTP, mostly loading classes | 2 | Raft loads its logs meanwhile |
 | Loading the logs, and elections | 2 | The same |
 | Replaying them | 4.5 | About 3, since the compiler keeps up |
 | The first read and load | 2 | The same |
-| Cold searches | 7 | 1 to 3, since vector code is compiled first |
+| Cold searches | 7 | See below |
 
-**Touching the heap** shortened the collector's first pauses from 19 to 10 ms ([collector.md](collector.md)). But it came before everything else,
-and held memory that was never used: with 100,000 vehicles a server had 2.3 GB that could not be paged out, and now has 0.6 to 0.7.
+**Touching the heap** came before everything else, and we first removed it. That was wrong for new virtual machines, where servers then stood still for
+350 to 570 ms at a time. Our own machines had used their memory before, and hid that. Touching it in the background kept collections under 110 ms, but the touching
+itself stalled servers for up to 750 ms while they were already members, and three overloaded servers of two cores still stood still. So a server with a
+new data folder touches its heap before it joins, and a restart does not. With 100,000 vehicles a restarted server holds 0.6 to 0.7 GB that
+cannot be paged out, against 2.3.
 
 ## What warms up
 
@@ -48,16 +51,20 @@ took twenty times the CPU of later ones, and grew each heap by 0.8 GB.
 Two cores have one optimising compiler, and at a start its queue is long. With 150,000 vehicles and a log of 70 to 125 ticks, as successive
 restarts in three runs:
 
-| Compiler | Vector classes first | Warm-up | Saved | On time | Matching in 20 s, core-s |
+| Compiler | Callers wait for vector code | Warm-up | Saved | On time | Matching in 20 s, core-s |
 | --- | --- | --- | --- | --- | --- |
 | Nice 5 | No | Yes | 9.5, 11.2 | 18.5, 19.2 | 11.4, 12.1 |
 | Nice 0 | No | No | 8.4 | 15.4 | 7.9 |
 | Nice 0 | Yes | No | 8.5 | 12.5 | 4.3 |
-| **Nice 0** | **Yes** | **Yes** | 9.2, 9.1 | 12.2, 11.1 | 4.0, 3.2 |
+| Nice 0 | Yes | Yes | 9.2, 9.1 | 12.2, 11.1 | 4.0, 3.2 |
 | The same, and thresholds that ignore the queue | Yes | No | 12.8 | 18.8 | 4.5 |
 
 At nice 5 the compiler got an eighth of a core while the logs were replayed, which then took twice the CPU. That undoes the choice in
 [jvm-flags.md](jvm-flags.md), which rested on one pair of runs. It also made a second warm-up, for replaying, needless. `Tier3DelayOn` changed nothing.
+
+**Waiting won here, and lost on 40 machines.** With `BackgroundCompilation=false` a class goes to the head of the compiler's queue, and its caller waits. On
+40 servers of two cores, 88% and 90% of results were then on time, against 97.5% without it. We suppose that each later recompile stops a search. So only the lower
+thresholds for those classes stay.
 
 ## What stays
 

@@ -5,6 +5,7 @@ import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.server.memory.FirstTouch;
 import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.tools.ClusterSettings;
 import io.tailwatch.tools.LocalCluster;
@@ -43,6 +44,7 @@ final class BenchCommand implements Callable<Integer> {
     /** The oracle's work for a result grows with the graph and the fleet; this much in all takes about a minute. */
     private static final int ORACLE_BUDGET = 80_000_000;
 
+    /** A sender that has to touch new memory stalls, and then measures itself. */
     private static final long HEAP_BYTES_A_VEHICLE = 2000;
 
     @Option(names = "--graph", paramLabel = "DIR", required = true, description = "The graph folder.")

@@ -7,11 +7,6 @@ import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nam
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
-import java.util.stream.Collectors;
-import java.util.regex.Pattern;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.AccessTarget.CodeUnitAccessTarget;
 import com.tngtech.archunit.core.domain.JavaAccess;
@@ -19,6 +14,9 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Clock;
 import java.util.List;
 import java.util.Timer;
@@ -29,6 +27,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 class StructureTest {
@@ -80,8 +80,8 @@ class StructureTest {
     }
 
     @Test
-    void serversCompileEveryClassWithVectorCodeFirst() throws IOException {
-        Pattern flag = Pattern.compile("BackgroundCompilation,(.*)::");
+    void serversCompileEveryClassWithVectorCodeEarly() throws IOException {
+        Pattern flag = Pattern.compile("CompileThresholdScaling,(.*)::");
         String patterns = flag.matcher(Files.readString(Path.of("../server/src/main/resources/server-jvm.options")))
                 .results()
                 .map(match -> match.group(1).replace("*", ".*"))

@@ -15,12 +15,14 @@ import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.roads.distance.RoadIndexes;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.ThreadPlatform;
+import io.tailwatch.server.memory.FirstTouch;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Network;
 import io.tailwatch.transport.Peers;
 import io.vertx.core.Vertx;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Objects;
@@ -67,6 +69,7 @@ public final class Server implements AutoCloseable {
                     config.members().size() == 1 ? "one server" : "two servers");
         }
         String graph = GraphFolder.fingerprint(options.graph());
+        boolean isNew = !Files.exists(data.resolve("stamp"));
         DataStamp.check(data, config, graph);
         // Before the first heartbeat, so that a server which is up can take a region.
         RoadIndex roads = RoadIndexes.open(options.graph(), graph);
@@ -75,6 +78,10 @@ public final class Server implements AutoCloseable {
         int threads =
                 options.threads() > 0 ? options.threads() : Runtime.getRuntime().availableProcessors();
         Platform platform = own(new ThreadPlatform(threads));
+        // A restart cannot spare the seconds, and its machine has usually touched the memory before.
+        if (isNew && !config.schedule().manual()) {
+            FirstTouch.growHeap(config, roads.graph());
+        }
         AtomicBoolean busy = new AtomicBoolean(config.schedule().manual());
         CompletableFuture<?> warm = WarmUp.start(roads, new Window(config.window()), platform, busy::get)
                 .completeOnTimeout(0L, WARM_UP_SECONDS, TimeUnit.SECONDS);

@@ -1,10 +1,10 @@
 package io.tailwatch.gateway.http;
 
-import io.tailwatch.transport.Failures;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.transport.Failures;
 import io.tailwatch.transport.Liveness;
 import java.io.IOException;
 import java.util.Objects;

@@ -25,7 +25,7 @@ public final class MemoryAccount {
 
     private static final double KEPT_FOR_QUERIES = 0.15;
     private static final double KEPT_FOR_VEHICLES = 0.3;
-    private static final int USUAL_K = 10;
+    static final int USUAL_K = 10;
 
     private final Liveness liveness;
     private final ClusterConfig config;

@@ -1,0 +1,46 @@
+package io.tailwatch.server.memory;
+
+import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.transport.ClusterConfig;
+import java.util.Arrays;
+
+/**
+ * A collection that is first to touch a page pauses many times longer. So a new server starts by growing its heap to what
+ * a city's traffic on its map would need, and touching it.
+ */
+public final class FirstTouch {
+    private static final int VEHICLES_PER_NODE = 4;
+    private static final int NODES_PER_QUERY = 10;
+    /** Of the account's figure, which also has room for a lost server. */
+    private static final double USUAL_SHARE = 0.6;
+
+    private static final long YOUNG_BYTES = 256L << 20;
+
+    /** Just under one of the collector's regions, so that it is never copied. */
+    private static final int BLOCK_BYTES = (16 << 20) - 1024;
+
+    private FirstTouch() {}
+
+    public static void growHeap(ClusterConfig config, RoadGraph graph) {
+        Footprint footprint =
+                new Footprint(config.members().size(), config.shards(), config.window(), graph.edgeCount());
+        long load = footprint.bytesPerVehicle() * VEHICLES_PER_NODE * graph.nodeCount()
+                + (footprint.bytesPerQuery() + MemoryAccount.USUAL_K * footprint.bytesPerK())
+                        * graph.nodeCount()
+                        / NODES_PER_QUERY;
+        growHeap((long) (USUAL_SHARE * (double) load) + Math.min(4 * load, footprint.fixedBytes() + YOUNG_BYTES));
+    }
+
+    /** Touches that much of the heap, or two thirds of it, and leaves it free. */
+    public static void growHeap(long bytes) {
+        if (bytes > YOUNG_BYTES) {
+            touch((int) (Math.min(bytes, Runtime.getRuntime().maxMemory() * 2 / 3) / BLOCK_BYTES));
+            System.gc();
+        }
+    }
+
+    private static void touch(int count) {
+        byte[][] blocks = new byte[count][];
+        Arrays.parallelSetAll(blocks, _ -> new byte[BLOCK_BYTES]);
+    }
+}
