@@ -54,11 +54,34 @@ hop. The three variants took turns by tick, 20 ticks each. Figures are medians.
 So cores no longer idle: the search ends within 5 ms of the busiest region's own work. I expected probing ahead to shorten the tick, and it does not, because the longest step is only about 15 ms. It stays because the
 probes of a whole tick leave together, in a fifth of the messages. Four runs on 4 real servers could not tell the two apart from noise.
 
+## Ordinary riders under overload
+
+Three servers of one core, 300,000 vehicles and 70,000 queries, of which a tenth jump at once. I counted the warm ordinary queries that were given up in the next 35 ticks, of about 2 million. One run each, on a busy host.
+
+| Version | Given up | Where |
+| --- | ---: | --- |
+| Cheapest first | 99,191 | The tick of the jump, whose riders still ranked as ordinary, and each epoch's first tick, which had had no plan |
+| A rider that has leapt ranks as costly at once | 21,746 | Mostly each epoch's first tick |
+| All costly riders after all cold ones, and left early before a turn | 13,079 | The same |
+
+The second row already left costly riders early, but too seldom: many shared a rank with cold ordinary queries, and so had to be waited for.
+
+## The handover
+
+On one machine it took 110 ms and delayed nothing, so I left it. On 40 machines it took 170 to 680 ms, and the epoch's first tick had nearly all the stale results. With ten cities it took up to 3.5 s.
+
+I first blamed the keys, and considered lagging them by a tick, which would have widened every probe by a tenth. The order of the replies showed otherwise: the first region had its answer after 170 ms and the last after 720. On 40 regions
+170,000 paths change owner at each turn, and each region's 330 from a shard are so sparse that every point was fetched alone, with three checks of its blocks. The same held for every whole window after a restart.
+
+- The windows of all waiting readers are now read in one pass: about 50 ms a shard.
+- Keys took 50 to 100 ms on most shards, and up to 840 ms on one starved machine, which all regions waited for. Their larger part, locating the last period's positions, is now done tick by tick.
+- Followers that stand by keyed their paths a quarter of a tick after the close, in the middle of the search. They now wait until it is over.
+
+Ten cities on 20 servers of 4 cores went from 50% on time to 100% from the 20th tick. That run had the first of these changes, and also an engine that no longer plans in the handover's tick.
+
 ## Not solved
 
 **Probes still grow with the servers:** 98,000 a tick on 40. A split rider's tenth score is kilometres a tick, and downtown regions are smaller than that. A bound from each region's extent would not help, since every region holds
 some split paths. The probes would have to go to fewer, larger holders of those paths.
-
-**The handover** at an epoch's turn is still a read that waits for the shards' keys: about 110 ms with 250,000 paths a core, or 200 to 300 ms under a new map. It comes after the results have left and delays none, so it was not moved.
 
 `ControlNews` and `Pauses` were candidates for deletion. Following the control log through Raft would give the leader an appender for each of 100 servers, and `Pauses` keeps a documented promise to clients that name no version. Both stay.
