@@ -67,6 +67,10 @@ final class LocalQuery {
 
     private long riseDm;
     private long swingDm;
+
+    /** The highest limit that has been tried since its last result, if the guess failed; else 0. */
+    private long raisedDm;
+
     private long guessDm = Watch.NO_LIMIT;
     private Watches.@Nullable Entry entry;
 
@@ -146,9 +150,14 @@ final class LocalQuery {
         return false;
     }
 
-    /** There was no time for it. It may have become cheaper, and would never find out from behind the costliest. */
+    /**
+     * There was no time for it. It may have become cheaper, and would never find out from behind the costliest. Its next guess goes on from
+     * where this search got to, or it would need the same rounds again, and miss again.
+     */
     void missed() {
         extraNanos = Math.ceilDiv(extraNanos, 2);
+        long limitDm = Math.max(guessDm, raisedDm);
+        guessDm = limitDm == Watch.NO_LIMIT ? limitDm : limitDm + Math.max(0, riseDm);
     }
 
     /** The limit to try after one that fewer than k were under. */
@@ -157,9 +166,10 @@ final class LocalQuery {
             return firstLimitDm;
         }
         long stepDm = 3 * (failedDm - guessDm) + guessDm / 16;
-        return failedDm >= WIDE_DM && failedDm != firstLimitDm && stepDm < 2 * guessDm
+        raisedDm = failedDm >= WIDE_DM && failedDm != firstLimitDm && stepDm < 2 * guessDm
                 ? failedDm + stepDm
                 : Watch.NO_LIMIT;
+        return raisedDm;
     }
 
     /** Takes the tick's k-th score, or no limit if it has none. */
@@ -172,6 +182,7 @@ final class LocalQuery {
         }
         kthDm = scoreDm;
         kthTick = tick;
+        raisedDm = 0;
         long marginDm = LEAST_MARGIN_DM + Math.min(scoreDm / 4, MOST_MARGIN_DM + 2 * swingDm);
         guessDm = shared && scoreDm != Watch.NO_LIMIT ? scoreDm + Math.max(0, riseDm) + marginDm : Watch.NO_LIMIT;
     }
