@@ -79,7 +79,23 @@ I first blamed the keys, and considered lagging them by a tick, which would have
 
 Ten cities on 20 servers of 4 cores went from 50% on time to 100% from the 20th tick. That run had the first of these changes, and also an engine that no longer plans in the handover's tick.
 
+## Forty small servers
+
+The everyday city with mobile delay on 40 machines of 2 cores, one seed, 40 ticks after 60, one run a row. The hosts were shared and got busier: earlier the same machines gave 98.95%, and 99.55% with 55da99f. So only large differences count.
+
+| Version | On time |
+| --- | --- |
+| Vector classes compiled in the foreground | 87.9%; 89.9% with the third row's changes |
+| In the background | 97.5% |
+| With the keys added up tick by tick, waits for a core counted as a region's cost, and failed guesses raised by a quarter | 96.1% |
+| Without those last two, with raised limits carried over, and searching until five sixths of a tick | 94.0%, and 19,550 results late |
+
+Slow steps took 5 to 10 times their CPU time, mostly on a few shard leaders. That suggested counting the waits, which showed no gain and was dropped. So was the later stop: it left too little time to deliver and to plan.
+Carrying a raised limit over was kept on the evidence of the logs alone, in which the same riders failed the same guesses tick after tick.
+
 ## Not solved
+
+**On 40 servers one slow machine still costs a few percent of a tick's results,** since most costly riders probe it. The p99 there is near the deadline, and far from the goal of 150 ms.
 
 **Probes still grow with the servers:** 98,000 a tick on 40. A split rider's tenth score is kilometres a tick, and downtown regions are smaller than that. A bound from each region's extent would not help, since every region holds
 some split paths. The probes would have to go to fewer, larger holders of those paths.

@@ -93,7 +93,7 @@ public final class PathServer {
                     : ownership.first(ticks, tick, epoch, STANDBY_PATHS);
         }
         answer(new PathRequest(-1, -1, 0, held, standbyShare));
-rest(tick);
+        rest(tick);
     }
 
     /**
