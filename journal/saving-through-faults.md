@@ -43,10 +43,11 @@ across closes, and the seal's timer then ran before the sockets were read. A lea
 ## A shard that is down
 
 A gateway gives up at once if fewer than two of the shard's voters are up, or if its attempts have failed for 1.2 s already. The second rule covers
-every other cause, such as replicas that are replaying their logs. Readiness remembers that each of the server's own replicas has caught up once.
+every other cause, such as replicas that are replaying their logs. With two replicas of one shard of ten paused for 8 s, on ten servers of one host,
+9% to 11% of that time's positions were refused, and results were whole two ticks after. Readiness remembers that each of the server's own replicas has caught up once.
 
 ## One full disk
 
 The rule was to refuse when a shard had a short disk that it could not leave, which on three servers refused 83% of positions. A dead server
 refuses none. So a disk that the shard can do without is left to fill, and gives up the lead first, as a leader whose disk fails is replaced
-only by Ratis's slow timer.
+only by Ratis's slow timer. `tailwatch faults --servers 3 --vehicles 20000 --faults full-disk:shard`, which fills it at once, refused 0.9% over 35 s.

@@ -91,6 +91,11 @@ final class ShardMachine implements Machine {
     }
 
     @Override
+    public boolean replaysEarly() {
+        return true;
+    }
+
+    @Override
     public Optional<Scratch.DamagedException> damage() {
         return scratch.damage();
     }

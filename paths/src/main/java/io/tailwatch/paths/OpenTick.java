@@ -33,10 +33,10 @@ final class OpenTick {
     private final List<int[]> slots = new ArrayList<>();
     private final List<long[]> points = new ArrayList<>();
     private long[] present = {};
-    private int[] lastSlots = {};
-    private long[] lastPoints = {};
+
     private int greatestEdge;
     private int greatestOffset;
+
     private int size;
 
     /** By slot, in chunks, the place in the list of the first {@link #indexed} positions. Only repeats need it. */
@@ -48,27 +48,49 @@ final class OpenTick {
         this.spares = spares;
     }
 
-    /** Stores the point unless the slot has one, and says whether it did. */
-    boolean claim(int slot, long point) {
-        if (slot >>> 6 >= present.length) {
-            present = Arrays.copyOf(present, (slot >>> 6) + present.length / 4 + 1);
+    /**
+     * Stores the points from index {@code from} on, and gives the index of the first that it cannot: one that is invalid,
+     * or whose slot has a point already.
+     */
+    int claim(int[] newSlots, long[] newPoints, int from, int count) {
+        long[] bits = present;
+        int edge = greatestEdge;
+        int offset = greatestOffset;
+        int end = from;
+        for (; end < count; end++) {
+            int slot = newSlots[end];
+            if ((slot | newPoints[end]) < 0) {
+                break;
+            }
+            if (slot >>> 6 >= bits.length) {
+                bits = Arrays.copyOf(bits, (slot >>> 6) + bits.length / 4 + 1);
+            }
+            if ((bits[slot >>> 6] & (1L << slot)) != 0) {
+                break;
+            }
+            bits[slot >>> 6] |= 1L << slot;
+            edge = Math.max(edge, Point.edge(newPoints[end]));
+            offset = Math.max(offset, Point.offset(newPoints[end]));
         }
-        if ((present[slot >>> 6] & (1L << slot)) != 0) {
-            return false;
+        present = bits;
+        greatestEdge = edge;
+        greatestOffset = offset;
+        append(newSlots, newPoints, from, end);
+        return end;
+    }
+
+    private void append(int[] newSlots, long[] newPoints, int from, int to) {
+        for (int next = from; next < to; ) {
+            if (size % CHUNK == 0) {
+                slots.add(spares.slots.isEmpty() ? new int[CHUNK] : spares.slots.pop());
+                points.add(spares.points.isEmpty() ? new long[CHUNK] : spares.points.pop());
+            }
+            int length = Math.min(to - next, CHUNK - size % CHUNK);
+            System.arraycopy(newSlots, next, slots.getLast(), size % CHUNK, length);
+            System.arraycopy(newPoints, next, points.getLast(), size % CHUNK, length);
+            size += length;
+            next += length;
         }
-        present[slot >>> 6] |= 1L << slot;
-        int at = size++ & (CHUNK - 1);
-        if (at == 0) {
-            lastSlots = spares.slots.isEmpty() ? new int[CHUNK] : spares.slots.pop();
-            lastPoints = spares.points.isEmpty() ? new long[CHUNK] : spares.points.pop();
-            slots.add(lastSlots);
-            points.add(lastPoints);
-        }
-        lastSlots[at] = slot;
-        lastPoints[at] = point;
-        greatestEdge = Math.max(greatestEdge, Point.edge(point));
-        greatestOffset = Math.max(greatestOffset, Point.offset(point));
-        return true;
     }
 
     boolean has(int slot) {

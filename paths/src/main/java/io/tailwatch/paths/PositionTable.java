@@ -311,13 +311,11 @@ public final class PositionTable {
     /** The batch's slots must have been found. A position whose slot is absent is invalid. */
     private void storeOpen(long tick, long[] points, int count, byte[] outcomes) {
         OpenTick positions = open.computeIfAbsent(tick, _ -> new OpenTick(spares));
-        for (int i = 0; i < count; i++) {
+        Arrays.fill(outcomes, 0, count, ACCEPTED);
+
+        for (int i = 0; (i = positions.claim(batchSlots, points, i, count)) < count; i++) {
             int slot = batchSlots[i];
-            if ((slot | points[i]) < 0) {
-                outcomes[i] = Outcome.INVALID.code();
-            } else {
-                outcomes[i] = positions.claim(slot, points[i]) ? ACCEPTED : repeat(positions.point(slot), points[i]);
-            }
+            outcomes[i] = (slot | points[i]) < 0 ? Outcome.INVALID.code() : repeat(positions.point(slot), points[i]);
         }
         vehicleCount = slots.size();
     }

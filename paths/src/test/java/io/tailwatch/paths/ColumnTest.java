@@ -22,7 +22,7 @@ class ColumnTest {
             for (int slot : random.ints(random.nextInt(2 * points.length), 0, points.length)
                     .toArray()) {
                 long point = random.nextInt(5) == 0 ? widest : widest & random.nextLong();
-                assertThat(tick.claim(slot, point)).isEqualTo(points[slot] == Point.NONE);
+                assertThat(claim(tick, slot, point)).isEqualTo(points[slot] == Point.NONE);
                 points[slot] = points[slot] == Point.NONE ? point : points[slot];
                 assertThat(tick.point(slot)).isEqualTo(points[slot]);
             }
@@ -41,8 +41,12 @@ class ColumnTest {
         SplittableRandom random = new SplittableRandom(1);
         OpenTick tick = new OpenTick(new OpenTick.Spares());
         for (int slot = 0; slot < 4096; slot++) {
-            tick.claim(slot, Point.of(random.nextInt(7_700_000), random.nextInt(50_000)));
+            claim(tick, slot, Point.of(random.nextInt(7_700_000), random.nextInt(50_000)));
         }
         assertThat(ArrayBytes.of(tick.pack())).isLessThan(4096 * 53L / 10);
+    }
+
+    private static boolean claim(OpenTick tick, int slot, long point) {
+        return tick.claim(new int[] {slot}, new long[] {point}, 0, 1) == 1;
     }
 }
