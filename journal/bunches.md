@@ -76,6 +76,9 @@ These are everyday traffic with mobile delay on five 4-core machines, one run a 
 
 The search after the close is bound by CPU: it shares four cores with the next tick's positions, the collector and the compiler. So the goal of 150 ms needs about a quarter of the work.
 
+When 5,000 riders jumped at once, the last row's build was 99.69% on time. The tick of the jump was whole. The stale ones came 16 to 38 ticks later, when the windows were split about
+evenly and matching took 7 to 11 core-seconds.
+
 ## Balance
 
 With 16 regions stepped in one process, a moving hot spot gave a busiest region of 1.31 times the mean over the worst 10 ticks. A map is in force for up to 13 ticks
@@ -96,4 +99,6 @@ measured, so `BunchesTest` checks the reach itself.
 
 - A rider that flickers evenly between far places compares about 10,000 loose paths, and such riders are half of all search time.
 - A probe costs about 22 µs, and a lonely rider probes every region, so 40 regions do twice the work of five.
+- Keeping scores for five more searches did nothing for probes on 40 regions either. We suspect new costly queries, whose limit from home is loose, but did not count them.
+- The engine has 240 more lines than with the first forest, and the road index 130.
 - The traces of loose paths have no bound of their own on the heap.
