@@ -30,12 +30,15 @@ cutoff has passed. Live and past differ only in the clock. What went with that:
 
 - A region no longer tells its store which tick it has passed. The cutoff says so.
 - Reads of scratch files held their part by a count. Now one thread writes, reads and frees in order.
-- Streams that are behind had a pool of low priority, which overload starved. Now they have one batch at a time and 10 ms of rest after it.
+- Streams that are behind had a pool of low priority, which overload starved. Now a batch of theirs starts every 10 ms at most.
 - A batch began 50 ms before the close, to be waiting at the regions. It begins at the close, since regions take longer than that to load.
 - Results of an unfinished search were encoded for each gateway and never kept, so a reconnect could miss what a subscriber had had. They are stored first.
 
 A past tick with a missing result first waited for every server that was up, since during a repair the slowest may hold the only copy. The fault test then caught a stream held
 for 1.4 s by a starting server, which the failure detector gave that long. Now the last one to answer gets 250 ms, and only two or more are awaited until they are found down.
+
+Streams that are behind first had one batch at a time, and a large feed got one tick a batch. After a power cut of 40 busy servers a batch took 100 to 300 ms, and some feeds got nothing
+for 75 s, which fits their queuing behind nearer ones. Now eight batches can wait at once, and a stream that has a batch to itself fills it. A stepped test shows this; the power cut was not repeated for it.
 
 A server that woke from a pause could regain its majority between two looks, and then served long-gone subscribers the ticks that they had missed. Now a gap of 2 s between looks ends its streams.
 

@@ -13,13 +13,16 @@ import java.util.TreeMap;
 
 /**
  * Decides which streams are served when. All that wait for a tick before its cutoff go at its close. Those that are
- * behind share one small batch at a time, nearest to the present first, so any number of them costs the same. On the loop.
+ * behind share small batches at a fixed pace, nearest to the present first, so any number of them costs the same. On the loop.
  */
 final class Dispatcher {
     private static final int MOST_TICKS = 64;
 
-    /** After each batch of past ticks. A stream can ask for billions. */
-    private static final Duration REST = Duration.ofMillis(10);
+    /** Between the starts of two batches of past ticks. A stream can ask for billions. */
+    private static final Duration PACE = Duration.ofMillis(10);
+
+    /** A batch may wait long for busy servers, and must not keep other streams waiting meanwhile. */
+    private static final int MOST_PAST_BATCHES = 8;
 
     private final Streams.Parts parts;
     private final Outbox outbox;
@@ -31,7 +34,8 @@ final class Dispatcher {
     private Loop.Timer nextClose = () -> {};
     private int liveBatches;
     private boolean dispatchDue;
-    private boolean catchingUp;
+    private int pastBatches;
+    private boolean resting;
     private boolean awaitsFix;
 
     Dispatcher(Streams.Parts parts, Outbox outbox) {
@@ -97,11 +101,14 @@ final class Dispatcher {
 
     private void catchUp(long past) {
         Map.Entry<Long, Set<Subscriber>> nearest = waiting.floorEntry(past);
-        if (catchingUp || outbox.isFull() || nearest == null || nearest.getKey() == Subscriber.BEFORE_ANY_TICK) {
+        boolean busy = resting || pastBatches == MOST_PAST_BATCHES || outbox.isFull();
+        if (busy || nearest == null || nearest.getKey() == Subscriber.BEFORE_ANY_TICK) {
             return;
         }
         long tick = nearest.getKey();
-        long fitting = Order.WRITE_WEIGHT / nearest.getValue().iterator().next().weight;
+        long share = Math.max(
+                Order.WRITE_WEIGHT, Order.BATCH_WEIGHT / nearest.getValue().size());
+        long fitting = share / nearest.getValue().iterator().next().weight;
         int ticks = Math.clamp(Math.min(fitting, past - tick + 1), 1, MOST_TICKS);
         List<Subscriber> chosen = new ArrayList<>();
         long weight = 0;
@@ -113,11 +120,17 @@ final class Dispatcher {
             chosen.add(stream);
         }
         chosen.forEach(this::remove);
-        catchingUp = true;
-        Runnable next = () -> {
-            catchingUp = false;
+        resting = true;
+        loop.after(PACE, () -> {
+            resting = false;
             dispatch();
-        };
-        new DeliveryBatch(parts, outbox, tick, () -> loop.after(REST, next)).start(chosen, ticks);
+        });
+        pastBatches++;
+        new DeliveryBatch(parts, outbox, tick, this::pastBatchEnded).start(chosen, ticks);
+    }
+
+    private void pastBatchEnded() {
+        pastBatches--;
+        dispatch();
     }
 }

@@ -17,10 +17,10 @@ import java.util.Map;
  * @param queries rising ids, each once though several subjects may want it
  */
 record Order(int ticks, long[] queries, List<Share> shares) {
-    /** A stream that is behind gets as many events in one write as weigh this, about 500 kB of JSON. */
+    /** A stream that is behind gets at least as many events in one write as weigh this, about 500 kB of JSON. */
     static final int WRITE_WEIGHT = 8 << 10;
 
-    /** A batch for streams that are behind weighs this much, or is one event. It is all that they have at a time. */
+    /** A batch for streams that are behind weighs this much, or is one event. */
     static final int BATCH_WEIGHT = 64 << 10;
 
     private static final int EVENT_WEIGHT = 4;

@@ -255,7 +255,7 @@ class DeliveryTest {
     }
 
     @Test
-    void manyResumesShareOneSmallBatchAndTheNearestGoesFirst() {
+    void manyResumesShareSmallBatchesAndTheNearestGoesFirst() {
         gateway.add("b", 10, LongStream.range(10, 3010));
         begin(60);
         List<Client> crowd = LongStream.range(10, 3010)
@@ -263,10 +263,10 @@ class DeliveryTest {
                 .toList();
         crowd.forEach(client -> client.delayMillis = 100);
         Client live = gateway.feed("a", START + 1);
-        gateway.pass(50);
-        assertThat(crowd.stream().filter(client -> client.writes > 0).count()).isBetween(50L, 100L);
+        gateway.pass(99);
+        assertThat(crowd.stream().filter(client -> client.writes > 0).count()).isBetween(8 * 50L, 8 * 100L);
         Client near = gateway.feed("a", START - 1);
-        gateway.pass(80);
+        gateway.pass(30);
         assertThat(near.statuses()).isEqualTo("lll eee");
 
         gateway.run(START + 1, START + 20);
@@ -279,6 +279,19 @@ class DeliveryTest {
                             .toList());
             assertThat(client.statuses()).matches("l+e+");
         });
+    }
+
+    @Test
+    void largeFeedsThatResumeAtDifferentTicksDoNotQueueForSlowReplies() {
+        gateway.add("b", 10, LongStream.range(10, 1010));
+        begin(1);
+        gateway.replyMillis = 200;
+        List<Client> feeds = LongStream.range(0, 5)
+                .mapToObj(i -> gateway.feed("b", START - 60 + 7 * i))
+                .toList();
+        gateway.run(START + 1, START + 5);
+        gateway.pass(500);
+        assertThat(feeds).allSatisfy(feed -> assertThat(feed.ticks()).endsWith(START + 5));
     }
 
     @Test

@@ -69,6 +69,7 @@ final class SteppedGateway {
     long pausedNanos;
 
     long published = -1;
+    long replyMillis = 1;
 
     private final Platform platform = (Platform) Proxy.newProxyInstance(
             Platform.class.getClassLoader(), new Class<?>[] {Platform.class}, (_, method, arguments) -> {
@@ -278,7 +279,7 @@ final class SteppedGateway {
                 }
                 return handlers.get(List.of(server, topic))
                         .handle(self, request)
-                        .thenApplyAsync(reply -> reply, task -> network.after(Duration.ofMillis(1), task));
+                        .thenApplyAsync(reply -> reply, task -> network.after(Duration.ofMillis(replyMillis), task));
             }
         };
     }
