@@ -33,9 +33,9 @@ public record DataStamp(String graph, int shards, int window, Schedule schedule)
         }
     }
 
-    /** Refuses a folder that was stamped otherwise, and writes nothing. */
-    public static void check(Path dataDir, ClusterConfig config, String graphFingerprint) {
-        of(config, graphFingerprint).isOn(dataDir);
+    /** Refuses a folder that was stamped otherwise, and writes nothing. Says whether it has a stamp. */
+    public static boolean check(Path dataDir, ClusterConfig config, String graphFingerprint) {
+        return of(config, graphFingerprint).isOn(dataDir);
     }
 
     private static DataStamp of(ClusterConfig config, String graphFingerprint) {

@@ -22,7 +22,6 @@ import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Network;
 import io.tailwatch.transport.Peers;
 import io.vertx.core.Vertx;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Objects;
@@ -69,8 +68,7 @@ public final class Server implements AutoCloseable {
                     config.members().size() == 1 ? "one server" : "two servers");
         }
         String graph = GraphFolder.fingerprint(options.graph());
-        boolean isNew = !Files.exists(data.resolve("stamp"));
-        DataStamp.check(data, config, graph);
+        boolean isNew = !DataStamp.check(data, config, graph);
         // Before the first heartbeat, so that a server which is up can take a region.
         RoadIndex roads = RoadIndexes.open(options.graph(), graph);
         // Only now, so that a graph which proves unreadable does not claim the folder.
