@@ -49,7 +49,7 @@ took twenty times the CPU of later ones, and grew each heap by 0.8 GB.
 ## The compiler's turn
 
 Two cores have one optimising compiler, and at a start its queue is long. With 150,000 vehicles and a log of 70 to 125 ticks, as successive
-restarts in three runs:
+restarts in four runs. The last is of a later build, whose first read is quicker too:
 
 | Compiler | Callers wait for vector code | Warm-up | Saved | On time | Matching in 20 s, core-s |
 | --- | --- | --- | --- | --- | --- |
@@ -58,12 +58,13 @@ restarts in three runs:
 | Nice 0 | Yes | No | 8.5 | 12.5 | 4.3 |
 | Nice 0 | Yes | Yes | 9.2, 9.1 | 12.2, 11.1 | 4.0, 3.2 |
 | The same, and thresholds that ignore the queue | Yes | No | 12.8 | 18.8 | 4.5 |
+| **Nice 0, as shipped** | **No, but it is compiled early** | **Yes** | 8.4, 8.4 | 10.4, 10.4 | 3.2, 3.1 |
 
 At nice 5 the compiler got an eighth of a core while the logs were replayed, which then took twice the CPU. That undoes the choice in
 [jvm-flags.md](jvm-flags.md), which rested on one pair of runs. It also made a second warm-up, for replaying, needless. `Tier3DelayOn` changed nothing.
 
-**Waiting won here, and lost on 40 machines.** With `BackgroundCompilation=false` a class goes to the head of the compiler's queue, and its caller waits. On
-40 servers of two cores, 88% and 90% of results were then on time, against 97.5% without it. We suppose that each later recompile stops a search. So only the lower
+**Waiting seemed to win here, and lost on 40 machines.** With `BackgroundCompilation=false` a class goes to the head of the compiler's queue, and its caller waits. On
+40 servers of two cores, 88% and 90% of results were then on time, against 96% and 97.5% without it. We suppose that each later recompile stops a search. So only the lower
 thresholds for those classes stay.
 
 ## What stays
@@ -75,7 +76,7 @@ thresholds for those classes stay.
 - **`Stint` and the class archive** serve `replay` and `demo`, whose whole run is a start ([starts.md](starts.md)). The archive takes a
   server on two cores from 3.2–3.7 s to 2.4–2.6 s before it listens. A release's server does not make one: that takes 17 s, in the middle of an upgrade.
 
-A warm-up through HTTP and Raft was not built. The commit before this work, with all six, is `782b04d`.
+None of the restart figures is from separate machines. A warm-up through HTTP and Raft was not built. The commit before this work, with all six, is `782b04d`.
 
 ## Nice levels
 
