@@ -21,11 +21,15 @@ With 150,000 vehicles in each replica and a full log:
 | The first read and load | 2 | The same |
 | Cold searches | 7 | See below |
 
-**Touching the heap** came before everything else, and we first removed it. That was wrong for new virtual machines, where servers then stood still for
-350 to 570 ms at a time. Our own machines had used their memory before, and hid that. Touching it in the background kept collections under 110 ms, but the touching
+**Touching the heap** came before everything else, and we first removed it. On new virtual machines, servers then stood still for
+350 to 570 ms at a time. Touching it in the background kept collections under 110 ms, but the touching
 itself stalled servers for up to 750 ms while they were already members, and three overloaded servers of two cores still stood still. So a server with a
 new data folder touches its heap before it joins, and a restart does not. With 100,000 vehicles a restarted server holds 0.6 to 0.7 GB that
 cannot be paged out, against 2.3.
+
+That did not end the stalls, so the heap may never have been their cause. The clean city on those three servers had 11% on time with touching in the
+background, and 2% with touching first. In the second run only four pauses took over 150 ms, the longest 265, and none of them waited long for its safepoint. The machines had lost 20 to 80 s to their
+hosts since they booted. We did not find the cause.
 
 ## What warms up
 
