@@ -28,7 +28,7 @@ would now save under 5%, and was not built. No single part is large any more.
 ## Replaying early
 
 After a power cut the steps came one after another: 2.8 s to start, 3.9 s for Ratis to read the logs, 0.3 to 1.3 s to elect, and 5 to 7 s to apply them. The
-ledger says how far the log was committed, so `EarlyReplay` now applies that much from the files while Ratis loads.
+ledger says how far the log was committed, so `EarlyReplay`, in commit 4d5e59f, applied that much from the files while Ratis loaded.
 
 | Seconds until positions are saved, with a full log | One after another | Early |
 | --- | --- | --- |
@@ -40,3 +40,6 @@ More threads only starved a compiler that yielded to them. The five servers are 
 with a checksum in plain Java that has no setting. Only sealed ticks that outlive the process would remove the replay.
 
 Keeping 185 ticks instead of 225 would save a sixth of it, and of the disk. It was dropped: those ticks are how a missed result is recovered by export.
+
+It was taken out again. With it, four cases of `RollbackTest` and `DiskTrustTest` failed. Three take "applied" for "committed", and the fourth was
+not explained. Those tests guard acknowledged data, and two seconds of a restart do not pay for running them on other code than the product's.

@@ -26,7 +26,6 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Machine} as Ratis's state machine. */
-@SuppressWarnings("ReferenceEquality")
 final class HostedMachine extends BaseStateMachine {
     /** An entry on its way to the log, which remembers whether it got there. */
     static final class Proposal implements Message {
@@ -72,10 +71,6 @@ final class HostedMachine extends BaseStateMachine {
     private final NavigableMap<Long, LogEntryProto> voterChanges = new ConcurrentSkipListMap<>();
     private final Supplier<Optional<? extends Throwable>> damage;
     private @Nullable Machine machine;
-
-    /** The last entry that the machine has applied. An {@link EarlyReplay} takes it ahead of Ratis. */
-    private volatile long machineIndex;
-
     private volatile Snapshot snapshot;
     private volatile @Nullable Throwable failure;
 
@@ -128,10 +123,7 @@ final class HostedMachine extends BaseStateMachine {
                     getLastAppliedTermIndex().getIndex() > snapshot.at().getIndex();
             offered = machine != null && failure == null && changed ? machine.checkpoint() : Optional.empty();
         }
-        if (offered.isEmpty()
-                || offered.get().index() <= snapshot.at().getIndex()
-                // The voters as of a later entry are not known yet.
-                || offered.get().index() > getLastAppliedTermIndex().getIndex()) {
+        if (offered.isEmpty() || offered.get().index() <= snapshot.at().getIndex()) {
             return;
         }
         long index = offered.get().index();
@@ -154,42 +146,18 @@ final class HostedMachine extends BaseStateMachine {
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
-        try {
-            Message reply = entry.getIndex() > machineIndex ? apply(entry) : Message.EMPTY;
-            if (reply != SKIPPED) {
-                updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
-            }
-            return CompletableFuture.completedFuture(reply);
-        } catch (RuntimeException | Error e) {
-            return CompletableFuture.failedFuture(e);
-        }
-    }
-
-    /** False once the machine has stopped. */
-    boolean applyEarly(LogEntryProto entry) {
-        try {
-            return !entry.hasStateMachineLogEntry() || apply(entry) != SKIPPED;
-        } catch (RuntimeException reportedAsFailure) {
-            return false;
-        }
-    }
-
-    private Message apply(LogEntryProto entry) {
         ByteBuffer bytes = entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer();
         synchronized (machineLock) {
             if (machine == null || failure != null) {
-                return SKIPPED;
-            }
-            if (entry.getIndex() <= machineIndex) {
-                return Message.EMPTY;
+                return CompletableFuture.completedFuture(SKIPPED);
             }
             try {
                 byte[] reply = machine.apply(entry.getIndex(), bytes.slice());
-                machineIndex = entry.getIndex();
-                return Message.valueOf(UnsafeByteOperations.unsafeWrap(reply));
+                updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+                return CompletableFuture.completedFuture(Message.valueOf(UnsafeByteOperations.unsafeWrap(reply)));
             } catch (RuntimeException | Error e) {
                 fail(e);
-                throw e;
+                return CompletableFuture.failedFuture(e);
             }
         }
     }

@@ -5,18 +5,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.zip.CRC32C;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
-import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 
 /**
- * Reads Ratis's segments, and cuts a half-written entry off the one that was being written.
- * Ratis refuses to load one, and a power cut can
+ * Cuts a half-written entry off the segment that was being written. Ratis refuses to load one, and a power cut can
  * leave one on every replica at once.
  *
  * <p>A segment is a header, then entries as varint length, bytes and CRC32C, then zeros.
@@ -44,22 +39,6 @@ final class LogTail {
         Path draft = segment.resolveSibling("segment.draft");
         DurableFiles.publish(Files.write(draft, Arrays.copyOf(bytes, Math.min(start, bytes.length))), segment);
         return start >= written || checksumAt >= written;
-    }
-
-    /** A segment's entries, up to the first that is not whole. They are views of its bytes. */
-    static List<LogEntryProto> entries(Path segment) throws IOException {
-        byte[] bytes = Files.readAllBytes(segment);
-        var entries = new ArrayList<LogEntryProto>();
-        int start = SegmentedRaftLogFormat.getHeaderLength();
-        for (long end = checksumAt(bytes, start); isWhole(bytes, start, end); end = checksumAt(bytes, start)) {
-            CodedInputStream in = UnsafeByteOperations.unsafeWrap(bytes, start, (int) end - start)
-                    .newCodedInput();
-            in.enableAliasing(true);
-            in.readRawVarint32();
-            entries.add(LogEntryProto.parseFrom(in));
-            start = (int) end + Integer.BYTES;
-        }
-        return entries;
     }
 
     private static long checksumAt(byte[] bytes, int start) {

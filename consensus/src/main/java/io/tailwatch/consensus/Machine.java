@@ -17,11 +17,6 @@ public interface Machine {
     /** Called at most once, on a new machine, before any entry. */
     void restore(Checkpoint checkpoint);
 
-    /** Whether replaying its log takes so long that it should begin before the group has a leader. */
-    default boolean replaysEarly() {
-        return false;
-    }
-
     /** Why this machine can no longer be trusted. Any thread may ask. The replica is then rebuilt from its log. */
     default Optional<? extends Throwable> damage() {
         return Optional.empty();

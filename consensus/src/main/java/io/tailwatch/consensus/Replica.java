@@ -85,13 +85,6 @@ final class Replica implements AutoCloseable {
                 .build();
         try {
             machine.restore();
-            DiskRecord.Mark mark = local.diskRecord().mark(group);
-            if (state.replaysEarly() && mark.doubt() == Doubt.NONE) {
-                Thread.ofPlatform()
-                        .daemon()
-                        .name("replay-" + group)
-                        .start(new EarlyReplay(folder, machine, mark.entry()));
-            }
             server.start();
             division = server.getDivision(groupId);
             long first = division.getRaftLog().getStartIndex();

@@ -8,18 +8,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's files: our checkpoint, and beside it the folder in which Ratis keeps its log and its vote. */
 final class ReplicaFolder {
     private static final String PREFIX = "group-";
     private static final String LOST_PREFIX = "lost-";
-
-    private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_)?(\\d+)(?:-\\d+)?");
 
     private final Path root;
     private final Path checkpoint;
@@ -82,18 +76,6 @@ final class ReplicaFolder {
         DurableFiles.syncTree(root);
         forgetSegment();
         return snapshot;
-    }
-
-    /** By the index of their first entries. */
-    NavigableMap<Long, Path> segments() throws IOException {
-        var segments = new TreeMap<Long, Path>();
-        for (Path file : list(log, "log_*")) {
-            Matcher name = SEGMENT.matcher(file.getFileName().toString());
-            if (name.matches()) {
-                segments.put(Long.parseLong(name.group(1)), file);
-            }
-        }
-        return segments;
     }
 
     List<Path> openSegments() throws IOException {

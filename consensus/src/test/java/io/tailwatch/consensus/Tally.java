@@ -13,7 +13,6 @@ final class Tally implements Machine {
     private volatile boolean closed;
     private volatile boolean failOnce;
     private long index;
-    volatile boolean early;
 
     static byte[] entry(long number, int bytes) {
         return ByteBuffer.allocate(bytes).putLong(number).array();
@@ -60,11 +59,6 @@ final class Tally implements Machine {
         index = checkpoint.index();
         count = ByteBuffer.wrap(checkpoint.state()).getLong();
         restored = true;
-    }
-
-    @Override
-    public boolean replaysEarly() {
-        return early;
     }
 
     @Override

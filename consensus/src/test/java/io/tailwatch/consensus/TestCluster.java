@@ -49,7 +49,6 @@ final class TestCluster implements AutoCloseable {
     private final List<Member> members;
     private final Map<Integer, RatisGroups> running = new ConcurrentHashMap<>();
     private final Map<List<Integer>, Tally> tallies = new ConcurrentHashMap<>();
-    volatile boolean replaysEarly;
     private final List<Tally> everyTally = new CopyOnWriteArrayList<>();
     private final Set<Integer> muted = ConcurrentHashMap.newKeySet();
     private final Map<Integer, Long> acknowledged = new ConcurrentHashMap<>();
@@ -144,7 +143,6 @@ final class TestCluster implements AutoCloseable {
                     new RatisGroups(config, member, networks.dataDir(server), peers, network.liveness(), tuning);
             groups.start(group -> {
                 Tally tally = new Tally();
-                tally.early = replaysEarly;
                 tallies.put(List.of(server, group), tally);
                 everyTally.add(tally);
                 return tally;

@@ -91,11 +91,6 @@ final class ShardMachine implements Machine {
     }
 
     @Override
-    public boolean replaysEarly() {
-        return true;
-    }
-
-    @Override
     public Optional<Scratch.DamagedException> damage() {
         return scratch.damage();
     }
