@@ -25,6 +25,7 @@ All of these had passed the unit tests. The rates are for the mix of faults at t
 | --- | --- | --- | --- |
 | Seeds 0 to 9,999, of which 307 have over 10 servers | 7f0d8b5 | 0 | 1,460 s |
 | Seeds 10,000 to 19,999, never run before | 6fba4e2 | 0 | 1,840 s |
+| Seeds 0 to 9,999, with availability demanded | 13cbfea | 0 | Not recorded |
 | 100 seeds of 40 servers and 13 shards, with 12 faults of any kind in 12 s | 7f0d8b5 | 0 | 550 s |
 
 A seed takes 0.15 to 0.18 s once the code is compiled, on a machine that was busy with other work. The rarest bug above showed once in 4,000 seeds, so

@@ -56,6 +56,10 @@ Three servers shared 4 cores of a busy machine, with 200,000 vehicles and 5,000 
 
 In both, nearly all of that time went on opening the connections, so the run shows that nothing got slower and little else.
 
+The full size did not go well. Five machines of 4 cores carried 2M vehicles with TLS, and 50,000 streams resumed 58 ticks back, in one run. `bench` shared its 8 cores with all of those clients,
+which took 50 s to connect. Its 5,000 queries had 3 late ticks, and its sender fell 14 s behind, so 42% of the run's positions came too late. Of the resumed results 0.7% were `incomplete`, perhaps
+from the first tick of 50,000 new queries, and 14 streams broke. We cannot say how much of this was the load machine's. It needs repeating with the subscribers on machines of their own.
+
 With the clean city on five machines of 4 cores, timestamps inside four of the servers gave these means over 24 ticks of one run. Their clocks differed too much to time the hops between them.
 
 | Step | ms |
