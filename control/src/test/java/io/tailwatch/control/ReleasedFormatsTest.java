@@ -8,12 +8,14 @@ import io.tailwatch.model.wire.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The files were written by c7d8627: a log with every kind of entry and its reply, checkpoints, and what then stood. */
+/** Each release wrote its own files: a log with every kind of entry and its reply, checkpoints, and what then stood. */
 class ReleasedFormatsTest {
     private static byte[] read(String name) throws IOException {
         try (InputStream in = ReleasedFormatsTest.class.getResourceAsStream("/control/" + name)) {
@@ -25,6 +27,7 @@ class ReleasedFormatsTest {
         return new String(read(name), UTF_8).lines().toList();
     }
 
+    /** Written by c7d8627. */
     @ParameterizedTest
     @ValueSource(ints = {0, 80, 160})
     void aCheckpointAndTheEntriesAfterItMeanWhatTheyDid(int checkpointed) throws IOException {
@@ -56,6 +59,50 @@ class ReleasedFormatsTest {
                             .flatMap(tick -> either.at(tick).stream()
                                     .map(query -> tick + "\t" + new String(Json.write(query), UTF_8))))
                     .containsExactlyElementsOf(lines("queries-after-160.tsv"));
+        }
+    }
+
+    /** Written by 55da99f. Both checkpoints hold a backfill, and many entries ask for an id whose query ran out. */
+    @ParameterizedTest
+    @CsvSource({"wall, 0", "wall, 1", "wall, 2", "manual, 0", "manual, 1", "manual, 2"})
+    void aLogWithBackfillsMeansWhatItDid(String clock, int fromCheckpoint) throws IOException {
+        boolean manual = clock.equals("manual");
+        AppliedLog log = new AppliedLog(manual ? Schedule.MANUAL : Schedule.WALL);
+        List<String> lines = lines("control-3-" + clock + ".txt");
+        int checkpoints = 0;
+        for (String line : lines) {
+            String[] words = line.split(" ", -1);
+            if (words[0].equals("checkpoint") && ++checkpoints == fromCheckpoint) {
+                log.state = ControlState.restore(Base64.getDecoder().decode(words[1]), manual);
+            } else if (words[0].equals("entry") && checkpoints >= fromCheckpoint) {
+                assertThat(ControlEntry.split(Base64.getDecoder().decode(words[1])).stream()
+                                .map(log::apply)
+                                .map(reply -> reply.refusal()
+                                        + Arrays.toString(reply.ticks()).replace(" ", "")
+                                        + reply.ended()))
+                        .as(line)
+                        .containsExactly(words[2].split(";", -1));
+            }
+        }
+
+        for (AppliedLog either : List.of(log, log.restored())) {
+            ClusterState state = either.state.layout();
+            long fixed = state.fixedThrough();
+            assertThat(state.rewoundTo()).isNull();
+            assertThat(List.of(
+                            List.of(
+                                    either.state.version(),
+                                    fixed,
+                                    state.firstNamed(),
+                                    state.published(),
+                                    state.plans(),
+                                    either.state.queries().load()),
+                            state.membership(),
+                            either.at(fixed - 60),
+                            either.at(fixed - 20),
+                            either.at(fixed + 1)))
+                    .map(part -> "stood " + new String(Json.write(part), UTF_8))
+                    .containsExactlyElementsOf(lines.subList(lines.size() - 5, lines.size()));
         }
     }
 }

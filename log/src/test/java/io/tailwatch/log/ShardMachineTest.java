@@ -118,12 +118,12 @@ class ShardMachineTest {
                 .hasMessageContaining("differently");
     }
 
-    /** The files hold what release 0.1.0 wrote, and the positions that it then had. */
+    /** The files hold what c7d8627 (format 1) and 55da99f (format 2) wrote, and the positions that they then had. */
     @ParameterizedTest
-    @ValueSource(strings = {"wall", "manual"})
-    void opensTheFirstReleasesShardAndCarriesOn(String clock) throws IOException {
-        ClusterConfig config = config(clock.equals("wall") ? Schedule.WALL : Schedule.MANUAL);
-        List<String[]> lines = Files.readAllLines(Path.of("src/test/resources/log/shard-1-" + clock + ".txt")).stream()
+    @ValueSource(strings = {"1-wall", "1-manual", "2-wall", "2-manual"})
+    void opensAnEarlierReleasesShardAndCarriesOn(String name) throws IOException {
+        ClusterConfig config = config(name.endsWith("wall") ? Schedule.WALL : Schedule.MANUAL);
+        List<String[]> lines = Files.readAllLines(Path.of("src/test/resources/log/shard-" + name + ".txt")).stream()
                 .map(line -> line.split(" "))
                 .toList();
         NavigableMap<Long, byte[]> entries = new TreeMap<>();

@@ -9,6 +9,7 @@ import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.wire.Json;
 import io.tailwatch.testkit.SimulatedTime;
 import io.tailwatch.transport.CertificateAuthority;
 import io.tailwatch.transport.Keys;
@@ -258,6 +259,18 @@ class SecurityTest {
                 .containsExactly(
                         List.of(Tokens.Right.QUERY),
                         List.of(Tokens.Right.POSITIONS, Tokens.Right.QUERY, Tokens.Right.ADMIN, Tokens.Right.VEHICLES));
+    }
+
+    /** Written by 55da99f. */
+    @Test
+    void inAFileOfFormat2EveryTokenKeepsItsSecretAndItsRights() throws IOException {
+        Path file = Path.of("src/test/resources/gateway/tokens-2.json");
+        Tokens tokens = Tokens.read(file);
+        assertThat(tokens.tokens())
+                .hasSize(6)
+                .allMatch(token -> tokens.find(token.secret()).isPresent());
+        assertThat(Json.MAPPER.readTree(Json.write(tokens)).get("tokens"))
+                .isEqualTo(Json.MAPPER.readTree(file.toFile()).get("tokens"));
     }
 
     private static HttpClient.Builder trusting(Keys keys) throws Exception {
