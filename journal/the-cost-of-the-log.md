@@ -39,7 +39,7 @@ ledger says how far the log was committed, so `EarlyReplay`, in commit 4d5e59f, 
 More threads only starved a compiler that yielded to them. The five servers are bound by CPU, so overlap gains little there. Ratis reads every entry twice,
 with a checksum in plain Java that has no setting. Only sealed ticks that outlive the process would remove the replay.
 
-Keeping 185 ticks instead of 225 would save a sixth of it, and of the disk. It was dropped: those ticks are how a missed result is recovered by export.
-
 It was taken out again. With it, four cases of `RollbackTest` and `DiskTrustTest` failed. Three take "applied" for "committed", and the fourth was
 not explained. Those tests guard acknowledged data, and two seconds of a restart do not pay for running them on other code than the product's.
+
+Keeping 185 ticks instead of 225 would save a sixth of the replay, and of the disk. It was dropped: those ticks are how a missed result is recovered by export.
