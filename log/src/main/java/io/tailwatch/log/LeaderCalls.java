@@ -35,6 +35,7 @@ final class LeaderCalls {
     private boolean failing;
 
     private long failingSince;
+    private long attemptedAt;
 
     LeaderCalls(int shard, Shards shards, TickClock clock, Peers peers, Loop loop, LongSupplier nanos) {
         this.shard = shard;
@@ -67,7 +68,9 @@ final class LeaderCalls {
                 }
             }
             long now = nanos.getAsLong();
-            failingSince = failing ? failingSince : now;
+            // A gateway that has had nothing for the shard in a while knows nothing of it.
+            failingSince = failing && startedAt - attemptedAt < Rounds.PATIENCE.toNanos() ? failingSince : now;
+            attemptedAt = now;
             failing = !again.isEmpty();
             if (!failing
                     || !shards.canCommit(shard)
