@@ -173,8 +173,8 @@ class ForestTest {
                 boolean hurried = planned == 0;
                 engine.plan(Workers.INLINE, () -> hurried);
             }
-            // The newest and the oldest term of each match, and the centres of a few bunches and nodes.
-            assertThat(engine.lookups() - before).isBetween(2L * 3, 4L * 10);
+            // The newest and the oldest term of each match, and the centres of five bunches and nodes.
+            assertThat(engine.lookups() - before).isEqualTo(2 * 3 + 5);
             costs[planned] = engine.predictedCosts()[engine.slotOf(0)];
         }
         assertThat(costs[0] / costs[1]).isBetween(0.9f, 1.1f);

@@ -129,6 +129,17 @@ final class LogCluster implements AutoCloseable {
         }
     }
 
+    /** Makes every write to the scratch files that the server now has fail. */
+    void closeScratch(int id) throws IOException {
+        for (FileChannel file : scratchFiles.get(id)) {
+            file.close();
+        }
+    }
+
+    int scratchFilesOpened(int id) {
+        return scratchFiles.getOrDefault(id, List.of()).size();
+    }
+
     private FileChannel openScratch(int id) throws IOException {
         Path name = Files.createTempFile(networks.dataDir(id), "scratch", "");
         FileChannel file = FileChannel.open(name, READ, WRITE, DELETE_ON_CLOSE);

@@ -17,15 +17,16 @@ class RoundsTest {
 
     @ParameterizedTest
     @CsvSource({
-        "5, 12, 1000",
-        "12, 12, 1000",
-        "40, 40, 1000",
-        "100, 100, 400",
-        "40, 40, 100",
-        "40, 12, 1000",
-        "5, 12, 10000"
+        "5, 12, 1000, 500",
+        "12, 12, 1000, 1400",
+        "40, 40, 1000, 10300",
+        "100, 100, 400, 15300",
+        "40, 40, 100, 3700",
+        "40, 12, 1000, 4300",
+        "5, 12, 10000, 500"
     })
-    void aShardsEntriesAndAGatewaysCallsToItDoNotGrowWithTheClusterOrTheLoad(int servers, int shards, int requests) {
+    void aShardsEntriesAndAGatewaysCallsToItDoNotGrowWithTheClusterOrTheLoad(
+            int servers, int shards, int requests, int mostCalls) {
         var cluster = new SimulatedLog(1, servers, shards, Schedule.WALL);
         cluster.servers.forEach(server -> server.clockError = cluster.random.nextInt(-2, 3));
         var sender = new Sender(cluster, UNLIMITED);
@@ -38,7 +39,7 @@ class RoundsTest {
         cluster.advance(TICKS * 1000);
 
         assertThat(cluster.entries).isLessThan(15 * shards * TICKS);
-        assertThat(cluster.calls).isLessThanOrEqualTo(10 * servers * shards * TICKS);
+        assertThat(cluster.calls).isLessThanOrEqualTo(Math.min(10 * servers * shards, mostCalls) * TICKS);
         cluster.advance(1000);
         assertThat(sender.outcomes()).containsExactly(ACCEPTED);
         assertThat(sender.slowestMillis).isLessThan(150);
@@ -68,6 +69,17 @@ class RoundsTest {
         assertThat(sender.sent.size()).isEqualTo(requests * TICKS);
         cluster.advance(1000);
         assertThat(sender.outcomes()).containsExactly(ACCEPTED);
+    }
+
+    @Test
+    void onTheManualClockALoneRequestWaitsForNothingEvenJustAfterALoad() {
+        var cluster = new SimulatedLog(4, 12, 12, Schedule.MANUAL);
+        new Sender(cluster, UNLIMITED).plan(0, 1000, 2, () -> 0);
+        cluster.advance(4000);
+        var lone = new Sender(cluster, 1).plan(0, 3, TICKS, () -> 0);
+        cluster.advance(2000 + TICKS * 1000);
+        assertThat(lone.outcomes()).containsExactly(ACCEPTED);
+        assertThat(lone.slowestMillis).isLessThan(30);
     }
 
     /** A request and its reply take 9 ms on the simulated network and disks. */

@@ -104,6 +104,33 @@ class ShardedLogTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aScratchFileThatCannotBeWrittenCostsNoPosition(int servers) throws IOException {
+        try (var cluster = new LogCluster(folder, servers, 1, Schedule.MANUAL)) {
+            long[] vehicles = LongStream.range(0, 5000).toArray();
+            long[] points = Town.points(new SplittableRandom(1), vehicles.length);
+            ShardedLog log = cluster.log(0);
+            int leader = cluster.leader(0);
+            assertThat(save(log, 0, vehicles, points)).containsOnly(ACCEPTED);
+            assertThat(save(log, 1, vehicles, points)).containsOnly(ACCEPTED);
+            cluster.closeTicks(0, -1);
+            assertThat(log.readTick(0, 0).join().points()).containsExactly(points);
+            assertThat(save(log, 2, vehicles, points)).containsOnly(ACCEPTED);
+            await("a scratch file", () -> cluster.scratchFilesOpened(leader) == 1);
+
+            cluster.closeScratch(leader);
+            cluster.closeTicks(1, -1);
+
+            await("a new scratch file", () -> {
+                assertThat(save(log, 2, vehicles, points)).isSubsetOf(ACCEPTED, UNKNOWN, UNAVAILABLE);
+                return cluster.scratchFilesOpened(leader) > 1;
+            });
+            assertThat(log.readTick(0, 0).join().points()).containsExactly(points);
+            assertThat(log.readTick(0, 1).join().points()).containsExactly(points);
+        }
+    }
+
     @Test
     void refusesOnlyWhileItNeedsADiskThatIsNearlyFullButGoesOnSealing() {
         try (var cluster = new LogCluster(folder, 3, 1, Schedule.MANUAL)) {

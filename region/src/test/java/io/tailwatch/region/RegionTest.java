@@ -32,7 +32,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Any number of regions,   under maps that keep changing and servers that die in mid-handoff, equal the oracle. */
+/** Any number of regions, under maps that keep changing and servers that die in mid-handoff, equal the oracle. */
 class RegionTest {
     private static final int VEHICLES = 160;
     private static final int RIDERS = 12;

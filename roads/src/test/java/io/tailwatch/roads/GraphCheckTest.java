@@ -69,12 +69,17 @@ class GraphCheckTest {
                 edge -> edge % 2 == 0
                         ? row(edge, TOWN.straightMetres(edge)) + bent
                         : row(edge, metres(edge) + 40) + ",\"LINESTRING (0 0, 1 1)\"");
-        assertThat(GraphFolder.read(folder).whyNoSnapping()).isEmpty();
+        assertThat(snapsAJunction()).isTrue();
         saveEdges(",geometry", edge -> edge == 9 ? row(edge, metres(edge) + 40) + bent : row(edge, metres(edge)) + ",");
         assertThat(GraphFolder.read(folder).whyNoSnapping().orElseThrow())
                 .contains("edge " + TOWN.edgeId(9) + " has a curved geometry", "--accept geometry");
+        assertThat(snapsAJunction()).isFalse();
         GraphCheck.GEOMETRY.waive(folder);
-        assertThat(GraphFolder.read(folder).whyNoSnapping()).isEmpty();
+        assertThat(snapsAJunction()).isTrue();
+    }
+
+    private boolean snapsAJunction() {
+        return new Snapper(GraphFolder.read(folder)).snap(TOWN.lat(0), TOWN.lon(0)) != Point.NONE;
     }
 
     private void assertRefusedUntilWaived(GraphCheck check, String cause) throws IOException {

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 class AuditLogTest {
     private static final Instant START = Instant.parse("2027-01-01T00:00:00Z");
+    private static final Comparator<Path> BY_KIND_AND_AGE = Comparator.comparing(
+                    (Path file) -> file.toString().replaceFirst(".*Z", ""))
+            .thenComparing(Comparator.naturalOrder());
 
     @TempDir
     Path folder;
@@ -28,7 +32,7 @@ class AuditLogTest {
     private static List<String> lines(Path audit) {
         try (Stream<Path> files = Files.isDirectory(audit) ? Files.list(audit) : Stream.empty()) {
             StringBuilder all = new StringBuilder();
-            for (Path file : files.sorted().toList()) {
+            for (Path file : files.sorted(BY_KIND_AND_AGE).toList()) {
                 all.append(Files.readString(file));
             }
             return all.toString().lines().toList();
@@ -60,13 +64,13 @@ class AuditLogTest {
                     .map(line -> line.replaceAll(
                                     "\"format\":1,\"time\":\"20[^\"]+\",|\"address\":\"127.0.0.1:\\d+\",", "")
                             .replace('"', '\''))
-                    .containsExactlyInAnyOrder(
+                    .containsExactly(
                             "{'token':'query','request':'PUT /v1/queries/7','status':200,'queries':[{'query':7,'rider':5,'feed':'a\\nb'}]}",
                             "{'token':'query','request':'POST /v1/queries/7/token','status':200,'queries':[{'query':7,'rider':5,'feed':'a\\nb'}]}",
-                            "{'token':'query','token_for_query':'7','request':'GET /v1/queries/7/results','parameters':{'from':'0'}}",
-                            "{'token':'query','request':'GET /v1/vehicles/9/path','status':403}",
                             "{'token':'vehicles','request':'GET /v1/vehicles/9/path','status':200}",
-                            "{'token':'query','request':'DELETE /v1/queries/7','status':200}");
+                            "{'token':'query','request':'DELETE /v1/queries/7','status':200}",
+                            "{'token':'query','token_for_query':'7','request':'GET /v1/queries/7/results','parameters':{'from':'0'}}",
+                            "{'token':'query','request':'GET /v1/vehicles/9/path','status':403}");
             assertThat(api.parts.auditFolder().toFile().list())
                     .extracting(name -> name.replaceFirst(".*Z", ""))
                     .containsOnly(".jsonl", ".phones.jsonl", ".refused.jsonl");

@@ -65,7 +65,8 @@ class KeptResultsTest {
         gateway.pass(31_000);
         addNothing(store, START + Schedule.KEPT_TICKS + 1);
         gateway.pass(0);
-        assertThat(store.heapBytes() + store.fileBytes()).isLessThan(1000);
+        assertThat(store.fileBytes()).isZero();
+        assertThat(store.heapBytes()).as("only the empty tick").isLessThan(1000);
     }
 
     @Test
@@ -142,7 +143,7 @@ class KeptResultsTest {
         assertThat(copies).hasPositiveValue();
         gateway.pass(100);
         assertThat(copies).hasValue(0);
-        assertThat(client.statuses()).startsWith("l".repeat(21));
+        assertThat(client.statuses()).isEqualTo("l".repeat(21) + "i");
     }
 
     @Test

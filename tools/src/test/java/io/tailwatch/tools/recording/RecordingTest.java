@@ -3,9 +3,11 @@ package io.tailwatch.tools.recording;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.wire.PositionBatchCodec;
+import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.tools.Faults;
 import java.io.ByteArrayOutputStream;
@@ -63,6 +65,17 @@ class RecordingTest {
             assertThat(batch.edgeIds()).containsExactly(9, -1);
             assertThat(positions.whyInvalid()).contains("1 of 2 rows", "line 3: a position needs");
         }
+    }
+
+    @Test
+    void coordinatesAreRefusedOnAGraphWithCurvedRoads() throws IOException {
+        GraphFolder.write(ROAD, folder);
+        text("edges.csv", "id,from,to,length_m,geometry\n9,1,2,400,\"LINESTRING (0 0, 0 0.0013, 0.0009 0)\"\n");
+        RoadGraph curved = GraphFolder.read(folder);
+        Path file = text("p.csv", "tick,vehicle,lat,lon\n0,1,0,0.0004\n");
+        assertThatThrownBy(() -> Positions.open(file, curved).close())
+                .isInstanceOf(BadInputException.class)
+                .hasMessageContaining("edge 9 has a curved geometry");
     }
 
     @Test

@@ -296,6 +296,20 @@ class CheckerTest {
         assertThat(broken()).isEmpty();
     }
 
+    @Test
+    void twoFaultsExcuseAWaitingStreamOnlyIfTheyMetAndOneOfThemLasts() throws IOException {
+        events.add(new Event.Opened(2, FEED, TICK, false, reply(START_MS + 40_000, 200, "")));
+        events.add(received(2, START_MS + 42_000, answer(TICK, 2, 3).late()));
+        events.add(new Event.Outage(List.of(0, 1, 2), 0, START_MS + 5000));
+        assertThat(broken()).as("long over").containsExactly(Rule.HELD_UP);
+        events.add(new Event.Outage(List.of(1), START_MS + 20_000, START_MS + 50_000));
+        assertThat(broken()).as("alone").containsExactly(Rule.HELD_UP);
+        events.add(new Event.Outage(List.of(2), START_MS + 43_000, START_MS + 50_000));
+        assertThat(broken()).as("afterwards").containsExactly(Rule.HELD_UP);
+        events.add(new Event.Outage(List.of(2), START_MS + 21_000, START_MS + 22_000));
+        assertThat(broken()).isEmpty();
+    }
+
     private void resumeIncomplete() {
         events.add(new Event.Opened(2, FEED, TICK, false, reply(START_MS + 60_000, 200, "")));
         events.add(received(2, START_MS + 60_100, Result.incomplete(QUERY.id(), TICK)));
