@@ -76,7 +76,9 @@ final class LeaderDirectory {
     /** See {@link HostedGroups#ready}. */
     boolean isReady(int self) {
         for (int group = 0; group < founding.size(); group++) {
-            if (leader(group).isPresent() && replicas(group).contains(self)) {
+            // A replica that comes here later catches up before it votes.
+            if (leader(group).isPresent()
+                    && (replicas(group).contains(self) || !voters(group).contains(self))) {
                 caughtUp.add(group);
             }
         }

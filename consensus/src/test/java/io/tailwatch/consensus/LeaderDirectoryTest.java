@@ -11,6 +11,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -53,6 +55,20 @@ class LeaderDirectoryTest {
 
     private LeaderDirectory directoryOf(int server) {
         return new LeaderDirectory(config, new Healthy(config.members(), server, board));
+    }
+
+    @Test
+    void aServerStaysReadyWhileItTakesOverAnothersReplicas() {
+        LeaderDirectory own = directoryOf(2);
+        List<Integer> others = List.of(0, 1);
+        for (List<Integer> voters : List.of(others, List.of(0, 1, 2))) {
+            directoryOf(0)
+                    .refresh(IntStream.rangeClosed(0, config.shards())
+                            .mapToObj(group -> new LeaderDirectory.Claim(group, 5, 0, voters, others, List.of()))
+                            .toList());
+            own.refresh(List.of());
+            assertThat(own.isReady(2)).as("among voters %s", voters).isTrue();
+        }
     }
 
     @ParameterizedTest

@@ -130,11 +130,13 @@ class DeliveryTest {
         assertThat(resumed.statuses()).startsWith("lll ".repeat(59) + "lll");
     }
 
-    @Test
-    void serversThatRestartOneAfterAnotherLoseNothing() {
+    @ParameterizedTest
+    @ValueSource(ints = {1000, 0})
+    void serversThatRestartOneAfterAnotherLoseNothing(int downMillis) {
         begin(40);
+        gateway.pass(200);
         for (int server : List.of(1, 2, 0, 1)) {
-            gateway.restart(1000, server);
+            gateway.restart(downMillis, server);
             gateway.pass(4000);
         }
         Client resumed = gateway.feed("a", START - 39);

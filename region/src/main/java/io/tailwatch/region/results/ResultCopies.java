@@ -8,8 +8,13 @@ import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Topic;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -22,6 +27,11 @@ final class ResultCopies {
 
     private static final int REPAIR_BYTES = 3 << 20;
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    private static final String STORE = "result store";
+
+    /** What each server last called its store. A new name is an empty store, even if the server was never seen down. */
+    private final Map<Integer, ByteBuffer> stores = new HashMap<>();
 
     private final Loop loop;
     private final Peers peers;
@@ -45,6 +55,9 @@ final class ResultCopies {
             });
             return CompletableFuture.completedFuture(new byte[0]);
         });
+        loop.execute(() -> liveness.announce(
+                STORE,
+                new ByteWriter(Long.BYTES).signed(loop.random().nextLong()).toArray()));
         var _ = loop.every(REPAIR_PAUSE, this::repair);
     }
 
@@ -77,14 +90,30 @@ final class ResultCopies {
 
     /** A server that has been away may be back with nothing. One that is cut off cannot tell who is away. */
     private void repair() {
-        List<Part> parts = liveness.hasMajority() ? archive.resumable() : List.of();
+        if (!liveness.hasMajority()) {
+            return;
+        }
+        Set<Integer> emptied = emptiedStores();
         long bytes = 0;
-        for (Part part : parts) {
-            part.twin = liveness.isUp(part.twin) ? part.twin : Part.NO_TWIN;
+        for (Part part : archive.resumable()) {
+            part.twin = liveness.isUp(part.twin) && !emptied.contains(part.twin) ? part.twin : Part.NO_TWIN;
             if (part.twin == Part.NO_TWIN && bytes < REPAIR_BYTES) {
                 bytes += part.results.records().length();
                 send(part);
             }
         }
+    }
+
+    private Set<Integer> emptiedStores() {
+        Set<Integer> emptied = new HashSet<>();
+        for (Member member : liveness.members()) {
+            liveness.announced(member.id(), STORE).map(ByteBuffer::wrap).ifPresent(name -> {
+                ByteBuffer before = stores.put(member.id(), name);
+                if (before != null && !before.equals(name)) {
+                    emptied.add(member.id());
+                }
+            });
+        }
+        return emptied;
     }
 }
