@@ -207,7 +207,7 @@ tests:
         eval_time: 6m
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: 'Memory is full, so most new vehicles are refused and cannot be matched'}
+            exp_annotations: {summary: 'Memory is full, so new vehicles get in only slowly, and those refused cannot be matched'}
   - name: positions arrive near their close
     interval: 1m
     input_series:

@@ -95,7 +95,7 @@ groups:
       - alert: TailwatchVehiclesRefused
         expr: min(tailwatch_room_vehicles) == 0
         labels: {severity: page}
-        annotations: {summary: 'Memory is full, so most new vehicles are refused and cannot be matched'}
+        annotations: {summary: 'Memory is full, so new vehicles get in only slowly, and those refused cannot be matched'}
       - alert: TailwatchUnbalanced
         expr: >
           max(tailwatch_region_match_cpu_seconds) / avg(tailwatch_region_match_cpu_seconds) > 1.5

@@ -40,7 +40,7 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
     final List<Member> members = new CopyOnWriteArrayList<>();
     final Map<Long, NavigableMap<Long, Long>> saved = new HashMap<>();
     Executor loop = Runnable::run;
-    volatile boolean majority = true;
+    public volatile boolean majority = true;
     volatile boolean ready = true;
     volatile long now;
     volatile boolean tls;

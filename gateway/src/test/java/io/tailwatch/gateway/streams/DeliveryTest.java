@@ -164,13 +164,17 @@ class DeliveryTest {
     }
 
     @Test
-    void twoSilentServersMayHaveBothCopiesAndAreAwaitedUntilTheyAreFoundDown() {
+    void aServerThatIsCutOffEndsAResumeAndCallsNothingIncomplete() {
         Client resumed = resumeAtATickThatOneRegionMissed(1, 2);
         gateway.pass(1000);
         assertThat(resumed.events).isEmpty();
         gateway.down.addAll(List.of(1, 2));
-        gateway.pass(40);
-        assertThat(resumed.statuses()).startsWith("lii");
+        gateway.pass(700);
+        assertThat(resumed.events).isEmpty();
+        gateway.cluster.majority = false;
+        gateway.pass(2000);
+        assertThat(resumed.events).isEmpty();
+        assertThat(resumed.ended).isTrue();
     }
 
     private Client resumeAtATickThatOneRegionMissed(Integer... silent) {

@@ -164,7 +164,10 @@ public final class ResultCollector implements ResultSource {
             List<Member> unheard = liveness.members().stream()
                     .filter(member -> !polls.getOrDefault(member.id(), new Poll()).exhausted)
                     .toList();
-            boolean nobodyHasMore = liveness.hasMajority() && unheard.stream().noneMatch(this::isUp);
+            // A server that has just been cut off finds the others down before its lease on the majority ends.
+            boolean mostAnswered = 2 * unheard.size() < liveness.members().size();
+            boolean nobodyHasMore =
+                    mostAnswered && liveness.hasMajority() && unheard.stream().noneMatch(this::isUp);
             long patience = live ? schedule.tickMillis() / 4 : unheard.size() == 1 ? GRACE_MILLIS : PATIENCE_MILLIS;
             if (ticks.stream().allMatch(tick -> tick.isFull() && (live || !tick.hasGivenUp()))) {
                 end();

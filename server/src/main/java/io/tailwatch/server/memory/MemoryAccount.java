@@ -123,7 +123,7 @@ public final class MemoryAccount {
         return headroom().roomForVehicles() > 0
                 ? List.of()
                 : List.of(
-                        "memory is full, so most new vehicles are refused and cannot be matched: add servers, or stop the source of new ids");
+                        "memory is full, so new vehicles get in only slowly, and those refused cannot be matched: add servers, or stop the source of new ids");
     }
 
     public Headroom headroom() {
