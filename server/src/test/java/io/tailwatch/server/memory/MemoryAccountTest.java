@@ -44,7 +44,7 @@ class MemoryAccountTest {
         assertThat(account(0, SMALL_MACHINE, mostVehicles, QueryLoad.NONE).problems())
                 .singleElement()
                 .asString()
-                .contains("new vehicles are refused");
+                .contains("new vehicles get in only slowly");
         assertThat(account(0, SMALL_MACHINE, mostVehicles * 95 / 100, QueryLoad.NONE)
                         .problems())
                 .isEmpty();
