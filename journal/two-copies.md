@@ -5,7 +5,7 @@
 A result lived only on the server that computed it. When that was lost, a resumed stream asked for a backfill and waited up to 45 s, with all its later events
 behind it. On 40 servers a pause of the control leader for 8 s made 18 ticks stale, some of them 12 s late. A rider needs this second's answer.
 
-Delivery had grown four kinds of round (live, recent, catching up, history) and two ways of collecting, nearly all to decide who waits for what. That code is at the tag `before-the-present`.
+Delivery had grown four kinds of round (live, recent, catching up, history) and two ways of collecting, nearly all to decide who waits for what. That code is at commit 55da99f.
 
 ## Where the second copy goes
 
@@ -70,3 +70,11 @@ With the clean city on five machines of 4 cores, timestamps inside four of the s
 | From the last reply to the last byte of ten feeds | 7 to 16 |
 
 Over half of the last row is decoding each result and encoding it again. A binary frame could be spliced from the stored records; that was not tried.
+
+## Two ways in which a kept result was missed
+
+- Repair looked every 100 ms for a twin that was down. In seed 22806 the twin restarted between two looks, so its half of the copies was never made again.
+  Each store now announces a random name, and a new name means an empty store.
+- A server that is cut off finds the others down after 350 ms, but holds its lease on the majority for a second. In between it took "nobody who is up has it"
+  for "lost". The fault test's `rolled-back-majority` and an outside client both met that. Now most servers must have answered, or else the stream ends with the lease.
+  The fault test's checker still excuses such an answer from a server that it knows to be away, and could now be stricter.
