@@ -45,8 +45,9 @@ One run each. Rows next to each other that differ only in the build were run in 
 | Clean | 5 × 4 | 1e6246a | 100% | 131 / 206 | 3.4 | not read |
 | Everyday | 5 × 4 | 1e6246a | 99.71% | 766 / 877 | 10.7 | 10 |
 | 5,000 jump | 5 × 4 | f1791c7 | 99.94% | 185 / 836 | 4.9 | 3 |
-| Everyday | 5 × 4 | c46241d | 98.06% | 791 / 913 | 11.0 | not read |
+| Everyday | 5 × 4 | c46241d | 98.06% | 791 / 913 | 11.0 | 6 |
 | Everyday, the subscriber 106 ms ahead | 40 × 2 | c46241d | 74.27%; 11 points of the rest late | 844 / 918 | 30.0 | not read |
+| Everyday, that clock corrected | 40 × 2 | c46241d | 83.92% | 872 / 922 | 29.1 | 0 |
 | Everyday, 15 faults | 40 × 2 | 1e6246a | 68.7% | | 28.6 | 1 |
 | Everyday, 5 faults, a plain pool | 40 × 2 | f1791c7 | 65.5%, and 67% saved | | | 0 |
 
