@@ -13,7 +13,7 @@ import io.tailwatch.tools.Progress;
 import io.tailwatch.tools.Stint;
 import io.tailwatch.tools.bench.Bench;
 import io.tailwatch.tools.bench.BenchReport;
-import io.tailwatch.tools.bench.Delays;
+import io.tailwatch.tools.bench.ClusterClock;
 import io.tailwatch.tools.bench.Part;
 import io.tailwatch.tools.bench.PartTraffic;
 import io.tailwatch.tools.bench.Workload;
@@ -41,8 +41,8 @@ import picocli.CommandLine.Option;
             "  tailwatch bench --graph city --url https://a:7400,https://b:7400 --ca ca.pem --token TOKEN"
         })
 final class BenchCommand implements Callable<Integer> {
-    /** The oracle's work for a result grows with the graph and the fleet; this much in all takes about a minute. */
-    private static final int ORACLE_BUDGET = 80_000_000;
+    /** The oracle's work for a result grows with the graph and the fleet; this much in all takes half a minute. */
+    private static final int ORACLE_BUDGET = 240_000_000;
 
     /** A sender that has to touch new memory stalls, and then measures itself. */
     private static final long HEAP_BYTES_A_VEHICLE = 2000;
@@ -91,12 +91,6 @@ final class BenchCommand implements Callable<Integer> {
     private int churn;
 
     @Option(
-            names = "--stragglers",
-            paramLabel = "SHARE",
-            description = "Hold this share of the batches, such as 0.01, until just before their tick closes.")
-    private double stragglers;
-
-    @Option(
             names = "--mobile-delay",
             description = "Delay each batch as a mobile network would: 200 ms at the median, 1 s at p99.")
     private boolean mobileDelay;
@@ -120,7 +114,7 @@ final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--samples",
             paramLabel = "N",
-            description = "Results to check against the oracle (default: 32 to 400, by size).")
+            description = "Results to check against the oracle (default: 60 to 400, by size).")
     private @Nullable Integer samples;
 
     @Option(
@@ -198,7 +192,7 @@ final class BenchCommand implements Callable<Integer> {
     }
 
     private Workload workload(RoadGraph graph) {
-        int affordable = Math.clamp(ORACLE_BUDGET / ((long) graph.nodeCount() + traffic.vehicles), 32, 400);
+        int affordable = Math.clamp(ORACLE_BUDGET / ((long) graph.nodeCount() + traffic.vehicles), 60, 400);
         return new Workload(
                 traffic.scenario(),
                 traffic.seed,
@@ -211,7 +205,7 @@ final class BenchCommand implements Callable<Integer> {
                 feedSize,
                 streams,
                 churn,
-                new Delays(stragglers, mobileDelay),
+                mobileDelay,
                 Objects.requireNonNullElse(samples, affordable),
                 Part.parse(part, start));
     }
@@ -224,10 +218,11 @@ final class BenchCommand implements Callable<Integer> {
                 HEAP_BYTES_A_VEHICLE * workload.vehicles() / workload.part().count());
         try (LocalCluster own = connect.namesACluster() ? null : startCluster(settings)) {
             ClientOptions options = own == null ? connect.clientOptions() : own.clientOptions();
-            try (TailwatchClient client =
-                            new TailwatchClient(options.withJson(json).withPatience(patience()));
+            ClusterClock clock = new ClusterClock();
+            try (TailwatchClient client = new TailwatchClient(
+                            options.withJson(json).withPatience(patience()).withClock(clock));
                     PlainSender plain = connections == null ? null : new PlainSender(options, connections)) {
-                Bench bench = new Bench(client, graph, workload, generated, own != null);
+                Bench bench = new Bench(client, clock, graph, workload, generated);
                 bench.drive(plain == null ? client::send : plain::send);
                 return bench;
             }

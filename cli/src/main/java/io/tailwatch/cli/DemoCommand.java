@@ -13,9 +13,9 @@ import io.tailwatch.tools.ClusterSettings;
 import io.tailwatch.tools.LocalCluster;
 import io.tailwatch.tools.Ports;
 import io.tailwatch.tools.Progress;
-import io.tailwatch.tools.bench.Delays;
 import io.tailwatch.tools.bench.PositionLoad;
 import java.io.IOException;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
@@ -83,7 +83,13 @@ final class DemoCommand implements Callable<Integer> {
         String map = client.servers().getFirst() + "/?query=" + shown.query().id();
         DemoView view = new DemoView(shown.query(), traffic.followerOf(followed), map);
         try (Subscription results = client.subscribeToFeed(Query.DEFAULT_FEED, firstTick, lastTick, view)) {
-            new PositionLoad(client::send, Schedule.WALL, BATCH_SIZE, Delays.NONE, new PositionLoad.Observer() {})
+            new PositionLoad(
+                            client::send,
+                            Schedule.WALL,
+                            InstantSource.system(),
+                            BATCH_SIZE,
+                            false,
+                            new PositionLoad.Observer() {})
                     .run(traffic::next, firstTick, lastTick);
             results.done().join();
         }

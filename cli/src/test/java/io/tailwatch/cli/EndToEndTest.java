@@ -129,9 +129,9 @@ class EndToEndTest {
         String report = Run.succeeding(
                 folder,
                 "bench --graph @/g --servers 3 --shards 3 --window 6 --vehicles 600 --queries 100 --batch 4"
-                        + " --stragglers 0.015 --warmup 2 --ticks 6 --samples 400");
+                        + " --mobile-delay --warmup 2 --ticks 6 --samples 400");
 
-        assertThat(report).contains("no fault").doesNotContain(", 0 against the oracle");
+        assertThat(report).contains(" 400 against the oracle: no fault");
     }
 
     @Test

@@ -5,6 +5,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param patience how long a server may say nothing before its requests also go to another
  * @param giveUpAfter how long a request is repeated while no server can settle it
  * @param json whether positions and results travel as JSON instead of the compact binary forms
+ * @param clock by which a result is late; this machine's, unless you know the cluster's better
  */
 public record ClientOptions(
         List<URI> servers,
@@ -23,7 +25,8 @@ public record ClientOptions(
         @Nullable String token,
         Duration patience,
         Duration giveUpAfter,
-        boolean json) {
+        boolean json,
+        InstantSource clock) {
     public ClientOptions {
         servers = List.copyOf(servers);
         if (servers.isEmpty()) {
@@ -37,27 +40,32 @@ public record ClientOptions(
     }
 
     public static ClientOptions of(List<URI> servers) {
-        return new ClientOptions(servers, null, null, Duration.ofMillis(200), Duration.ofMinutes(2), false);
+        return new ClientOptions(
+                servers, null, null, Duration.ofMillis(200), Duration.ofMinutes(2), false, InstantSource.system());
     }
 
     public ClientOptions withServers(List<URI> newServers) {
-        return new ClientOptions(newServers, caCert, token, patience, giveUpAfter, json);
+        return new ClientOptions(newServers, caCert, token, patience, giveUpAfter, json, clock);
     }
 
     public ClientOptions withCredentials(@Nullable Path newCaCert, @Nullable String newToken) {
-        return new ClientOptions(servers, newCaCert, newToken, patience, giveUpAfter, json);
+        return new ClientOptions(servers, newCaCert, newToken, patience, giveUpAfter, json, clock);
     }
 
     public ClientOptions withPatience(Duration newPatience) {
-        return new ClientOptions(servers, caCert, token, newPatience, giveUpAfter, json);
+        return new ClientOptions(servers, caCert, token, newPatience, giveUpAfter, json, clock);
     }
 
     public ClientOptions withGiveUpAfter(Duration newGiveUpAfter) {
-        return new ClientOptions(servers, caCert, token, patience, newGiveUpAfter, json);
+        return new ClientOptions(servers, caCert, token, patience, newGiveUpAfter, json, clock);
     }
 
     public ClientOptions withJson(boolean newJson) {
-        return new ClientOptions(servers, caCert, token, patience, giveUpAfter, newJson);
+        return new ClientOptions(servers, caCert, token, patience, giveUpAfter, newJson, clock);
+    }
+
+    public ClientOptions withClock(InstantSource newClock) {
+        return new ClientOptions(servers, caCert, token, patience, giveUpAfter, json, newClock);
     }
 
     /** A plain HTTP client that trusts the cluster's CA, for callers that want no retries. */

@@ -109,7 +109,7 @@ public final class Subscription implements AutoCloseable {
 
     /** Returns the milliseconds until it should look again. */
     private synchronized long keepALegOpen() {
-        long now = System.currentTimeMillis();
+        long now = router.options.clock().millis();
         if (done.isDone()) {
             return 0;
         }
@@ -173,7 +173,7 @@ public final class Subscription implements AutoCloseable {
         }
         nextTick = event.tick() + 1;
         lastDelivered = OptionalLong.of(event.tick());
-        leg.heardMillis = System.currentTimeMillis();
+        leg.heardMillis = router.options.clock().millis();
         backoff = new Backoff(router.options.giveUpAfter());
         overdueAtMillis = Long.MAX_VALUE;
         if (racesWhenOverdue && lastDeadlineMillis != FeedEvent.NO_DEADLINE && receivedMillis <= deadline) {
@@ -190,11 +190,11 @@ public final class Subscription implements AutoCloseable {
 
     private synchronized void admitted(Leg leg) {
         leg.queuing = false;
-        leg.heardMillis = System.currentTimeMillis();
+        leg.heardMillis = router.options.clock().millis();
     }
 
     private synchronized void keptAlive(Leg leg) {
-        leg.heardMillis = System.currentTimeMillis();
+        leg.heardMillis = router.options.clock().millis();
         backoff = new Backoff(router.options.giveUpAfter());
     }
 
@@ -275,7 +275,7 @@ public final class Subscription implements AutoCloseable {
 
         private void readEvents(EventReader events) throws IOException {
             for (byte[] bytes = events.next(); !done.isDone() && !Thread.interrupted(); bytes = events.next()) {
-                long receivedMillis = System.currentTimeMillis();
+                long receivedMillis = router.options.clock().millis();
                 keptAlive(this);
                 if (bytes.length > 0) {
                     deliver(this, events.decode(bytes), receivedMillis);

@@ -24,6 +24,7 @@ public final class TickCosts {
     private final List<URI> servers;
     private final List<NavigableMap<Long, Cost>> byServer = new ArrayList<>();
     private final long[] peakRssBytes;
+    private volatile boolean seenPaths;
 
     public TickCosts(TailwatchClient client) {
         this.client = client;
@@ -48,6 +49,9 @@ public final class TickCosts {
                         tick.path("migrated").asLong(),
                         tick.path("match_cpu_ms").asDouble(),
                         tick.path("process_cpu_ms").asDouble());
+                if (tick.path("paths").asInt() > 0) {
+                    seenPaths = true;
+                }
                 byServer.get(server).put(tick.path("tick").asLong(), cost);
             }
             peakRssBytes[server] =
@@ -78,6 +82,11 @@ public final class TickCosts {
             }
             Thread.sleep(20);
         }
+    }
+
+    /** Whether any tick so far had a live vehicle. */
+    public boolean hasSeenPaths() {
+        return seenPaths;
     }
 
     /** One entry for each server. */

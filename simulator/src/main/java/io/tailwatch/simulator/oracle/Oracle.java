@@ -67,11 +67,15 @@ public final class Oracle {
             if (column == rider || excluded.contains(vehicle) || !fillPath(past, column, path)) {
                 continue;
             }
+            // No distance is negative, so a sum that has passed the k-th best stays behind it.
+            long limit = best.size() < query.k() ? Long.MAX_VALUE : best.last().scoreDm();
             long score = 0;
-            for (int slot = 0; slot < window; slot++) {
+            for (int slot = 0; slot < window && score <= limit; slot++) {
                 score += origins[slot].distanceTo(path[slot]);
             }
-            best.add(new Match(score, vehicle, column));
+            if (score <= limit) {
+                best.add(new Match(score, vehicle, column));
+            }
             if (best.size() > query.k()) {
                 best.removeLast();
             }

@@ -8,10 +8,10 @@ import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
+import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.Window;
 import io.tailwatch.roads.RoadGraph;
-import io.tailwatch.simulator.oracle.Oracle;
 import io.tailwatch.tools.Faults;
 import io.tailwatch.tools.Progress;
 import io.tailwatch.tools.TickCosts;
@@ -36,6 +36,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One run: {@link #drive} is timed, and {@link #check} comes afterwards so that it disturbs nothing. */
 public final class Bench {
+    private interface Job {
+        void run() throws InterruptedException;
+    }
+
     private static final int QUERY_LEAD_TICKS = 3;
     private static final long COST_POLL_TICKS = 10;
     private static final Duration LAST_RESULTS_PATIENCE = Duration.ofMinutes(2);
@@ -50,7 +54,9 @@ public final class Bench {
     private final Faults faults = new Faults();
     private final SentPositions sent = new SentPositions();
     private final ResultLedger ledger;
-    private final SampleCheck samples;
+    private final Samples samples;
+    private final Resender resender;
+    private final long firstKnowableTick;
     private final TickCosts costs;
     private final ClusterClock clock;
     private @Nullable PartTraffic unsentTraffic;
@@ -58,10 +64,11 @@ public final class Bench {
     /**
      * Fixes the run's first tick a few seconds ahead, so call {@link #drive} at once.
      *
-     * @param freshCluster whether the cluster is known to hold no earlier positions
+     * @param clock the one that the client judges lateness by
      */
-    public Bench(TailwatchClient client, RoadGraph graph, Workload workload, PartTraffic traffic, boolean freshCluster)
+    public Bench(TailwatchClient client, ClusterClock clock, RoadGraph graph, Workload workload, PartTraffic traffic)
             throws InterruptedException {
+        this.clock = clock;
         this.client = client;
         this.graph = graph;
         this.workload = workload;
@@ -75,18 +82,18 @@ public final class Bench {
                 status.path("close_delay_ms").asLong());
         window = status.path("window").asInt();
         unsentTraffic = traffic;
-        clock = new ClusterClock(client);
-        clock.compare();
+        clock.set(client);
+        costs = new TickCosts(client);
+        costs.poll();
         long setUpMillis = 2000L + workload.queries() / workload.part().count() / 25 + workload.streams() / 2;
-        long startMillis = workload.part().startMillis(System.currentTimeMillis(), setUpMillis);
+        long startMillis = workload.part().startMillis(clock.millis(), setUpMillis);
         plan = new QueryPlan(workload, traffic, schedule.tickAt(startMillis) + 1);
         tallies = Stream.generate(Tally::new).limit(workload.allTicks()).toList();
         ledger = new ResultLedger(plan, faults);
         // Positions that came before this run are in the cluster's windows, but not in the oracle's.
-        long clearOfEarlier = plan.firstTick() + (freshCluster ? 0 : window);
-        samples = new SampleCheck(
-                plan, Math.max(plan.firstMeasuredTick(), clearOfEarlier), workload.samples(), workload.seed());
-        costs = new TickCosts(client);
+        firstKnowableTick = plan.firstTick() + (costs.hasSeenPaths() ? window : 0);
+        samples = new Samples(plan, workload.samples(), workload.seed());
+        resender = new Resender(client::send, schedule, clock, sent);
     }
 
     public void drive(PositionLoad.Sender sender) throws InterruptedException {
@@ -95,11 +102,20 @@ public final class Bench {
         ExecutorService threads = Executors.newCachedThreadPool();
         List<Subscription> subscriptions = new ArrayList<>();
         try {
-            Future<?> load = threads.submit(() -> {
-                new PositionLoad(sender, schedule, workload.batchSize(), workload.delays(), new PositionObserver())
-                        .run(traffic::next, plan.firstTick(), plan.lastTick());
-                return null;
-            });
+            Future<?> load = start(
+                    threads,
+                    () -> new PositionLoad(
+                                    sender,
+                                    schedule,
+                                    clock,
+                                    workload.batchSize(),
+                                    workload.mobileDelay(),
+                                    new PositionObserver())
+                            .run(traffic::next, plan.firstTick(), plan.lastTick()));
+            var _ = start(threads, () -> clock.follow(client));
+            for (int i = 0; i < Resender.AT_ONCE; i++) {
+                var _ = start(threads, resender::work);
+            }
             NavigableMap<Long, List<Query>> unstarted = plan.byFirstTick();
             start(unstarted.headMap(plan.firstTick(), true));
             plan.feeds()
@@ -112,6 +128,7 @@ public final class Bench {
             accompany(load, unstarted, threads);
             load.get();
             awaitLastResults(subscriptions);
+            resender.awaitAll(LAST_RESULTS_PATIENCE);
             costs.awaitTick(plan.lastTick(), Duration.ofSeconds(3));
             long[] due = ledger.close();
             for (int i = 0; i < due.length; i++) {
@@ -125,17 +142,22 @@ public final class Bench {
         }
     }
 
+    private static Future<?> start(ExecutorService threads, Job job) {
+        return threads.submit(() -> {
+            job.run();
+            return null;
+        });
+    }
+
     /** Once a tick while the load runs: starts the queries that are due, gathers costs and shows progress. */
     private void accompany(Future<?> load, NavigableMap<Long, List<Query>> unstarted, Executor threads)
             throws InterruptedException {
         try (Progress progress = new Progress("Tick", workload.allTicks())) {
             for (long tick = plan.firstTick() - QUERY_LEAD_TICKS; tick <= plan.lastTick() && !load.isDone(); tick++) {
-                Thread.sleep(Math.max(0, tick * schedule.tickMillis() - System.currentTimeMillis()));
+                Thread.sleep(Math.max(0, tick * schedule.tickMillis() - clock.millis()));
                 start(unstarted.headMap(tick + QUERY_LEAD_TICKS, true));
                 if (tick % COST_POLL_TICKS == 0) {
                     threads.execute(costs::poll);
-                } else if (tick % COST_POLL_TICKS == COST_POLL_TICKS / 2) {
-                    threads.execute(clock::compare);
                 }
                 long newest = tick - QUERY_LEAD_TICKS;
                 if (newest >= plan.firstTick()) {
@@ -165,10 +187,7 @@ public final class Bench {
         ledger.received(event);
         samples.received(event);
         if (event.tick() >= plan.firstTick() && event.tick() <= plan.lastTick()) {
-            tally(event.tick())
-                    .received(
-                            event.results(),
-                            1000 * (clock.fromLocal(receivedMillis) - schedule.closeMillis(event.tick())));
+            tally(event.tick()).received(event.results(), 1000 * (receivedMillis - schedule.closeMillis(event.tick())));
         }
     }
 
@@ -191,15 +210,28 @@ public final class Bench {
 
     public BenchReport report() {
         return new BenchReport(
-                workload, new Window(window), plan.firstTick(), tallies, costs, ledger.mostStaleTicks(), clock);
+                workload,
+                schedule,
+                new Window(window),
+                plan.firstTick(),
+                tallies,
+                costs,
+                ledger.mostStaleTicks(),
+                clock);
     }
 
-    /** Compares the samples with the oracle, which can take minutes, and gives the lines that end the report. */
+    /** Compares the samples with the oracle, and gives the lines that end the report. */
     public List<String> check() {
-        int compared = workload.samples() == 0
-                ? 0
-                : samples.run(new Oracle(graph, window), window, workload.newTraffic(graph), sent, faults);
-        return report().verdict(compared, faults);
+        // The parts of a run see different disturbances, and have to check the same results.
+        List<Disturbance> disturbances =
+                workload.part().isWhole() ? Disturbance.among(plan.firstTick(), tallies) : List.of();
+        List<Result> chosen = samples.choose(
+                tick -> tick >= firstKnowableTick && !sent.isInDoubt(tick - 2L * window, tick), disturbances);
+        if (!chosen.isEmpty()) {
+            new SampleCheck(plan, graph, window, faults).run(chosen, workload.newTraffic(graph), sent);
+        }
+        return report().verdict(
+                        sent.describeDoubts(), chosen.size(), Samples.describe(chosen, plan, disturbances), faults);
     }
 
     /** Whether no answer was wrong, missing, repeated or out of order. Stale ones are no fault. */
@@ -214,14 +246,16 @@ public final class Bench {
         }
 
         @Override
-        public void sent(PositionBatch batch, long lagMicros, boolean inTime) {
-            tally(batch.tick()).sent(inTime ? batch.size() : 0, inTime ? 0 : batch.size(), lagMicros);
+        public void sent(PositionBatch batch, PositionLoad.Departure departure) {
+            tally(batch.tick()).sent(batch.size(), departure);
         }
 
         @Override
-        public void settled(int from, Receipt receipt, long micros, boolean inTime) {
+        public void settled(
+                PositionBatch batch, int from, PositionLoad.Departure departure, Receipt receipt, long micros) {
             sent.settled(from, receipt);
-            if (inTime) {
+            resender.add(batch, from, receipt);
+            if (departure.dueInTime()) {
                 tally(receipt.tick()).acknowledged(receipt, micros);
             }
         }

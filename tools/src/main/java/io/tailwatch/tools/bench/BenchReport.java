@@ -1,24 +1,31 @@
 package io.tailwatch.tools.bench;
 
-import io.tailwatch.model.Outcome;
+import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.Window;
 import io.tailwatch.tools.Faults;
 import io.tailwatch.tools.TickCosts;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A run's figures, over its measured ticks. */
 public final class BenchReport {
     private static final int BALANCE_TICKS = 10;
+    private static final int MOST_DISTURBANCES = 25;
+    private static final int MOST_TICKS_LISTED = 16;
     private static final double MIN_ACCEPTED_SHARE = 0.9999;
 
     private final Workload workload;
+    private final Schedule schedule;
     private final Window window;
     private final long firstTick;
     private final List<Tally> tallies;
@@ -29,6 +36,7 @@ public final class BenchReport {
 
     BenchReport(
             Workload workload,
+            Schedule schedule,
             Window window,
             long firstTick,
             List<Tally> tallies,
@@ -37,6 +45,7 @@ public final class BenchReport {
             ClusterClock clock) {
         this.clock = clock;
         this.workload = workload;
+        this.schedule = schedule;
         this.window = window;
         this.firstTick = firstTick;
         this.tallies = tallies;
@@ -53,7 +62,7 @@ public final class BenchReport {
                 workload.vehicles(),
                 workload.queries(),
                 workload.k(),
-                workload.scenario().name().toLowerCase(Locale.ROOT).replace('_', '-'),
+                nameOf(workload.scenario()),
                 workload.seed(),
                 workload.ticks(),
                 workload.warmup()));
@@ -69,11 +78,14 @@ public final class BenchReport {
         addPositions(lines);
         addCosts(lines);
         addEpoch(lines);
+        addDisturbances(lines);
         return lines;
     }
 
-    List<String> verdict(int samples, Faults faults) {
+    List<String> verdict(String doubts, int samples, String sampleKinds, Faults faults) {
         List<String> lines = new ArrayList<>();
+        lines.add(line("Unknown outcomes", "%s", doubts));
+        lines.add(line("Samples", "%s", sampleKinds));
         lines.add(line(
                 "Checked",
                 "%,d results for order and gaps, %,d against the oracle: %s",
@@ -115,7 +127,7 @@ public final class BenchReport {
     }
 
     private void addPositions(List<String> lines) {
-        long accepted = total.positions.count(Outcome.ACCEPTED);
+        long accepted = total.saved();
         String verdict = accepted < MIN_ACCEPTED_SHARE * total.offered
                 ? " (under 99.99%: without faults, this run does not count)"
                 : "";
@@ -135,11 +147,23 @@ public final class BenchReport {
                 Tally.sum(tallies.subList(0, workload.warmup())).positions.refusals()));
         lines.add(line(
                 "Acknowledgement",
-                "p50 %.1f ms, p99 %.1f ms, max %.0f ms; the sender was at most %d ms behind",
+                "p50 %.1f ms, p99 %.1f ms, max %.0f ms",
                 Tally.millis(total.acknowledgement, 50),
                 Tally.millis(total.acknowledgement, 99),
-                Tally.millis(total.acknowledgement, 100),
-                total.worstSendLag / 1000));
+                Tally.millis(total.acknowledgement, 100)));
+        Tally whole = Tally.sum(tallies);
+        lines.add(line(
+                "Load generator",
+                "%s; at most %d ms behind, and %d ms in the warm-up",
+                whole.heldUp == 0
+                        ? "kept up"
+                        : String.format(
+                                Locale.ROOT,
+                                "FELL BEHIND: it kept %,d positions until too late, %,d of them in the warm-up",
+                                whole.heldUp,
+                                whole.heldUp - total.heldUp),
+                total.worstSendLag / 1000,
+                Tally.sum(tallies.subList(0, workload.warmup())).worstSendLag / 1000));
     }
 
     private void addCosts(List<String> lines) {
@@ -173,21 +197,77 @@ public final class BenchReport {
     /** Work that comes once an epoch shows here, where the run's means would hide it. */
     private void addEpoch(List<String> lines) {
         int period = window.period();
+        double[] p50 = new double[period];
         double[] p99 = new double[period];
         double[] matching = new double[period];
         for (int place = 0; place < period; place++) {
             int first = workload.warmup() + Math.floorMod(place - firstTick - workload.warmup(), period);
             int[] ticks = IntStream.iterate(first, i -> i < tallies.size(), i -> i + period)
                     .toArray();
-            p99[place] = Tally.millis(
-                    Tally.sum(Arrays.stream(ticks).mapToObj(tallies::get).toList()).latency, 99);
+            Tally sum = Tally.sum(Arrays.stream(ticks).mapToObj(tallies::get).toList());
+            p50[place] = Tally.millis(sum.latency, 50);
+            p99[place] = Tally.millis(sum.latency, 99);
             matching[place] = Arrays.stream(ticks)
                     .mapToDouble(i -> Arrays.stream(mean(TickCosts.Cost::matchCpuMillis, i, 1))
                             .sum())
                     .average()
                     .orElse(0);
         }
-        lines.add(line("By tick of epoch", "p99 %s ms; matching CPU %s ms", listed(p99), listed(matching)));
+        lines.add(line(
+                "By tick of epoch",
+                "p50 %s ms; p99 %s ms; matching CPU %s ms",
+                listed(p50),
+                listed(p99),
+                listed(matching)));
+    }
+
+    /** The worst ones, in order of time. */
+    private void addDisturbances(List<String> lines) {
+        List<Disturbance> all = Disturbance.worstFirst(Disturbance.among(firstTick, tallies));
+        all.stream()
+                .limit(MOST_DISTURBANCES)
+                .sorted(Comparator.comparingLong(Disturbance::firstTick))
+                .forEach(disturbance -> lines.add(describe(disturbance)));
+        if (all.size() > MOST_DISTURBANCES) {
+            lines.add(line("Disturbed", "%d more times, each less", all.size() - MOST_DISTURBANCES));
+        }
+    }
+
+    private String describe(Disturbance disturbance) {
+        List<Tally> ticks = disturbance.ticks();
+        Tally sum = Tally.sum(ticks);
+        long number = disturbance.firstTick() - firstTick;
+        return line(
+                "Disturbed",
+                "at %d (tick %d%s) for %d: on time %s; saved %s%s",
+                disturbance.firstTick() * schedule.tickMillis() / 1000,
+                number,
+                number < workload.warmup() ? ", warm-up" : "",
+                ticks.size(),
+                shares(ticks, Tally::onTime, tick -> tick.due),
+                shares(ticks, Tally::saved, tick -> tick.offered),
+                sum.heldUp == 0 ? "" : "; the load generator was " + sum.worstSendLag / 1000 + " ms behind");
+    }
+
+    /** Such as "66.33% (0 99 100)": the share over all of these ticks, and in each of the first few. */
+    private static String shares(List<Tally> ticks, ToLongFunction<Tally> part, ToLongFunction<Tally> whole) {
+        Function<Tally, String> share = tally -> part.applyAsLong(tally) >= whole.applyAsLong(tally)
+                ? "100"
+                : BigDecimal.valueOf(10_000 * part.applyAsLong(tally) / whole.applyAsLong(tally), 2)
+                        .stripTrailingZeros()
+                        .toPlainString();
+        String overall = share.apply(Tally.sum(ticks));
+        if (ticks.size() == 1 || overall.equals("100")) {
+            return overall + "%";
+        }
+        return ticks.stream()
+                .limit(MOST_TICKS_LISTED)
+                .map(share)
+                .collect(Collectors.joining(" ", overall + "% (", ticks.size() > MOST_TICKS_LISTED ? " ...)" : ")"));
+    }
+
+    static String nameOf(Enum<?> value) {
+        return value.name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 
     private String cpuLine(String label, ToDoubleFunction<TickCosts.Cost> measure) {
@@ -237,7 +317,7 @@ public final class BenchReport {
                     firstTick + i,
                     i < workload.warmup() ? 0 : 1,
                     tick.offered,
-                    tick.positions.count(Outcome.ACCEPTED),
+                    tick.saved(),
                     tick.due,
                     tick.onTime(),
                     tick.late,

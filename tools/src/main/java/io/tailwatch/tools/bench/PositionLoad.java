@@ -4,6 +4,7 @@ import io.tailwatch.client.Receipt;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -29,12 +30,19 @@ public final class PositionLoad {
         /** A whole tick, before any of it is sent. */
         default void generated(PositionBatch tick) {}
 
-        /** A batch has left, this long after it was due to. */
-        default void sent(PositionBatch batch, long lagMicros, boolean inTime) {}
+        default void sent(PositionBatch batch, Departure departure) {}
 
         /** The batch that began at this index of its tick has its outcomes, this long after it was due to leave. */
-        default void settled(int from, Receipt receipt, long micros, boolean inTime) {}
+        default void settled(PositionBatch batch, int from, Departure departure, Receipt receipt, long micros) {}
     }
+
+    /** How long after it was due a batch left, and whether those two moments were in time for its tick. */
+    public record Departure(long lagMicros, boolean dueInTime, boolean leftInTime) {}
+
+    private static final double MOBILE_MEDIAN_MICROS = 200_000;
+
+    /** The p99 is 2.326 deviations above the median, and five times as long. */
+    private static final double MOBILE_DEVIATION = Math.log(5) / 2.326;
 
     /** A batch that leaves later than this before its tick closes cannot be expected to be saved. */
     private static final long TRANSIT_MILLIS = 25;
@@ -42,14 +50,23 @@ public final class PositionLoad {
     private final Sender sender;
     private final Schedule schedule;
     private final int batchSize;
-    private final Delays delays;
+    private final boolean mobileDelay;
+    private final InstantSource clock;
     private final Observer observer;
     private final Semaphore settledBatches = new Semaphore(0);
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private int sentBatches;
 
-    public PositionLoad(Sender sender, Schedule schedule, int batchSize, Delays delays, Observer observer) {
-        this.delays = delays;
+    /** @param mobileDelay whether every batch has a log-normal delay, with a median of 200 ms and a p99 of 1 s */
+    public PositionLoad(
+            Sender sender,
+            Schedule schedule,
+            InstantSource clock,
+            int batchSize,
+            boolean mobileDelay,
+            Observer observer) {
+        this.clock = clock;
+        this.mobileDelay = mobileDelay;
         this.sender = sender;
         this.schedule = schedule;
         this.batchSize = batchSize;
@@ -93,8 +110,9 @@ public final class PositionLoad {
             long dueMicros = positions.tick() * tickMicros + tickMicros * i / batches;
             sleepUntil(dueMicros);
             sentBatches++;
-            long leaves = delays.leavesMicros(positions.tick(), dueMicros, schedule, random);
-            if (leaves > dueMicros) {
+            if (mobileDelay) {
+                long leaves =
+                        dueMicros + (long) (MOBILE_MEDIAN_MICROS * Math.exp(MOBILE_DEVIATION * random.nextGaussian()));
                 CompletableFuture.delayedExecutor(leaves - nowMicros(), TimeUnit.MICROSECONDS)
                         .execute(() -> send(batch, from, leaves));
             } else {
@@ -105,10 +123,12 @@ public final class PositionLoad {
     }
 
     private void send(PositionBatch batch, int from, long dueMicros) {
-        boolean inTime = dueMicros <= 1000 * (schedule.closeMillis(batch.tick()) - TRANSIT_MILLIS);
-        observer.sent(batch, nowMicros() - dueMicros, inTime);
+        long lastMicros = 1000 * (schedule.closeMillis(batch.tick()) - TRANSIT_MILLIS);
+        long now = nowMicros();
+        Departure departure = new Departure(now - dueMicros, dueMicros <= lastMicros, now <= lastMicros);
+        observer.sent(batch, departure);
         var _ = sender.send(batch)
-                .thenAccept(receipt -> observer.settled(from, receipt, nowMicros() - dueMicros, inTime))
+                .thenAccept(receipt -> observer.settled(batch, from, departure, receipt, nowMicros() - dueMicros))
                 .whenComplete((_, problem) -> {
                     failure.compareAndSet(null, problem);
                     settledBatches.release();
@@ -122,7 +142,7 @@ public final class PositionLoad {
         }
     }
 
-    private static void sleepUntil(long micros) throws InterruptedException {
+    private void sleepUntil(long micros) throws InterruptedException {
         for (long left = micros - nowMicros(); left > 0; left = micros - nowMicros()) {
             LockSupport.parkNanos(left * 1000);
             if (Thread.interrupted()) {
@@ -131,7 +151,7 @@ public final class PositionLoad {
         }
     }
 
-    private static long nowMicros() {
-        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    private long nowMicros() {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, clock.instant());
     }
 }

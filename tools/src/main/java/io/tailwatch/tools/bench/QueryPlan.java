@@ -68,8 +68,8 @@ final class QueryPlan {
         rides.add(ride);
     }
 
-    Ride.Hardship hardshipAt(Query query, long tick) {
-        return rides.get(indexOf(query.id())).hardshipAt(tick - firstTick);
+    Ride.Hardship hardshipAt(long id, long tick) {
+        return rides.get(indexOf(id)).hardshipAt(tick - firstTick);
     }
 
     long firstTick() {
@@ -95,9 +95,10 @@ final class QueryPlan {
         return index >= 0 && index < queries.size() && idOf(index, index < sharedCount) == id ? (int) index : -1;
     }
 
-    /** The queries whose results every part of the run can check. */
-    List<Query> checkable() {
-        return workload.part().isWhole() ? queries : queries.subList(0, sharedCount);
+    /** Whether every part of the run can check this query's results. */
+    boolean isCheckable(long id) {
+        int index = indexOf(id);
+        return index >= 0 && (workload.part().isWhole() || index < sharedCount);
     }
 
     Part part() {

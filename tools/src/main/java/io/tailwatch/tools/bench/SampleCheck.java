@@ -1,108 +1,68 @@
 package io.tailwatch.tools.bench;
 
-import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Status;
-import io.tailwatch.simulator.Ride.Hardship;
+import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.simulator.oracle.Oracle;
 import io.tailwatch.tools.Faults;
 import io.tailwatch.tools.Progress;
-import java.util.Collection;
+import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.Set;
-import java.util.SplittableRandom;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Keeps a seeded sample of a run's results, about half of it from every kind of costly rider, and afterwards compares them with the oracle. */
+/** Compares some of a run's results with the oracle's, over the run's traffic generated again. */
 final class SampleCheck {
     private record Match(long scoreDm, long vehicle, int silentTicks) {}
 
-    /** Samples share ticks so that the oracle can answer them in parallel. */
-    private static final int MIN_SAMPLES_PER_TICK = 8;
+    /** How many ticks the answers may fall behind the traffic. The oracle keeps that many more. */
+    private static final int LAG_TICKS = 8;
 
     private final QueryPlan plan;
-    private final Map<Long, Set<Long>> wanted = new HashMap<>();
-    private final NavigableMap<Long, Collection<Result>> kept = new ConcurrentSkipListMap<>();
+    private final Oracle oracle;
+    private final int window;
+    private final Faults faults;
 
-    /** Draws from the ticks that begin at {@code fromTick}. */
-    SampleCheck(QueryPlan plan, long fromTick, int samples, long seed) {
+    SampleCheck(QueryPlan plan, RoadGraph graph, int window, Faults faults) {
         this.plan = plan;
-        SplittableRandom random = new SplittableRandom(seed);
-        long span = plan.lastTick() - fromTick + 1;
-        int groups = Math.clamp(span, 0, Math.ceilDiv(samples, MIN_SAMPLES_PER_TICK));
-        for (int group = 0; group < groups; group++) {
-            long tick = plan.lastTick() - span * group / groups;
-            List<Query> standing = plan.checkable().stream()
-                    .filter(query -> query.fromTick() <= tick && tick <= query.untilTick())
-                    .toList();
-            int size = Math.min(standing.size(), Math.ceilDiv(samples, groups));
-            Set<Long> ids = new HashSet<>();
-            Map<Hardship, List<Query>> costly = standing.stream()
-                    .collect(Collectors.groupingBy(
-                            query -> plan.hardshipAt(query, tick), TreeMap::new, Collectors.toList()));
-            costly.remove(Hardship.NONE);
-            List<List<Query>> kinds = List.copyOf(costly.values());
-            // Each kind has its turn, in every tick if that leaves room for an ordinary rider.
-            for (int i = Math.min(size - 1, Math.max(kinds.size(), size / 2)); i > 0 && !kinds.isEmpty(); i--) {
-                List<Query> kind = kinds.get((group + i) % kinds.size());
-                ids.add(kind.get(random.nextInt(kind.size())).id());
-            }
-            while (ids.size() < size) {
-                ids.add(standing.get(random.nextInt(standing.size())).id());
-            }
-            wanted.put(tick, ids);
-        }
+        this.window = window;
+        this.faults = faults;
+        oracle = new Oracle(graph, window);
     }
 
-    void received(FeedEvent event) {
-        Set<Long> ids = wanted.get(event.tick());
-        if (ids == null) {
-            return;
-        }
-        for (Result result : event.results()) {
-            if (ids.contains(result.query()) && result.status() != Status.INCOMPLETE) {
-                kept.computeIfAbsent(event.tick(), _ -> new ConcurrentLinkedQueue<>())
-                        .add(result);
-            }
-        }
-    }
-
-    /** Returns how many results were compared. {@code traffic} must be new, and seeded as the run's was. */
-    int run(Oracle oracle, int window, PartTraffic traffic, SentPositions sent, Faults faults) {
-        kept.keySet().removeIf(tick -> sent.isInDoubt(tick - 2L * window, tick));
-        int total = kept.values().stream().mapToInt(Collection::size).sum();
-        AtomicInteger compared = new AtomicInteger();
-        try (Progress progress = new Progress("Checking against the oracle", total)) {
-            for (long tick = plan.firstTick(); compared.get() < total; tick++) {
+    /** Generating, storing and answering overlap. {@code traffic} must be new, and seeded as the run's was. */
+    void run(List<Result> samples, PartTraffic traffic, SentPositions sent) {
+        Map<Long, List<Result>> byTick = samples.stream().collect(Collectors.groupingBy(Result::tick));
+        long lastTick = samples.stream().mapToLong(Result::tick).max().orElse(plan.firstTick() - 1);
+        CompletableFuture<Void> stored = CompletableFuture.completedFuture(null);
+        Deque<CompletableFuture<Void>> answering = new ArrayDeque<>();
+        try (Progress progress = new Progress("Checking against the oracle", lastTick - plan.firstTick() + 1)) {
+            for (long tick = plan.firstTick(); tick <= lastTick; tick++) {
                 PositionBatch positions = traffic.next(tick);
-                if (Objects.requireNonNull(kept.ceilingKey(tick)) - tick <= 2L * window) {
-                    oracle.add(sent.accepted(positions));
+                stored.join();
+                if (answering.size() > LAG_TICKS) {
+                    answering.removeFirst().join();
                 }
-                oracle.forgetBefore(tick - 2L * window);
-                List.copyOf(kept.getOrDefault(tick, List.of())).parallelStream().forEach(result -> {
-                    compare(result, oracle, faults);
-                    progress.at(compared.incrementAndGet());
+                stored = CompletableFuture.runAsync(() -> {
+                    oracle.add(sent.accepted(positions));
+                    oracle.forgetBefore(positions.tick() - LAG_TICKS - 2L * window);
                 });
+                List<Result> due = byTick.getOrDefault(tick, List.of());
+                answering.add(stored.thenRunAsync(() -> due.parallelStream().forEach(this::compare)));
+                progress.at(tick - plan.firstTick());
             }
+            answering.forEach(CompletableFuture::join);
         }
-        return total;
     }
 
-    private void compare(Result result, Oracle oracle, Faults faults) {
+    private void compare(Result result) {
         Query query = plan.queries().get(plan.indexOf(result.query()));
         Result expected = oracle.answer(query, result.tick());
         boolean rightStatus = result.status() == expected.status() || result.status() == Status.LATE;

@@ -6,9 +6,11 @@ import io.tailwatch.model.PositionBatch;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -18,7 +20,12 @@ import java.util.stream.IntStream;
 final class SentPositions {
     private final Map<Long, Integer> digests = new HashMap<>();
     private final Map<Long, BitSet> refused = new HashMap<>();
-    private final TreeSet<Long> ticksInDoubt = new TreeSet<>();
+
+    /** By tick, how many outcomes are still unknown. */
+    private final NavigableMap<Long, Long> inDoubt = new TreeMap<>();
+
+    private long everInDoubt;
+    private long foundSaved;
 
     void generated(PositionBatch tick) {
         int digest = digest(tick);
@@ -37,15 +44,38 @@ final class SentPositions {
             for (int i = 0; i < receipt.codes().length; i++) {
                 indexes.set(from + i, receipt.outcome(i) != Outcome.ACCEPTED);
             }
-            if (receipt.count(Outcome.UNKNOWN) > 0) {
-                ticksInDoubt.add(receipt.tick());
-            }
+            long unknown = receipt.count(Outcome.UNKNOWN);
+            inDoubt.merge(receipt.tick(), unknown, Long::sum);
+            everInDoubt += unknown;
         }
+    }
+
+    /** Notes a final receipt for the positions at these indexes of their tick, whose outcomes had been unknown. */
+    synchronized void resent(int[] indexes, Receipt receipt) {
+        BitSet ofTick = Objects.requireNonNull(refused.get(receipt.tick()));
+        for (int i = 0; i < indexes.length; i++) {
+            ofTick.set(indexes[i], receipt.outcome(i) != Outcome.ACCEPTED);
+        }
+        inDoubt.merge(receipt.tick(), (long) receipt.count(Outcome.EXPIRED) - indexes.length, Long::sum);
+        foundSaved += receipt.count(Outcome.ACCEPTED);
     }
 
     /** Whether the outcome of some position in these ticks was never learnt. */
     synchronized boolean isInDoubt(long fromTick, long toTick) {
-        return !ticksInDoubt.subSet(fromTick, true, toTick, true).isEmpty();
+        return inDoubt.subMap(fromTick, true, toTick, true).values().stream().anyMatch(count -> count > 0);
+    }
+
+    synchronized String describeDoubts() {
+        long left = inDoubt.values().stream().mapToLong(Long::longValue).sum();
+        return everInDoubt == 0
+                ? "none"
+                : String.format(
+                        Locale.ROOT,
+                        "%,d, sent again: %,d had been saved, %,d had not, %,d stay unknown",
+                        everInDoubt,
+                        foundSaved,
+                        everInDoubt - foundSaved - left,
+                        left);
     }
 
     /** The accepted part of a tick that has been generated again. */

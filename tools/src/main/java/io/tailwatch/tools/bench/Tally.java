@@ -1,6 +1,7 @@
 package io.tailwatch.tools.bench;
 
 import io.tailwatch.client.Receipt;
+import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Result;
 import io.tailwatch.tools.Outcomes;
 import java.util.List;
@@ -22,6 +23,9 @@ final class Tally {
     /** Sent too late for their tick, and in no other figure. */
     long delayed;
 
+    /** Due to leave in time, but kept too long by the load generator itself. They count as offered. */
+    long heldUp;
+
     long worstSendLag;
     long due;
     long exact;
@@ -29,10 +33,11 @@ final class Tally {
     long late;
     long incomplete;
 
-    synchronized void sent(long inTime, long tooLate, long lag) {
-        offered += inTime;
-        delayed += tooLate;
-        worstSendLag = Math.max(worstSendLag, lag);
+    synchronized void sent(int count, PositionLoad.Departure departure) {
+        offered += departure.dueInTime() ? count : 0;
+        delayed += departure.dueInTime() ? 0 : count;
+        heldUp += departure.dueInTime() && !departure.leftInTime() ? count : 0;
+        worstSendLag = Math.max(worstSendLag, departure.lagMicros());
     }
 
     synchronized void acknowledged(Receipt receipt, long micros) {
@@ -62,6 +67,15 @@ final class Tally {
         return onTime() + late + incomplete;
     }
 
+    long saved() {
+        return positions.count(Outcome.ACCEPTED);
+    }
+
+    /** The share of the results that was not on time, plus the share of the positions that was not saved. */
+    synchronized double lostShare() {
+        return (double) (due - onTime()) / Math.max(1, due) + (double) (offered - saved()) / Math.max(1, offered);
+    }
+
     static Tally sum(List<Tally> tallies) {
         Tally sum = new Tally();
         for (Tally tally : tallies) {
@@ -69,7 +83,10 @@ final class Tally {
                 sum.positions.add(tally.positions);
                 sum.acknowledgement.add(tally.acknowledgement);
                 sum.latency.add(tally.latency);
-                sum.sent(tally.offered, tally.delayed, tally.worstSendLag);
+                sum.offered += tally.offered;
+                sum.delayed += tally.delayed;
+                sum.heldUp += tally.heldUp;
+                sum.worstSendLag = Math.max(sum.worstSendLag, tally.worstSendLag);
                 sum.due += tally.due;
                 sum.exact += tally.exact;
                 sum.noPath += tally.noPath;

@@ -13,6 +13,7 @@ import io.tailwatch.tools.ClusterSettings;
  * @param ticks the measured ticks, which follow the warm-up
  * @param streams how many of the queries are followed on a stream of their own instead of in a feed
  * @param churn further queries started each tick, each standing for ten
+ * @param mobileDelay whether batches are held up as a mobile network would
  * @param samples results to compare with the oracle
  * @param part the share of the vehicles and queries that this machine sends
  */
@@ -28,7 +29,7 @@ public record Workload(
         int feedSize,
         int streams,
         int churn,
-        Delays delays,
+        boolean mobileDelay,
         int samples,
         Part part) {
     public Workload {
@@ -37,7 +38,6 @@ public record Workload(
         ClusterSettings.requireRange("--batch", batchSize, 1, PositionBatch.MAX_SIZE);
         ClusterSettings.requireRange("--feed-size", feedSize, 1, Integer.MAX_VALUE);
         ClusterSettings.requireRange("--streams", streams, 0, queries);
-
         ClusterSettings.requireRange("--churn", churn, 0, Query.MAX_PER_REQUEST);
         ClusterSettings.requireRange("--samples", samples, 0, 1_000_000);
         if (part.count() > Math.min(vehicles, queries) || (!part.isWhole() && streams + churn > 0)) {

@@ -14,8 +14,12 @@ import io.tailwatch.simulator.Scenario;
 import io.tailwatch.simulator.oracle.Oracle;
 import io.tailwatch.testkit.OddGraphs;
 import io.tailwatch.tools.Faults;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The checks must be able to fail. */
@@ -24,7 +28,7 @@ class BenchChecksTest {
     private static final long FIRST = 100;
     private static final RoadGraph GRAPH = OddGraphs.random(1, 40);
     private static final Workload WORKLOAD =
-            new Workload(Scenario.STEADY, 1, 20, 1, 19, 0, 4, 100, 10, 0, 0, Delays.NONE, 32, Part.WHOLE);
+            new Workload(Scenario.STEADY, 1, 20, 1, 19, 0, 4, 100, 10, 0, 0, false, 32, Part.WHOLE);
 
     private final QueryPlan plan = new QueryPlan(WORKLOAD, WORKLOAD.newTraffic(GRAPH), FIRST);
     private final Query query = plan.queries().getFirst();
@@ -62,11 +66,11 @@ class BenchChecksTest {
     }
 
     /** Plays a cluster that never stores half of each tick's positions, and tells the client so or does not. */
-    private long sampleFaults(Outcome reported) {
+    private long sampleFaults(Outcome reported, Outcome whenResent) {
         PartTraffic traffic = WORKLOAD.newTraffic(GRAPH);
         Oracle cluster = new Oracle(GRAPH, WINDOW);
         SentPositions sent = new SentPositions();
-        SampleCheck samples = new SampleCheck(plan, FIRST, WORKLOAD.samples(), 1);
+        Samples samples = new Samples(plan, WORKLOAD.samples(), 1);
         for (long tick = FIRST; tick <= plan.lastTick(); tick++) {
             PositionBatch batch = traffic.next(tick);
             int last = batch.size() / 2;
@@ -74,18 +78,73 @@ class BenchChecksTest {
             Arrays.fill(codes, reported.code());
             sent.generated(batch);
             sent.settled(last, new Receipt(tick, codes));
+            if (reported == Outcome.UNKNOWN) {
+                Arrays.fill(codes, whenResent.code());
+                sent.resent(IntStream.range(last, batch.size()).toArray(), new Receipt(tick, codes));
+            }
             cluster.add(batch.slice(0, last));
             samples.received(new FeedEvent(tick, 0, List.of(cluster.answer(query, tick))));
         }
         Faults faults = new Faults();
-        assertThat(samples.run(new Oracle(GRAPH, WINDOW), WINDOW, WORKLOAD.newTraffic(GRAPH), sent, faults))
-                .isEqualTo(4);
+        List<Result> chosen = samples.choose(tick -> !sent.isInDoubt(FIRST, tick), List.of());
+        assertThat(chosen).hasSize(4);
+        new SampleCheck(plan, GRAPH, WINDOW, faults).run(chosen, WORKLOAD.newTraffic(GRAPH), sent);
         return faults.count();
     }
 
     @Test
     void theOracleSeesExactlyTheAcceptedPositions() {
-        assertThat(sampleFaults(Outcome.LATE)).isZero();
-        assertThat(sampleFaults(Outcome.ACCEPTED)).isEqualTo(4);
+        assertThat(sampleFaults(Outcome.LATE, Outcome.LATE)).isZero();
+        assertThat(sampleFaults(Outcome.ACCEPTED, Outcome.ACCEPTED)).isEqualTo(4);
+    }
+
+    @Test
+    void anUnknownOutcomeCountsAsWhatSendingAgainShowed() {
+        assertThat(sampleFaults(Outcome.UNKNOWN, Outcome.LATE)).isZero();
+        assertThat(sampleFaults(Outcome.UNKNOWN, Outcome.ACCEPTED)).isEqualTo(4);
+    }
+
+    @Test
+    void samplesComeFromEveryKindOfRiderAndFromAFaultAndItsAftermath() {
+        Workload workload =
+                new Workload(Scenario.WILD_POINTS, 1, 200, 100, 10, 0, 300, 100, 10, 0, 0, false, 12, Part.WHOLE);
+        QueryPlan wide = new QueryPlan(workload, workload.newTraffic(GRAPH), FIRST);
+        Samples samples = new Samples(wide, workload.samples(), 1);
+        List<Tally> tallies = Stream.generate(Tally::new).limit(300).toList();
+        for (long tick = FIRST; tick <= wide.lastTick(); tick++) {
+            List<Result> results = new ArrayList<>();
+            for (Query asked : wide.queries()) {
+                boolean lost = tick == 170 || (tick == 171 && asked.id() % 50 > 0);
+                results.add(lost ? Result.incomplete(asked.id(), tick) : Result.noPath(asked.id(), tick));
+            }
+            samples.received(new FeedEvent(tick, 0, results));
+            tallies.get((int) (tick - FIRST)).received(results, 0);
+            tallies.get((int) (tick - FIRST)).due = results.size();
+        }
+
+        List<Disturbance> disturbances = Disturbance.among(FIRST, tallies);
+        List<Result> chosen = samples.choose(_ -> true, disturbances);
+
+        assertThat(disturbances).containsExactly(new Disturbance(170, tallies.subList(70, 72)));
+        assertThat(chosen).hasSize(12).noneMatch(result -> result.status() == Status.INCOMPLETE);
+        assertThat(chosen).map(Result::tick).contains(FIRST, 171L, 172L, 173L, wide.lastTick());
+        assertThat(Samples.describe(chosen, wide, disturbances))
+                .contains("6 in or just after", "ordinary", "wild-points");
+    }
+
+    @Test
+    void theClockKeepsToTheQuickestExchangeUntilALaterOneRulesItOut() {
+        AtomicLong nanos = new AtomicLong(2_000_000);
+        ClusterClock clock = new ClusterClock(nanos::get);
+        clock.learn(0, 5001);
+        assertThat(clock.millis()).isEqualTo(5002);
+
+        nanos.set(100_000_000);
+        clock.learn(20_000_000, 5021);
+        assertThat(clock.millis()).isEqualTo(5100);
+
+        nanos.set(200_000_000);
+        clock.learn(190_000_000, 5325);
+        assertThat(clock.millis()).isEqualTo(5330);
     }
 }

@@ -7,6 +7,7 @@ import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
+import io.tailwatch.model.Result;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.simulator.Scenario;
 import io.tailwatch.simulator.oracle.Oracle;
@@ -25,8 +26,7 @@ class SplitRunTest {
     private static final RoadGraph GRAPH = OddGraphs.random(1, 40);
 
     private static Workload workload(int index) {
-        return new Workload(
-                Scenario.STEADY, 1, 400, 10, 10, 0, 4, 100, 10, 0, 0, Delays.NONE, 64, new Part(index, PARTS, 1));
+        return new Workload(Scenario.STEADY, 1, 400, 10, 10, 0, 4, 100, 10, 0, 0, false, 64, new Part(index, PARTS, 1));
     }
 
     /** The faults that one part finds in a cluster which does this to the last part's positions. */
@@ -37,7 +37,7 @@ class SplitRunTest {
         QueryPlan plan = new QueryPlan(workload(index), parts.get(index), FIRST);
         Oracle cluster = new Oracle(GRAPH, WINDOW);
         SentPositions sent = new SentPositions();
-        SampleCheck samples = new SampleCheck(plan, FIRST, 64, 1);
+        Samples samples = new Samples(plan, 64, 1);
         for (long tick = FIRST; tick <= plan.lastTick(); tick++) {
             for (int i = 0; i < PARTS; i++) {
                 PositionBatch batch = parts.get(i).next(tick);
@@ -51,9 +51,9 @@ class SplitRunTest {
             }
         }
         Faults faults = new Faults();
-        assertThat(samples.run(
-                        new Oracle(GRAPH, WINDOW), WINDOW, workload(index).newTraffic(GRAPH), sent, faults))
-                .isEqualTo(64);
+        List<Result> chosen = samples.choose(_ -> true, List.of());
+        assertThat(chosen).hasSize(64);
+        new SampleCheck(plan, GRAPH, WINDOW, faults).run(chosen, workload(index).newTraffic(GRAPH), sent);
         return faults.count();
     }
 
