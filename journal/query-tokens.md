@@ -27,7 +27,7 @@ A token was checked only when a request began. Unfinished requests are now revie
 | --- | --- |
 | Keep every token, as before | The edit was often a removal, and the operator believes that it is done |
 | Refuse every token | A comma stops the service, and nobody can read `problems` |
-| **Keep those whose secrets are still in its text, and report it** | Chosen. A token that is commented out still works, and the problem says so. |
+| **Keep those whose secrets are still in its text, and report it** | Chosen. Comments are taken out of the text first, since at first a token that was commented out went on working. |
 
 622 refused batches of 10,000 queries filled the audit log, because a line listed the queries that were asked for. A refusal now lists none, and refusals and phones
 have series of their own: 1,500 refused batches on three servers pushed out nothing. A share for each token would not help, since the lines that a

@@ -8,9 +8,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +18,10 @@ import org.slf4j.LoggerFactory;
 public final class TokenFile implements Supplier<Tokens> {
     private static final Logger LOG = LoggerFactory.getLogger(TokenFile.class);
     private static final Duration REREAD = Duration.ofSeconds(1);
+
+    /** JSON has no comments, but people write them. Strings are matched too, since a secret may hold their signs. */
+    private static final Pattern STRING_OR_COMMENT =
+            Pattern.compile("(\"[^\"\\n]*\")|(?://|#).*|(?s:/\\*.*?(?:\\*/|\\z)|<!--.*?(?:-->|\\z))");
 
     private final Path file;
     private volatile Tokens tokens;
@@ -53,7 +57,7 @@ public final class TokenFile implements Supplier<Tokens> {
             if (problem.isEmpty()) {
                 LOG.warn("{}", cause);
             }
-            problem = Optional.of(cause + "; until it is mended, a token that was edited or commented out still works");
+            problem = Optional.of(cause + "; until it is mended, no token is added or changed");
             // Text that has just changed may be half written.
             if (text.equals(lastText)) {
                 dropThoseMissingFrom(text);
@@ -62,13 +66,15 @@ public final class TokenFile implements Supplier<Tokens> {
         lastText = text;
     }
 
-    /** Text with no secret at all is no edit of the file, and with no token left nobody could read the problem. */
+    /** Text with no secret at all is no edit of the file. */
     private void dropThoseMissingFrom(String text) {
-        List<Tokens.Token> left = tokens.tokens().stream()
-                .filter(token -> text.contains(token.secret()))
-                .toList();
-        if (!left.isEmpty()) {
-            use(new Tokens(tokens.format(), left));
+        if (tokens.tokens().stream().anyMatch(token -> text.contains(token.secret()))) {
+            String uncommented = STRING_OR_COMMENT.matcher(text).replaceAll("$1");
+            use(new Tokens(
+                    tokens.format(),
+                    tokens.tokens().stream()
+                            .filter(token -> uncommented.contains(token.secret()))
+                            .toList()));
         }
     }
 

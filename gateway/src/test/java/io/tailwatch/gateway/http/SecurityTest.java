@@ -31,6 +31,8 @@ import java.util.Locale;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SecurityTest {
     @TempDir
@@ -247,6 +249,24 @@ class SecurityTest {
         Files.writeString(file, whole);
         time.advance(Duration.ofSeconds(1));
         assertThat(tokens.problem()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"// %s", "# %s", "/*\n%s\n*/", "<!-- %s -->"})
+    void aTokenThatIsCommentedOutIsGoneEvenIfItWasTheLast(String comment) throws IOException {
+        String kept = "{\"name\":\"a\",\"secret\":\"0123#4567//89abcdef\",\"rights\":[]},";
+        String gone = "{\"name\":\"b\",\"secret\":\"fedcba9876543210\",\"rights\":[]}";
+        String layout = "{\"format\":2,\"tokens\":[\n%s\n%s\n]}";
+        Path file = Files.writeString(folder.resolve("tokens.json"), layout.formatted(kept, gone));
+        SimulatedTime time = new SimulatedTime(1, Instant.EPOCH);
+        TokenFile tokens = new TokenFile(file, Tokens.read(file), time.newLoop("tokens"));
+
+        Files.writeString(file, layout.formatted(kept, comment.formatted(gone)));
+        time.advance(Duration.ofSeconds(2));
+        assertThat(tokens.get().tokens()).map(Tokens.Token::name).containsExactly("a");
+        Files.writeString(file, layout.formatted(comment.formatted(kept), comment.formatted(gone)));
+        time.advance(Duration.ofSeconds(2));
+        assertThat(tokens.get().tokens()).isEmpty();
     }
 
     @Test

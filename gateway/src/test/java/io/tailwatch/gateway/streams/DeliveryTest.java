@@ -12,7 +12,9 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.RegionView;
 import io.tailwatch.region.results.ResultSpace;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,17 +62,44 @@ class DeliveryTest {
     }
 
     @Test
-    void whatAnUnfinishedSearchHasReadyIsDeliveredAndKept() {
+    void whateverASubscriberGotSurvivesTheLossOfItsOriginAtAnyMoment() {
+        Set<String> outcomes = new HashSet<>();
+        for (int diesAfter = 0; diesAfter < 30; diesAfter++) {
+            var slow = new SteppedGateway(ResultSpace.HEAP_ONLY);
+            slow.add("a", 2, LongStream.range(0, REGIONS));
+            slow.begin(1);
+            slow.copyMillis = 10;
+            Client live = slow.single(1, START + 1);
+            slow.tick(START + 1, 0, 2);
+            slow.publish(START + 1, 1);
+            slow.pass(diesAfter);
+            slow.restart(1000, 1);
+            Client resumed = slow.single(1, START + 1);
+            slow.pass(10);
+            outcomes.add(live.statuses() + resumed.statuses());
+        }
+        assertThat(outcomes).containsExactlyInAnyOrder("ii", "el");
+    }
+
+    @Test
+    void aSilentTwinDelaysAResultOnlyBriefly() {
         begin(1);
-        Client client = gateway.single(2, START + 1);
+        Client client = gateway.single(1, START + 1);
+        gateway.silent.add(2);
         gateway.tick(START + 1, 0, 1);
-        gateway.stores.get(2).inProgress(START + 1, () -> gateway.results(2, START + 1));
-        gateway.pass(1000);
+        gateway.pass(35);
         assertThat(client.statuses()).isEqualTo("e");
-        gateway.restart(200, 2);
-        Client resumed = gateway.single(2, START + 1);
-        gateway.pass(10);
-        assertThat(resumed.statuses()).isEqualTo("l");
+    }
+
+    @Test
+    void aResultWhoseOriginFellSilentComesFromItsTwinOnTime() {
+        begin(1);
+        Client client = gateway.single(1, START + 1);
+        gateway.replyMillis = 30;
+        gateway.tick(START + 1, 0, 1, 2);
+        gateway.silent.add(1);
+        gateway.pass(900);
+        assertThat(client.statuses()).isEqualTo("e");
     }
 
     @Test
@@ -171,10 +200,53 @@ class DeliveryTest {
         gateway.down.addAll(List.of(1, 2));
         gateway.pass(700);
         assertThat(resumed.events).isEmpty();
-        gateway.cluster.majority = false;
-        gateway.pass(2000);
+        assertEndsAsItsLeaseDoes(resumed);
+    }
+
+    @Test
+    void aServerThatHasJustBeenCutOffCallsNoLiveResultIncomplete() {
+        begin(1);
+        Client feed = gateway.feed("a", START + 1);
+        gateway.tick(START + 1, 0, 1);
+        gateway.silent.addAll(List.of(1, 2));
+        gateway.pass(350);
+        gateway.down.addAll(List.of(1, 2));
+        gateway.pass(650);
+        assertEndsAsItsLeaseDoes(feed);
+    }
+
+    @Test
+    void norOneThatItsOwnRegionGaveUpForWantOfTheOthers() {
+        begin(1);
+        Client client = gateway.single(0, START + 1);
+        gateway.tick(START + 1, 1, 2);
+        gateway.silent.addAll(List.of(1, 2));
+        gateway.pass(700);
+        gateway.stores.get(0).add(new RegionView(START + 1, 0, MAP), List.of(Result.incomplete(0, START + 1)), true);
+        gateway.pass(300);
+        assertEndsAsItsLeaseDoes(client);
+    }
+
+    @Test
+    void whileMostServersAnswerOnlyHeartbeatsAResumeWaitsForThem() {
+        begin(1);
+        gateway.run(START + 1, START + 2);
+        gateway.silent.addAll(List.of(1, 2));
+        Client resumed = gateway.feed("a", START + 1);
+        gateway.pass(5000);
         assertThat(resumed.events).isEmpty();
-        assertThat(resumed.ended).isTrue();
+        gateway.silent.clear();
+        gateway.pass(1100);
+        assertThat(resumed.statuses()).startsWith("lll lll");
+    }
+
+    private void assertEndsAsItsLeaseDoes(Client client) {
+        assertThat(client.ended).isFalse();
+        gateway.cluster.majority = false;
+        gateway.pass(100);
+        assertThat(client.ended).isTrue();
+        gateway.pass(2000);
+        assertThat(client.events).isEmpty();
     }
 
     private Client resumeAtATickThatOneRegionMissed(Integer... silent) {

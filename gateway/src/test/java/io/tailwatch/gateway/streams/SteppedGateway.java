@@ -16,6 +16,7 @@ import io.tailwatch.region.results.ResultStore;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.testkit.SimulatedTime;
+import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Topic;
@@ -33,6 +34,9 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -71,6 +75,9 @@ final class SteppedGateway {
     long published = -1;
     long replyMillis = 1;
 
+    /** How long a copy is on its way, and then its acknowledgement. */
+    long copyMillis;
+
     private final Platform platform = (Platform) Proxy.newProxyInstance(
             Platform.class.getClassLoader(), new Class<?>[] {Platform.class}, (_, method, arguments) -> {
                 Object real = method.invoke(time, arguments);
@@ -105,13 +112,25 @@ final class SteppedGateway {
                 };
         Peers gateway = peers(0);
         for (int region = 0; region < REGIONS; region++) {
-            stores.add(new ResultStore(platform, peers(region), cluster, space));
+            stores.add(newStore(region));
         }
         Loop loop = time.newLoop("streams");
         ResultCollector collector =
                 new ResultCollector(loop, schedule, gateway, cluster, () -> published, rewound::add);
         streams = new Streams(platform, loop, schedule, cluster, cluster.book, collector, new SimpleMeterRegistry());
         cluster.book.fix(START - 200);
+    }
+
+    private ResultStore newStore(int server) {
+        Liveness own = (Liveness) Proxy.newProxyInstance(
+                Liveness.class.getClassLoader(),
+                new Class<?>[] {Liveness.class},
+                (_, method, arguments) -> switch (method.getName()) {
+                    case "announce" -> method.invoke(cluster, server + " " + arguments[0], arguments[1]);
+                    case "announced" -> method.invoke(cluster, server, arguments[0] + " " + arguments[1]);
+                    default -> method.invoke(cluster, arguments);
+                });
+        return new ResultStore(platform, peers(server), own, space);
     }
 
     private Loop delayed(Loop loop) {
@@ -176,7 +195,7 @@ final class SteppedGateway {
         down.addAll(List.of(servers));
         pass(millis);
         for (int server : servers) {
-            stores.set(server, new ResultStore(platform, peers(server), cluster, space));
+            stores.set(server, newStore(server));
         }
         silent.clear();
         down.clear();
@@ -272,14 +291,25 @@ final class SteppedGateway {
             @Override
             public CompletableFuture<byte[]> call(int server, Topic topic, byte[] request, Duration timeout) {
                 requests += topic == Topic.RESULTS ? 1 : 0;
-                if (silent.contains(server)
-                        || silent.contains(self)
-                        || (topic != Topic.RESULTS && !run.equals(runs.get(self)))) {
-                    return new CompletableFuture<>();
-                }
-                return handlers.get(List.of(server, topic))
-                        .handle(self, request)
-                        .thenApplyAsync(reply -> reply, task -> network.after(Duration.ofMillis(replyMillis), task));
+                boolean isCopy = topic == Topic.RESULT_COPY;
+                CompletableFuture<byte[]> reply = new CompletableFuture<>();
+                BooleanSupplier connected = () ->
+                        !silent.contains(server) && !silent.contains(self) && (!isCopy || run.equals(runs.get(self)));
+                Consumer<byte[]> answer =
+                        bytes -> network.after(Duration.ofMillis(isCopy ? copyMillis : replyMillis), () -> {
+                            if (connected.getAsBoolean()) {
+                                reply.complete(bytes);
+                            }
+                        });
+                network.after(timeout, () -> reply.completeExceptionally(new TimeoutException()));
+                network.after(Duration.ofMillis(isCopy ? copyMillis : 0), () -> {
+                    if (connected.getAsBoolean()) {
+                        var _ = handlers.get(List.of(server, topic))
+                                .handle(self, request)
+                                .thenAccept(answer);
+                    }
+                });
+                return reply;
             }
         };
     }

@@ -98,7 +98,7 @@ final class Archive {
         }
         moving = true;
         Part part = unmoved.removeFirst();
-        byte[] records = part.results.heapRecords();
+        byte[] records = part.results.toArray();
         files.execute(() -> {
             Scratch.Copy copy = copyOf(records);
             loop.execute(() -> {
@@ -126,7 +126,7 @@ final class Archive {
             return;
         }
         leave(part);
-        part.results = new PackedResults(part.results.firstIds(), part.results.starts(), copy);
+        part.results = new PackedResults(copy);
         enter(part);
         while (fileBytes > space.fileBytes() || inFiles.size() > MOST_IN_FILES) {
             drop(inFiles.getFirst());
@@ -154,7 +154,7 @@ final class Archive {
         unmoved.remove(part);
         byTick.computeIfPresent(part.tick, (_, parts) -> parts.remove(part) && parts.isEmpty() ? null : parts);
         if (!part.results.isOnHeap()) {
-            files.execute(part.results.records()::release);
+            files.execute(part.results.bytes()::release);
         }
     }
 

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class ResultCollector implements ResultSource {
     private static final long REVIEW_MILLIS = 30;
 
-    /** The last request leaves in time for its reply to be back by the cutoff. */
-    private static final long LAST_CALL_MILLIS = REVIEW_MILLIS * 3 / 2;
+    /** So long before the cutoff every server is asked for all that it has, copies included. */
+    private static final long LAST_CALL_MILLIS = 75;
 
     /** For the last server to answer. All that it has is on another too, unless a repair is under way. */
     private static final long GRACE_MILLIS = 250;
@@ -33,14 +34,23 @@ public final class ResultCollector implements ResultSource {
 
     private static final long REWIND_PAUSE_MILLIS = 250;
 
+    private static final int FAILED = -1;
+
     /** The exchange with one server. */
     private static final class Poll {
-        boolean asked;
-        boolean replied;
+        /** A request for news is open. */
+        boolean waiting;
+
         int seenParts;
 
-        /** It has said all that it has, at a time when nothing more was to come. */
+        /** A request for all that it has is open, or has been answered. */
+        boolean called;
+
         boolean exhausted;
+
+        boolean isAwaited() {
+            return (waiting && seenParts == 0) || (called && !exhausted);
+        }
     }
 
     private final Loop loop;
@@ -77,45 +87,56 @@ public final class ResultCollector implements ResultSource {
         private final boolean live;
         private final long startMillis = liveness.nowMillis();
         private final Map<Integer, Poll> polls = new TreeMap<>();
-        private final Loop.Timer reviews = loop.every(Duration.ofMillis(REVIEW_MILLIS), this::review);
+        private Loop.Timer nextReview = () -> {};
         private long restsUntilMillis = Long.MIN_VALUE;
         private boolean heardSinceReview = true;
+        private byte @Nullable [] wanted;
 
         ResultFetch(List<TickResults> ticks, Runnable onNews) {
             this.ticks = ticks;
             this.onNews = onNews;
             first = ticks.getFirst();
-            // To the nearest review.
-            cutoffMillis = schedule.cutoffMillis(first.tick()) - REVIEW_MILLIS / 2;
+            cutoffMillis = schedule.cutoffMillis(first.tick());
             live = !schedule.manual() && startMillis <= schedule.deadlineMillis(first.tick());
         }
 
         void review() {
-            long now = liveness.nowMillis();
-            long waitMillis = schedule.manual()
-                    ? (published.getAsLong() < first.tick() ? MANUAL_WAIT_MILLIS : 0)
-                    : Math.max(0, schedule.cutoffMillis(first.tick()) - LAST_CALL_MILLIS - now);
-            // Only a recovery adds to a tick that a region has finished.
-            boolean asksAgain = waitMillis == 0 || !liveness.members().stream().allMatch(this::isUp);
-            byte[] queries = null;
-            for (Member member : liveness.members()) {
-                Poll poll = polls.computeIfAbsent(member.id(), _ -> new Poll());
-                boolean due = !poll.asked && !poll.exhausted && (poll.seenParts == 0 || asksAgain || schedule.manual());
-                if (due && isUp(member) && now >= restsUntilMillis) {
-                    queries = queries != null
-                            ? queries
-                            : ResultRequest.encodeQueries(ticks.size() == 1 ? first.openQueries() : first.queries());
-                    ask(
-                            member.id(),
-                            poll,
-                            new ResultRequest(first.tick(), ticks.size(), poll.seenParts, waitMillis, queries));
-                }
-            }
+            long left = schedule.manual() ? MANUAL_WAIT_MILLIS : cutoffMillis - liveness.nowMillis();
+            long untilTurn = left > LAST_CALL_MILLIS ? left - LAST_CALL_MILLIS : left;
+            long pause = untilTurn > 0 ? Math.min(untilTurn, REVIEW_MILLIS) : REVIEW_MILLIS;
+            nextReview = loop.after(Duration.ofMillis(pause), this::review);
             if (!heardSinceReview) {
                 suspectLast();
             }
             heardSinceReview = false;
+            askThoseDue(left);
             endIfDone();
+        }
+
+        private void askThoseDue(long leftMillis) {
+            boolean published = schedule.manual() && ResultCollector.this.published.getAsLong() >= first.tick();
+            boolean lastCall = published || leftMillis <= LAST_CALL_MILLIS || first.isFull();
+            // Only a recovery adds to a tick that a region has finished.
+            boolean asksAgain =
+                    schedule.manual() || !liveness.members().stream().allMatch(this::isUp);
+            for (Member member : liveness.members()) {
+                Poll poll = polls.computeIfAbsent(member.id(), _ -> new Poll());
+                if (!isUp(member) || liveness.nowMillis() < restsUntilMillis) {
+                    continue;
+                }
+                if (lastCall && !poll.called) {
+                    poll.called = true;
+                    ask(member.id(), 0, 0, parts -> poll.called = poll.exhausted = parts != FAILED);
+                }
+                if (leftMillis > 0 && !published && !poll.waiting && (poll.seenParts == 0 || asksAgain)) {
+                    poll.waiting = true;
+                    ask(member.id(), poll.seenParts, leftMillis, parts -> {
+                        poll.waiting = false;
+                        // A server that broke off may come back with an empty store.
+                        poll.seenParts = parts == FAILED ? 0 : parts;
+                    });
+                }
+            }
         }
 
         private boolean isUp(Member member) {
@@ -125,7 +146,7 @@ public final class ResultCollector implements ResultSource {
         /** All regions finish at about the same time, so the last few are overdue. */
         private void suspectLast() {
             List<Integer> silent = polls.entrySet().stream()
-                    .filter(poll -> poll.getValue().asked && !poll.getValue().replied)
+                    .filter(poll -> poll.getValue().isAwaited())
                     .map(Map.Entry::getKey)
                     .toList();
             if (silent.size() <= Math.ceilDiv(polls.size(), 4)) {
@@ -133,59 +154,72 @@ public final class ResultCollector implements ResultSource {
             }
         }
 
-        private void ask(int server, Poll poll, ResultRequest request) {
-            poll.asked = true;
-            Duration timeout = Duration.ofMillis(request.waitMillis() + PATIENCE_MILLIS / 2);
-            loop.when(
-                    peers.callRepeatable(server, Topic.RESULTS, request.encode(), timeout),
-                    (reply, _) -> accept(poll, request, reply));
+        /** @param onReply is given the number of parts in the reply */
+        private void ask(int server, int seenParts, long waitMillis, IntConsumer onReply) {
+            if (wanted == null) {
+                wanted = ResultRequest.encodeQueries(ticks.size() == 1 ? first.openQueries() : first.queries());
+            }
+            byte[] request = new ResultRequest(first.tick(), ticks.size(), seenParts, waitMillis, wanted).encode();
+            Duration timeout = Duration.ofMillis(waitMillis + PATIENCE_MILLIS / 2);
+            loop.when(peers.callRepeatable(server, Topic.RESULTS, request, timeout), (reply, failure) -> {
+                if (failure != null || first.hasEnded()) {
+                    onReply.accept(FAILED);
+                    return;
+                }
+                int parts = 0;
+                for (ByteReader in = new ByteReader(reply); in.hasMore(); parts++) {
+                    ticks.get((int) (in.signed() - first.tick())).acceptPart(in);
+                }
+                onReply.accept(parts);
+                heard();
+            });
         }
 
-        private void accept(Poll poll, ResultRequest request, byte @Nullable [] reply) {
-            poll.asked = false;
-            // A server that broke off may come back with an empty store.
-            poll.seenParts = 0;
-            if (reply == null || first.hasEnded()) {
-                return;
-            }
-            for (ByteReader in = new ByteReader(reply); in.hasMore(); poll.seenParts++) {
-                ticks.get((int) (in.signed() - first.tick())).acceptPart(in);
-            }
-            poll.replied = true;
-            poll.exhausted = request.waitMillis() == 0;
+        private void heard() {
+            wanted = null;
             heardSinceReview = true;
             endIfDone();
+            if (live && first.isFull() && !first.hasEnded()) {
+                askThoseDue(0);
+            }
             onNews.run();
         }
 
-        /** A result that one search gave up may be in another, but a live event has no time to look for it. */
+        /**
+         * Nothing is called incomplete until most servers have answered the last call. A server that has just been cut
+         * off still holds its lease, and must not say that of a result which the others have delivered.
+         */
         private void endIfDone() {
-            long now = liveness.nowMillis();
+            if (ticks.stream().allMatch(tick -> tick.isFull() && !tick.hasGivenUp())) {
+                end();
+                return;
+            }
             List<Member> unheard = liveness.members().stream()
                     .filter(member -> !polls.getOrDefault(member.id(), new Poll()).exhausted)
                     .toList();
-            // A server that has just been cut off finds the others down before its lease on the majority ends.
-            boolean mostAnswered = 2 * unheard.size() < liveness.members().size();
-            boolean nobodyHasMore =
-                    mostAnswered && liveness.hasMajority() && unheard.stream().noneMatch(this::isUp);
+            if (2 * unheard.size() >= liveness.members().size()) {
+                return;
+            }
+            long now = liveness.nowMillis();
+            boolean nobodyHasMore = liveness.hasMajority() && unheard.stream().noneMatch(this::isUp);
             long patience = live ? schedule.tickMillis() / 4 : unheard.size() == 1 ? GRACE_MILLIS : PATIENCE_MILLIS;
-            if (ticks.stream().allMatch(tick -> tick.isFull() && (live || !tick.hasGivenUp()))) {
-                end();
-            } else if (!schedule.manual()) {
-                if (now >= cutoffMillis && (nobodyHasMore || now - startMillis >= patience)) {
+            if (!schedule.manual()) {
+                // A result that one search gave up may be in another, but a live event has no time to look further.
+                if ((live && first.isFull())
+                        || (now >= cutoffMillis && (nobodyHasMore || now - startMillis >= patience))) {
                     end();
                 }
             } else if (nobodyHasMore && first.tick() < published.getAsLong() - Schedule.RECOMPUTABLE_TICKS) {
                 end();
             } else if (nobodyHasMore) {
                 rewind.accept(first.tick());
-                polls.values().forEach(poll -> poll.exhausted = false);
+                polls.values().forEach(poll -> poll.called = poll.exhausted = false);
                 restsUntilMillis = now + REWIND_PAUSE_MILLIS;
             }
         }
 
         private void end() {
-            reviews.cancel();
+            nextReview.cancel();
             ticks.forEach(TickResults::end);
             onNews.run();
         }

@@ -2,20 +2,20 @@ package io.tailwatch.region.results;
 
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.paths.HeapBytes;
 import io.tailwatch.paths.Scratch;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Topic;
-import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * Keeps every part on a second server: the next that is up, in order of id. Whichever of the two outlives the other
@@ -28,92 +28,118 @@ final class ResultCopies {
     private static final int REPAIR_BYTES = 3 << 20;
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-    private static final String STORE = "result store";
+    /** A new part goes to one more server after each such wait, long before a silent twin is found down. */
+    private static final Duration OVERDUE = Duration.ofMillis(40);
 
-    /** What each server last called its store. A new name is an empty store, even if the server was never seen down. */
-    private final Map<Integer, ByteBuffer> stores = new HashMap<>();
+    private static final int MOST_TRIED = 3;
+    private static final String STORE = "result store";
 
     private final Loop loop;
     private final Peers peers;
     private final Liveness liveness;
     private final Archive archive;
+    private final Runnable onCopied;
 
-    ResultCopies(Loop loop, Peers peers, Liveness liveness, Archive archive, Runnable onArrival) {
+    /** A server that comes back with an empty store has a new name for it, even if it was never seen down. */
+    private final long name;
+
+    /** @param onCopied is run whenever a part is found to be on two servers */
+    ResultCopies(Loop loop, Peers peers, Liveness liveness, Archive archive, Runnable onCopied) {
         this.loop = loop;
         this.peers = peers;
         this.liveness = liveness;
         this.archive = archive;
-        peers.serve(Topic.RESULT_COPY, (sender, request) -> {
-            ByteReader in = new ByteReader(request);
-            Part part = new Part(in.signed(), in.signed(), in.unsignedInt(), Coverage.read(in), PackedResults.read(in));
-            part.twin = sender;
-            loop.execute(() -> {
-                if (archive.at(part.tick).stream().noneMatch(held -> held.id == part.id)) {
-                    archive.add(part);
-                    onArrival.run();
-                }
-            });
-            return CompletableFuture.completedFuture(new byte[0]);
+        this.onCopied = onCopied;
+        name = loop.random().nextLong(1, Long.MAX_VALUE);
+        byte[] nameBytes = new ByteWriter(Long.BYTES).unsigned(name).toArray();
+        peers.serve(Topic.RESULT_COPY, (_, request) -> {
+            loop.execute(() -> receive(new ByteReader(request)));
+            return CompletableFuture.completedFuture(nameBytes);
         });
-        loop.execute(() -> liveness.announce(
-                STORE,
-                new ByteWriter(Long.BYTES).signed(loop.random().nextLong()).toArray()));
+        liveness.announce(STORE, nameBytes);
         var _ = loop.every(REPAIR_PAUSE, this::repair);
     }
 
-    void send(Part part) {
-        List<Integer> up = liveness.members().stream()
-                .map(Member::id)
-                .filter(id -> id != peers.self() && liveness.isUp(id))
-                .toList();
-        if (up.isEmpty()) {
-            return;
+    void copyNew(Part part) {
+        if (liveness.members().size() == 1) {
+            copied(part, name);
         }
-        int twin = up.stream().filter(id -> id > peers.self()).findFirst().orElse(up.getFirst());
-        part.twin = twin;
-        archive.read(List.of(part), results -> send(part, results.getFirst(), twin));
+        copyUntilHeld(part, 0);
     }
 
-    private void send(Part part, PackedResults results, int twin) {
-        ByteWriter out = new ByteWriter(0).signed(part.id).signed(part.tick).unsigned(part.origin);
-        try {
-            results.write(part.coverage.write(out));
-        } catch (Scratch.DamagedException lost) {
-            return;
+    private void copyUntilHeld(Part part, int tried) {
+        if (!part.wasCopied() && tried < MOST_TRIED) {
+            othersUp().skip(tried).findFirst().ifPresent(server -> send(part, server));
+            loop.after(OVERDUE, () -> copyUntilHeld(part, tried + 1));
         }
-        loop.when(peers.call(twin, Topic.RESULT_COPY, out.toArray(), TIMEOUT), (_, failure) -> {
-            if (failure != null && part.twin == twin) {
-                part.twin = Part.NO_TWIN;
+    }
+
+    /** In order of id, from the next round to the one before. */
+    private IntStream othersUp() {
+        int[] up = liveness.members().stream()
+                .mapToInt(Member::id)
+                .filter(liveness::isUp)
+                .toArray();
+        return IntStream.concat(
+                IntStream.of(up).filter(id -> id > peers.self()),
+                IntStream.of(up).filter(id -> id < peers.self()));
+    }
+
+    private void send(Part part, int server) {
+        part.copiesUnderWay++;
+        archive.read(List.of(part), results -> {
+            ByteWriter out = new ByteWriter(results.getFirst().bytes().length() + 64);
+            out.signed(part.id).signed(part.tick).unsigned(part.origin);
+            try {
+                part.coverage.write(out).block(results.getFirst().toArray()).unsigned(name);
+            } catch (Scratch.DamagedException lost) {
+                return;
             }
+            loop.when(peers.call(server, Topic.RESULT_COPY, out.toArray(), TIMEOUT), (twin, failure) -> {
+                part.copiesUnderWay--;
+                if (failure == null) {
+                    copied(part, new ByteReader(twin).unsigned());
+                }
+            });
         });
     }
 
-    /** A server that has been away may be back with nothing. One that is cut off cannot tell who is away. */
-    private void repair() {
-        if (!liveness.hasMajority()) {
-            return;
+    private void receive(ByteReader in) {
+        Part part = new Part(
+                in.signed(),
+                in.signed(),
+                in.unsignedInt(),
+                Coverage.read(in),
+                new PackedResults(new HeapBytes(in.block())));
+        Optional<Part> held =
+                archive.at(part.tick).stream().filter(one -> one.id == part.id).findAny();
+        if (held.isEmpty()) {
+            archive.add(part);
         }
-        Set<Integer> emptied = emptiedStores();
-        long bytes = 0;
-        for (Part part : archive.resumable()) {
-            part.twin = liveness.isUp(part.twin) && !emptied.contains(part.twin) ? part.twin : Part.NO_TWIN;
-            if (part.twin == Part.NO_TWIN && bytes < REPAIR_BYTES) {
-                bytes += part.results.records().length();
-                send(part);
-            }
-        }
+        copied(held.orElse(part), in.unsigned());
     }
 
-    private Set<Integer> emptiedStores() {
-        Set<Integer> emptied = new HashSet<>();
-        for (Member member : liveness.members()) {
-            liveness.announced(member.id(), STORE).map(ByteBuffer::wrap).ifPresent(name -> {
-                ByteBuffer before = stores.put(member.id(), name);
-                if (before != null && !before.equals(name)) {
-                    emptied.add(member.id());
-                }
-            });
+    private void copied(Part part, long twin) {
+        part.twin = twin;
+        onCopied.run();
+    }
+
+    /** A server that is cut off cannot tell who is away. */
+    private void repair() {
+        int[] others = othersUp().toArray();
+        if (!liveness.hasMajority() || others.length == 0) {
+            return;
         }
-        return emptied;
+        Set<Long> stores = new HashSet<>();
+        for (int server : others) {
+            liveness.announced(server, STORE).ifPresent(bytes -> stores.add(new ByteReader(bytes).unsigned()));
+        }
+        long bytes = 0;
+        for (Part part : archive.resumable()) {
+            if (!stores.contains(part.twin) && part.copiesUnderWay == 0 && bytes < REPAIR_BYTES) {
+                bytes += part.results.bytes().length();
+                send(part, others[0]);
+            }
+        }
     }
 }

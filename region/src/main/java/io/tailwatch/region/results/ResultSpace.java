@@ -16,7 +16,6 @@ public record ResultSpace(long heapBytes, Scratch scratch, long fileBytes) {
     public static final long HEAP_BYTES = 16L << 20;
     public static final ResultSpace HEAP_ONLY = new ResultSpace(HEAP_BYTES, Scratch.NONE, 0);
 
-    /** Their indexes then take a fifth of the heap's share. */
     private static final long MAX_FILE_BYTES = 2L << 30;
 
     /** Takes at most a tenth of the disk's free space. */

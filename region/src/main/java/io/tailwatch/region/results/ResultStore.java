@@ -17,18 +17,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /** Recent results of this server's region, and copies of another's, for the gateways that ask. Any thread may call. */
 public final class ResultStore {
     private static final int KEPT_SILENCES = 4096;
 
-    private record Waiter(ResultRequest request, CompletableFuture<byte[]> reply) {}
+    /** How long a request for everything waits for a part whose copy is on its way. */
+    private static final long COPY_WAIT_MILLIS = 100;
 
-    /** A search that is under way, and how many of its results are stored already. */
-    private record Unfinished(long tick, Supplier<List<Result>> results, int stored) {
-        static final Unfinished NONE = new Unfinished(Long.MIN_VALUE, List::of, 0);
-    }
+    private record Waiter(ResultRequest request, CompletableFuture<byte[]> reply) {}
 
     private final int self;
     private final Loop loop;
@@ -38,8 +35,6 @@ public final class ResultStore {
 
     /** From each silence's first tick to the one after its last. */
     private final TreeMap<Long, Long> silences = new TreeMap<>();
-
-    private Unfinished unfinished = Unfinished.NONE;
 
     public ResultStore(Platform platform, Peers peers, Liveness liveness, ResultSpace space) {
         self = peers.self();
@@ -53,11 +48,6 @@ public final class ResultStore {
         });
     }
 
-    /** Lets gateways that cannot wait any longer have the results that are ready. The supplier must be thread-safe. */
-    public void inProgress(long tick, Supplier<List<Result>> results) {
-        loop.execute(() -> unfinished = new Unfinished(tick, results, 0));
-    }
-
     /**
      * Packs a search's results, on the caller's thread, and keeps them.
      *
@@ -69,8 +59,9 @@ public final class ResultStore {
                 complete ? new Coverage(map.number(), searched.epoch(), map.servers().length) : Coverage.NONE;
         PackedResults packed = PackedResults.of(results);
         loop.execute(() -> {
-            unfinished = unfinished.tick() == searched.tick() ? Unfinished.NONE : unfinished;
-            keep(searched.tick(), coverage, packed);
+            Part part = new Part(loop.random().nextLong(), searched.tick(), self, coverage, packed);
+            archive.add(part);
+            copies.copyNew(part);
         });
     }
 
@@ -93,28 +84,25 @@ public final class ResultStore {
         return archive.fileBytes();
     }
 
-    /** The copy leaves after the replies, so it delays none. */
-    private void keep(long tick, Coverage coverage, PackedResults results) {
-        Part part = new Part(loop.random().nextLong(), tick, self, coverage, results);
-        archive.add(part);
-        answerWaiters();
-        copies.send(part);
-    }
-
     private void serve(Waiter waiter) {
-        if (waiter.request().waitMillis() == 0) {
-            answerWithAll(waiter);
-        } else if (!answerWithNews(waiter)) {
-            waiters.put(waiter, loop.after(Duration.ofMillis(waiter.request().waitMillis()), () -> {
+        if (!answerIfReady(waiter)) {
+            long millis = waiter.request().waitMillis() == 0
+                    ? COPY_WAIT_MILLIS
+                    : waiter.request().waitMillis();
+            waiters.put(waiter, loop.after(Duration.ofMillis(millis), () -> {
                 waiters.remove(waiter);
-                answerWithAll(waiter);
+                answer(
+                        waiter,
+                        partsFor(waiter.request()).stream()
+                                .filter(Part::wasCopied)
+                                .toList());
             }));
         }
     }
 
     private void answerWaiters() {
         waiters.entrySet().removeIf(waiter -> {
-            boolean answered = answerWithNews(waiter.getKey());
+            boolean answered = answerIfReady(waiter.getKey());
             if (answered) {
                 waiter.getValue().cancel();
             }
@@ -123,40 +111,30 @@ public final class ResultStore {
     }
 
     /** A first request gets no copies, since in a healthy tick their origins send the same results. */
-    private boolean answerWithNews(Waiter waiter) {
-        int seen = waiter.request().seenParts();
-        List<Part> parts = partsAt(waiter.request().fromTick());
-        parts.removeIf(part -> seen == 0 && part.origin != self);
-        if (parts.size() > seen) {
+    private boolean answerIfReady(Waiter waiter) {
+        ResultRequest request = waiter.request();
+        List<Part> parts = partsFor(request);
+        boolean ready;
+        if (request.waitMillis() == 0) {
+            ready = parts.stream().allMatch(Part::wasCopied);
+        } else {
+            parts.removeIf(part -> !part.wasCopied() || (request.seenParts() == 0 && part.origin != self));
+            ready = parts.size() > request.seenParts();
+        }
+        if (ready) {
             answer(waiter, parts);
         }
-        return parts.size() > seen;
+        return ready;
     }
 
-    /** Unfinished results are stored before they leave, so that a reconnect finds whatever a subscriber has had. */
-    private void answerWithAll(Waiter waiter) {
-        long from = waiter.request().fromTick();
-        long until = from + waiter.request().ticks();
-        Unfinished search = unfinished;
-        List<Result> ready = from <= search.tick() && search.tick() < until
-                ? search.results().get()
-                : List.of();
-        if (ready.size() > search.stored()) {
-            unfinished = new Unfinished(search.tick(), search.results(), ready.size());
-            keep(search.tick(), Coverage.NONE, PackedResults.of(ready));
-        }
+    private List<Part> partsFor(ResultRequest request) {
         List<Part> parts = new ArrayList<>();
-        for (long tick = from; tick < until; tick++) {
-            parts.addAll(partsAt(tick));
-        }
-        answer(waiter, parts);
-    }
-
-    private List<Part> partsAt(long tick) {
-        List<Part> parts = new ArrayList<>(archive.at(tick));
-        Map.Entry<Long, Long> silence = silences.floorEntry(tick);
-        if (silence != null && tick < silence.getValue()) {
-            parts.add(new Part(0, tick, self, Coverage.SILENCE, PackedResults.of(List.of())));
+        for (long tick = request.fromTick(); tick < request.fromTick() + request.ticks(); tick++) {
+            parts.addAll(archive.at(tick));
+            Map.Entry<Long, Long> silence = silences.floorEntry(tick);
+            if (silence != null && tick < silence.getValue()) {
+                parts.add(Part.silence(tick, self));
+            }
         }
         return parts;
     }

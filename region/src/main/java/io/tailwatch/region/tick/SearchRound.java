@@ -100,7 +100,6 @@ final class SearchRound {
     private void began(TickSearch own) {
         if (!concluded) {
             search = own;
-            parts.results().inProgress(task.tick(), own::results);
             sendProbes();
         }
     }
