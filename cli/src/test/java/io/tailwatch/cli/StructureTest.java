@@ -21,6 +21,7 @@ import java.time.Clock;
 import java.util.List;
 import java.util.Timer;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -77,6 +78,20 @@ class StructureTest {
     @Test
     void coordinationReadsNoClockAndNeverWaits() {
         noClasses().that(COORDINATION).should().accessTargetWhere(UNSIMULATED).check(PRODUCT);
+    }
+
+    /** A request's own steps, in the gateway's HTTP package, change no state, and a bug in one is a 500. */
+    @Test
+    void noFutureKeepsABugInWhatFollowsIt() {
+        noClasses()
+                .that(COORDINATION.or(resideInAnyPackage("io.tailwatch.consensus..")))
+                .should()
+                .accessTargetWhere(DescribedPredicate.describe(
+                        "runtime.Futures and Loop.call have the safe forms",
+                        access -> access.getTargetOwner().isAssignableTo(CompletionStage.class)
+                                && access.getName()
+                                        .matches("(whenComplete|thenAccept|thenRun).*|(thenCompose|handle)Async")))
+                .check(PRODUCT);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.tailwatch.consensus;
 
+import io.tailwatch.runtime.Futures;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -131,7 +132,7 @@ final class Appender extends LogAppenderBase {
         if (busy.compareAndSet(false, true)) {
             sendSoon();
         } else if (local.liveness().isUp(follower)) {
-            var _ = append(List.of(), null).thenAccept(bytes -> {
+            Futures.ifSucceeds(append(List.of(), null), bytes -> {
                 if (bytes.length > Long.BYTES) {
                     heard(AppendReply.decode(bytes).proto());
                 }
@@ -154,20 +155,18 @@ final class Appender extends LogAppenderBase {
 
     private void send() {
         if (isRunning()) {
-            var _ = CompletableFuture.completedFuture(0)
-                    .thenCompose(_ -> roundTrip())
-                    .whenComplete((pause, failure) -> {
-                        if (failure != null) {
-                            LOG.debug("Cannot feed server {}", follower, failure);
-                        }
-                        probing |= failure != null;
-                        if (failure != null || pause > 0) {
-                            sendAfter(failure != null ? RETRY_MILLIS : pause);
-                        } else {
-                            busy.set(false);
-                            notifyLogAppender();
-                        }
-                    });
+            Futures.when(CompletableFuture.completedFuture(0).thenCompose(_ -> roundTrip()), (pause, failure) -> {
+                if (failure != null) {
+                    LOG.debug("Cannot feed server {}", follower, failure);
+                }
+                probing |= failure != null;
+                if (failure != null || pause > 0) {
+                    sendAfter(failure != null ? RETRY_MILLIS : pause);
+                } else {
+                    busy.set(false);
+                    notifyLogAppender();
+                }
+            });
         }
     }
 

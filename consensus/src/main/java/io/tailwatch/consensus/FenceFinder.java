@@ -1,5 +1,6 @@
 package io.tailwatch.consensus;
 
+import io.tailwatch.runtime.Futures;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,9 +77,10 @@ final class FenceFinder {
         } else if (asking.isDone() && !stranger && (unfenced || now >= askAllAt)) {
             Set<Integer> servers = new HashSet<>(replica == null ? List.of() : replica.voters());
             Fence.Leeway leeway = now >= askAllAt ? widen(servers, now) : Fence.Leeway.NONE;
-            asking = local.messenger()
-                    .survey(servers, Messenger.Kind.STATUS, group, ReplicaStatus.class)
-                    .thenComposeAsync(answers -> weigh(replica, answers, leeway), thread);
+            asking = Futures.after(
+                    local.messenger().survey(servers, Messenger.Kind.STATUS, group, ReplicaStatus.class),
+                    thread,
+                    (answers, _) -> weigh(replica, answers, leeway));
         }
     }
 
@@ -96,27 +98,26 @@ final class FenceFinder {
         problem = null;
     }
 
-    private CompletableFuture<?> weigh(
-            @Nullable Replica asked, Map<Integer, ReplicaStatus> statuses, Fence.Leeway leeway) {
+    private void weigh(@Nullable Replica asked, Map<Integer, ReplicaStatus> statuses, Fence.Leeway leeway) {
         Optional<ReplicaStatus> own = keeper.status();
         try {
             if (asked == keeper.replica()
                     && keeper.setAsideIfUndone(statuses.values().stream()
                             .flatMap(other -> other.restarts().stream())
                             .toList())) {
-                return CompletableFuture.completedFuture(null);
+                return;
             }
             if (asked == keeper.replica()
                     && !keeper.isEmpty()
                     && statuses.values().stream().anyMatch(this::dropsUs)) {
                 keeper.delete();
-                return CompletableFuture.completedFuture(null);
+                return;
             }
         } catch (IOException e) {
             LOG.warn("Cannot delete the replica of {}: {}", LocalServer.name(group), e.toString());
         }
         if (asked != keeper.replica() || own.isEmpty()) {
-            return CompletableFuture.completedFuture(null);
+            return;
         }
         statuses.put(local.self(), own.get());
         List<Integer> voters = Fence.newest(statuses.values()).voters();
@@ -140,9 +141,9 @@ final class FenceFinder {
             complain(voters, statuses);
         }
         boolean leaderless = statuses.values().stream().noneMatch(ReplicaStatus::settledLeader);
-        return keeper.isEmpty() && voter && fence.isPresent() && leaderless && waited > LEADERLESS_MILLIS
-                ? fetchSnapshot(statuses)
-                : CompletableFuture.completedFuture(null);
+        if (keeper.isEmpty() && voter && fence.isPresent() && leaderless && waited > LEADERLESS_MILLIS) {
+            asking = fetchSnapshot(statuses);
+        }
     }
 
     private void adopt(Replica replica, Fence fence, Map<Integer, ReplicaStatus> statuses) {
@@ -185,19 +186,18 @@ final class FenceFinder {
                         statuses.entrySet(),
                         Comparator.comparing(entry -> entry.getValue().last()))
                 .getKey();
-        return local.messenger()
-                .send(source, Messenger.Kind.FETCH_SNAPSHOT, group, new byte[0])
-                .thenAcceptAsync(
-                        bytes -> {
-                            try {
-                                if (bytes.length > 0 && keeper.isEmpty()) {
-                                    keeper.install(Snapshot.decode(bytes));
-                                }
-                            } catch (IOException e) {
-                                LOG.warn("Cannot store a replica of {}: {}", LocalServer.name(group), e.toString());
-                            }
-                        },
-                        thread);
+        return Futures.after(
+                local.messenger().send(source, Messenger.Kind.FETCH_SNAPSHOT, group, new byte[0]),
+                thread,
+                (bytes, failure) -> {
+                    try {
+                        if (failure == null && bytes.length > 0 && keeper.isEmpty()) {
+                            keeper.install(Snapshot.decode(bytes));
+                        }
+                    } catch (IOException e) {
+                        LOG.warn("Cannot store a replica of {}: {}", LocalServer.name(group), e.toString());
+                    }
+                });
     }
 
     private void complain(List<Integer> voters, Map<Integer, ReplicaStatus> statuses) {

@@ -160,8 +160,10 @@ final class Group {
                     hurry = timer.schedule(this::poke, HURRY_MILLIS, TimeUnit.MILLISECONDS);
                 }
             }
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException | UncheckedIOException e) {
             LOG.warn("Cannot tend {}: {}", LocalServer.name(number), e.toString());
+        } catch (RuntimeException e) {
+            Optional.ofNullable(keeper.replica()).orElseThrow(() -> e).rethrowUnlessFailed(e);
         } finally {
 
             tending.set(false);

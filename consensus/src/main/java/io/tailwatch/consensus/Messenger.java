@@ -1,6 +1,7 @@
 package io.tailwatch.consensus;
 
 import io.tailwatch.model.wire.Json;
+import io.tailwatch.runtime.Futures;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.NotSentException;
 import io.tailwatch.transport.Peers;
@@ -101,8 +102,8 @@ final class Messenger {
         Map<Integer, T> answers = new ConcurrentHashMap<>();
         CompletableFuture<?>[] calls = servers.stream()
                 .filter(server -> server != peers.self())
-                .map(server -> send(server, kind, group, new byte[0]).thenAccept(reply -> {
-                    if (reply.length > 0) {
+                .map(server -> Futures.after(send(server, kind, group, new byte[0]), (reply, failure) -> {
+                    if (failure == null && reply.length > 0) {
                         answers.put(server, Json.read(reply, type));
                     }
                 }))

@@ -1,6 +1,7 @@
 package io.tailwatch.consensus;
 
 import io.tailwatch.model.wire.Json;
+import io.tailwatch.runtime.Futures;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
@@ -278,14 +279,17 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         return threads;
     }
 
+    /** A disk may recover. Any other failure is a bug. */
     private void attempt(String what, Chore chore) {
-        try {
-            chore.run();
-            failingChores.remove(what);
-        } catch (IOException | RuntimeException e) {
-            if (failingChores.put(what, "cannot " + what + ": " + e) == null) {
-                LOG.warn("Cannot {}: {}", what, e.toString(), e instanceof IOException ? null : e);
+        Futures.runOrStop(() -> {
+            try {
+                chore.run();
+                failingChores.remove(what);
+            } catch (IOException | UncheckedIOException e) {
+                if (failingChores.put(what, "cannot " + what + ": " + e) == null) {
+                    LOG.warn("Cannot {}: {}", what, e.toString());
+                }
             }
-        }
+        });
     }
 }

@@ -1,5 +1,6 @@
 package io.tailwatch.consensus;
 
+import io.tailwatch.runtime.Futures;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
@@ -113,7 +114,7 @@ final class ReplicaMover {
             begin(replica.setVoters(
                     Stream.concat(voters.stream(), Stream.of(server)).toList()));
         } finally {
-            step = step.whenComplete((_, _) -> {
+            step = Futures.after(step, (_, _) -> {
                 joining = List.of();
                 feeding.set(false);
             });
@@ -121,7 +122,7 @@ final class ReplicaMover {
     }
 
     private void begin(CompletableFuture<RaftClientReply> change) {
-        step = change.whenComplete((reply, thrown) -> {
+        step = Futures.after(change, (reply, thrown) -> {
             if (thrown != null || !reply.isSuccess()) {
                 LOG.debug(
                         "A change to {} failed",

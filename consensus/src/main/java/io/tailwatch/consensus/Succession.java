@@ -1,5 +1,6 @@
 package io.tailwatch.consensus;
 
+import io.tailwatch.runtime.Futures;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -34,9 +35,10 @@ final class Succession {
         if (asking.isDone() && keeper.wouldSucceed(replica)) {
             List<Integer> others =
                     replica.voters().stream().filter(local.liveness()::isUp).toList();
-            asking = local.messenger()
-                    .survey(others, Messenger.Kind.STATUS, group, ReplicaStatus.class)
-                    .thenAcceptAsync(statuses -> standIfChosen(replica, statuses), thread);
+            asking = Futures.after(
+                    local.messenger().survey(others, Messenger.Kind.STATUS, group, ReplicaStatus.class),
+                    thread,
+                    (statuses, _) -> standIfChosen(replica, statuses));
         }
     }
 

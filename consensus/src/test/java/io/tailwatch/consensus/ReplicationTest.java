@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -363,5 +364,24 @@ class ReplicationTest {
     private static long firstIndex(TestCluster cluster, int server) {
         Replica replica = cluster.get(server).replica(SHARD);
         return replica == null ? -1 : replica.log().getStartIndex();
+    }
+
+    @Test
+    void aBugInAChoreIsUncaught() {
+        var uncaught = new CompletableFuture<Throwable>();
+        var before = Thread.getDefaultUncaughtExceptionHandler();
+        Thread.setDefaultUncaughtExceptionHandler((_, bug) -> uncaught.complete(bug));
+        try (var cluster = new TestCluster(folder, 1, 1, TestCluster.PURGING)) {
+            cluster.startAll();
+            cluster.commit(SHARD, 1, 8);
+            cluster.tally(0, SHARD).plantBugInCheckpoints();
+            cluster.commit(SHARD, 1, 8);
+
+            assertThat(uncaught.thenApply(Throwable::getMessage))
+                    .succeedsWithin(Duration.ofSeconds(20))
+                    .isEqualTo("planted");
+        } finally {
+            Thread.setDefaultUncaughtExceptionHandler(before);
+        }
     }
 }

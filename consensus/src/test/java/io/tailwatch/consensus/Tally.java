@@ -12,6 +12,7 @@ final class Tally implements Machine {
     private volatile boolean restored;
     private volatile boolean closed;
     private volatile boolean failOnce;
+    private volatile boolean buggy;
     private long index;
 
     static byte[] entry(long number, int bytes) {
@@ -28,6 +29,10 @@ final class Tally implements Machine {
 
     boolean restored() {
         return restored;
+    }
+
+    void plantBugInCheckpoints() {
+        buggy = true;
     }
 
     void failOnce() {
@@ -51,6 +56,10 @@ final class Tally implements Machine {
 
     @Override
     public Optional<Checkpoint> checkpoint() {
+        if (buggy) {
+            buggy = false;
+            throw new IllegalStateException("planted");
+        }
         return Optional.of(new Checkpoint(index, entry(count, Long.BYTES)));
     }
 

@@ -1,5 +1,6 @@
 package io.tailwatch.control;
 
+import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -50,9 +51,7 @@ final class Batcher<T, R> {
                 .thenCompose(all -> trip.apply(all.stream().map(Request::item).toList()));
         CompletableFuture<Void> clear = new CompletableFuture<>();
         Loop.Timer stuck = loop.after(Timing.RECHECK, () -> clear.complete(null));
-        Runnable clearOnceBack = () -> {
-            var _ = back.whenComplete((_, _) -> clear.complete(null));
-        };
+        Runnable clearOnceBack = () -> Futures.when(back, (_, _) -> clear.complete(null));
         Duration gap = Timing.gapAfterBatch(aboard.size());
         if (gap.isZero()) {
             clearOnceBack.run();
@@ -65,7 +64,7 @@ final class Batcher<T, R> {
             blocked = false;
             leave();
         });
-        var _ = back.whenComplete((replies, failure) -> {
+        Futures.when(back, (replies, failure) -> {
             for (int i = 0; i < aboard.size(); i++) {
                 CompletableFuture<R> reply = aboard.get(i).reply();
                 var _ = failure == null ? reply.complete(replies.get(i)) : reply.completeExceptionally(failure);

@@ -6,6 +6,7 @@ import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.model.wire.Json;
+import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.Priority;
@@ -72,7 +73,7 @@ public final class Control implements AutoCloseable {
 
     /** Completes once the command has taken effect and this server's view shows it. Fails with a {@link ChangeException}. */
     public CompletableFuture<Void> submit(Command command) {
-        return propose(Json.write(command)).thenAccept(_ -> {});
+        return propose(Json.write(command)).thenApply(_ -> null);
     }
 
     /** Like {@link #submit}, but also waits until every server that is up shows it, or has had ample time to. */
@@ -94,7 +95,7 @@ public final class Control implements AutoCloseable {
                 ? propose(Json.write(command))
                 : CompletableFuture.failedFuture(
                         new ChangeException(ChangeException.Kind.TOO_MANY, "too many query changes are waiting"));
-        return outcome.whenComplete((_, _) -> pending.decrementAndGet());
+        return Futures.after(outcome, (_, _) -> pending.decrementAndGet());
     }
 
     private CompletableFuture<CommandReply> propose(byte[] command) {

@@ -48,11 +48,7 @@ final class ControlNews {
             });
             return follower.reply();
         });
-        here.peers()
-                .serve(
-                        Topic.CONTROL_SNAPSHOT,
-                        (_, request) -> CompletableFuture.completedFuture(request)
-                                .thenComposeAsync(_ -> snapshot(), here.loop()));
+        here.peers().serve(Topic.CONTROL_SNAPSHOT, (_, _) -> here.loop().call(this::snapshot));
         here.loop().every(Timing.CALL.dividedBy(2), this::answerAll);
     }
 

@@ -4,6 +4,7 @@ import io.tailwatch.consensus.Groups;
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.control.QueryBook.ChangeException.Kind;
 import io.tailwatch.model.wire.Json;
+import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.transport.Failures;
 import io.tailwatch.transport.NotSentException;
@@ -51,7 +52,7 @@ final class Proposal {
     static void start(Surroundings here, ControlView view, byte[] command, CompletableFuture<CommandReply> outcome) {
         Proposal proposal = new Proposal(here, view, command, outcome);
         Loop.Timer rechecks = here.loop().every(Timing.RECHECK, proposal::check);
-        var _ = outcome.whenComplete((_, _) -> rechecks.cancel());
+        Futures.when(outcome, (_, _) -> rechecks.cancel());
         proposal.check();
     }
 
@@ -91,7 +92,7 @@ final class Proposal {
         CommandReply reply = Json.read(answer, CommandReply.class);
         if (reply.refusal() == null) {
             stage = new Committed(inNanos(Timing.CALL));
-            var _ = view.whenVersion(reply.version()).thenRun(() -> outcome.complete(reply));
+            Futures.ifSucceeds(view.whenVersion(reply.version()), _ -> outcome.complete(reply));
         } else if (reply.refusal() != Kind.UNAVAILABLE) {
             refuse(reply.refusal(), reply.message());
         }

@@ -119,7 +119,7 @@ public final class ReplicatedQueryBook implements QueryBook {
 
     @Override
     public CompletableFuture<Void> sync() {
-        return syncs.add(Command.NOTHING).thenAccept(_ -> {});
+        return syncs.add(Command.NOTHING).thenApply(_ -> null);
     }
 
     @Override

@@ -52,7 +52,7 @@ final class Forwarder {
         }
         long sendBy = rounds.sendByMillis(save.tick(), liveness.nowMillis());
         Lane lane = save.tick() > clock.closed() ? timely : late;
-        return Futures.on(loop, () -> lane.hold(save, sendBy));
+        return loop.call(() -> lane.hold(save, sendBy));
     }
 
     private final class Lane {

@@ -1,5 +1,6 @@
 package io.tailwatch.log;
 
+import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.transport.Peers;
@@ -65,7 +66,7 @@ final class LogReads {
     <T> CompletableFuture<T> ask(PathQuestion question, Function<byte[], T> decode) {
         CompletableFuture<byte[]> read = reader.read(question);
         CompletableFuture<T> decoded = read.thenApplyAsync(decode, platform.workers(question.priority()));
-        var _ = decoded.whenComplete((_, _) -> read.cancel(false));
+        Futures.when(decoded, (_, _) -> read.cancel(false));
         return decoded;
     }
 

@@ -1,5 +1,6 @@
 package io.tailwatch.log;
 
+import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Priority;
 import io.tailwatch.transport.Peers;
@@ -74,8 +75,9 @@ final class PathReader {
         void advance(boolean mayStartOver) {
             int server = choose(mayStartOver);
             if (server != Shards.NOBODY) {
-                var _ = peers.callRepeatable(server, Topic.READ_PATHS, request, TIMEOUT)
-                        .whenComplete((reply, failure) -> hear(
+                Futures.when(
+                        peers.callRepeatable(server, Topic.READ_PATHS, request, TIMEOUT),
+                        (reply, failure) -> hear(
                                 server,
                                 failure == null ? PathAnswer.read(reply) : PathAnswer.of(PathAnswer.Kind.ELSEWHERE)));
             }

@@ -1,5 +1,6 @@
 package io.tailwatch.log;
 
+import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.Priority;
@@ -101,7 +102,7 @@ final class PathService {
         }
         count.incrementAndGet();
         var read = new Read(question, machine, platform.nanos());
-        var _ = read.reply.whenComplete((_, _) -> count.decrementAndGet());
+        Futures.when(read.reply, (_, _) -> count.decrementAndGet());
         // Added before looking at the seal, so that a seal in between finds it.
         arrived.add(read);
         if (read.isSealed()) {

@@ -1,5 +1,6 @@
 package io.tailwatch.log;
 
+import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.transport.Liveness;
 import java.time.Duration;
@@ -49,18 +50,16 @@ final class Proposer {
                     Outcomes.writeAll(Collections.nCopies(request.batches().size(), Outcomes.NOT_PROPOSED)));
         }
         ShardLeader shard = shards.get(request.shard());
-        return Futures.on(
-                        loop,
-                        () -> Futures.all(request.batches().stream()
-                                .map(batch -> shard.offer(batch, request.timely(), closed))
-                                .toList()))
+        return loop.call(() -> Futures.all(request.batches().stream()
+                        .map(batch -> shard.offer(batch, request.timely(), closed))
+                        .toList()))
                 .thenApply(Outcomes::writeAll);
     }
 
     /** Commits an entry, after which this replica holds every position acknowledged before the call. From any thread. */
     CompletableFuture<byte[]> barrier(int shard, long toldClosed) {
         clock.hearOfClose(toldClosed);
-        return Futures.on(loop, () -> shards.get(shard).barrier(clock.closed()));
+        return loop.call(() -> shards.get(shard).barrier(clock.closed()));
     }
 
     /** Runs at each close, and then often until every replica here is sealed, as it may come to lead meanwhile. */

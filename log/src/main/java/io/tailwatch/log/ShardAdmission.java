@@ -3,6 +3,7 @@ package io.tailwatch.log;
 import io.tailwatch.log.Outcomes.Refusal;
 import io.tailwatch.paths.PositionTable;
 import io.tailwatch.paths.PositionTable.Novelty;
+import io.tailwatch.runtime.Futures;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -111,7 +112,7 @@ final class ShardAdmission {
 
     private CompletableFuture<Outcomes> withRoomFor(int vehicles, CompletableFuture<Outcomes> verdict) {
         maybeNew += vehicles;
-        return verdict.whenComplete((_, _) -> maybeNew -= vehicles);
+        return Futures.after(verdict, (_, _) -> maybeNew -= vehicles);
     }
 
     /** The reserve flows so slowly that the first to take from it have left the log before it is empty. */

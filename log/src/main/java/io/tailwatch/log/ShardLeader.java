@@ -2,6 +2,7 @@ package io.tailwatch.log;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.log.Outcomes.Refusal;
+import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.transport.Failures;
 import java.time.Duration;
@@ -152,9 +153,9 @@ final class ShardLeader {
         pending = null;
         if (entry != null) {
             entry.gathered.cancel();
-            var _ = commit(sealed, entry.batches).thenApply(Outcomes::readAll).whenComplete((outcomes, failure) -> {
+            Futures.when(commit(sealed, entry.batches), (outcomes, failure) -> {
                 if (failure == null) {
-                    entry.outcomes.complete(outcomes);
+                    entry.outcomes.complete(Outcomes.readAll(outcomes));
                 } else {
                     entry.outcomes.completeExceptionally(failure);
                 }
@@ -163,19 +164,16 @@ final class ShardLeader {
         }
     }
 
-    /** Never throws, and completes on the loop. */
+    /** Completes on the loop. */
     private CompletableFuture<byte[]> commit(long closed, List<PackedPositions> batches) {
         long sealedBefore = sealed;
-        CompletableFuture<byte[]> reply = CompletableFuture.completedFuture(batches)
-                .thenCompose(_ -> propose(new Entry(closed, parts.clock().published(), batches)))
-                .whenCompleteAsync(
-                        (_, failure) -> {
-                            if (failure != null) {
-                                sealed = -1;
-                                published = -1;
-                            }
-                        },
-                        parts.loop());
+        CompletableFuture<byte[]> reply = Futures.after(
+                propose(new Entry(closed, parts.clock().published(), batches)), parts.loop(), (_, failure) -> {
+                    if (failure != null) {
+                        sealed = -1;
+                        published = -1;
+                    }
+                });
         if (sealed > sealedBefore) {
             newestSeal = reply.exceptionally(_ -> null);
         }
@@ -184,7 +182,7 @@ final class ShardLeader {
 
     private CompletableFuture<byte[]> propose(Entry entry) {
         if (!mayPropose()) {
-            throw new Groups.NotProposedException("not the leader, or no majority");
+            return CompletableFuture.failedFuture(new Groups.NotProposedException("not the leader, or no majority"));
         }
         sealed = Math.max(sealed, entry.sealThrough());
         published = entry.published();
@@ -209,12 +207,14 @@ final class ShardLeader {
     /** A sealed tick never changes, so storing in it only finds the outcomes. */
     private CompletableFuture<Outcomes> lookUp(PackedPositions batch, ShardMachine machine) {
         CompletableFuture<?> seal = awaitsSeal(batch.tick()) ? newestSeal : CompletableFuture.completedFuture(null);
-        return seal.thenApplyAsync(
+        return Futures.after(
+                seal.thenApplyAsync(
                         _ -> batch.tick() <= machine.table().sealed()
                                 ? batch.storeIn(machine.table())
                                 : Outcomes.NOT_PROPOSED,
-                        parts.lookups())
-                .whenCompleteAsync((_, _) -> {}, parts.loop());
+                        parts.lookups()),
+                parts.loop(),
+                (_, _) -> {});
     }
 
     private void putOffSeal(Duration wait) {

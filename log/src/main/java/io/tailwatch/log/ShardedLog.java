@@ -14,12 +14,15 @@ import io.tailwatch.transport.Topic;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The position log as one server takes part in it: as a gateway to every shard, as the leader of some, and as a replica
@@ -49,6 +52,9 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
     private final Loop refusals;
 
     private final LocalReplicas replicas = new LocalReplicas();
+    /** Each shard's newest, or the first that was found damaged. */
+    private final Map<Integer, Scratch> scratches = new ConcurrentHashMap<>();
+
     private final Shards shards;
     private final TickClock clock;
     private final DiskWatch disks;
@@ -90,7 +96,9 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
 
     /** A fresh replica of the shard, which is group {@code shard + 1}. It takes the place of any earlier one. */
     public Machine newMachine(int shard) {
-        var machine = new ShardMachine(config, plane, storage.scratchOfShard().apply(shard), platform, reads::sealed);
+        Scratch scratch = storage.scratchOfShard().apply(shard);
+        scratches.merge(shard, scratch, (before, _) -> before.damage().isPresent() ? before : scratch);
+        var machine = new ShardMachine(config, plane, scratch, platform, reads::sealed);
         replicas.put(shard, machine);
         return machine;
     }
@@ -167,11 +175,12 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
                 .anyMatch(shard -> shards.replicas(shard).contains(peers.self()) && sealedThrough(shard) < recent);
     }
 
-    /** What an operator should know about positions that are being refused. */
+    /** What an operator should know about positions that are being refused, and about the disk. */
     public List<String> problems() {
-        return IntStream.range(0, shards.count())
+        Stream<String> leaderless = IntStream.range(0, shards.count())
                 .filter(shard -> shards.liveness().hasMajority() && shards.leader(shard) == Shards.NOBODY)
-                .mapToObj(shard -> "shard " + shard + " has no leader, so its vehicles' positions are refused")
+                .mapToObj(shard -> "shard " + shard + " has no leader, so its vehicles' positions are refused");
+        return Stream.concat(leaderless, scratches.values().stream().flatMap(Scratch::problems))
                 .toList();
     }
 

@@ -2,6 +2,7 @@ package io.tailwatch.log;
 
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.Priority;
@@ -77,9 +78,10 @@ final class VehicleReads {
                     new IllegalStateException("shard " + shard + " cannot be read here now"));
         }
         serving.incrementAndGet();
-        return barrier.commit(shard, in.signed())
-                .thenApplyAsync(_ -> positions(machine, vehicle), platform.workers(Priority.SAVING))
-                .whenComplete((_, _) -> serving.decrementAndGet());
+        return Futures.after(
+                barrier.commit(shard, in.signed())
+                        .thenApplyAsync(_ -> positions(machine, vehicle), platform.workers(Priority.SAVING)),
+                (_, _) -> serving.decrementAndGet());
     }
 
     private byte[] positions(ShardMachine machine, long vehicle) {

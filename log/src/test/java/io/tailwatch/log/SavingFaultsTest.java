@@ -28,7 +28,7 @@ class SavingFaultsTest {
 
     /** More bytes than a shard lets wait meet a failure, so a leak would refuse the later requests. */
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(names = {"CALLING", "READING_THE_REPLY"})
     void anUnexpectedFailureCostsNoPositionAndNoBudget(SimulatedLog.Place place) {
         var cluster = new SimulatedLog(1, 2, 1, Schedule.MANUAL);
         long[] vehicles = cluster.random.longs(60_000, 0, Long.MAX_VALUE).toArray();
@@ -39,6 +39,28 @@ class SavingFaultsTest {
             assertThat(cluster.planted).isEmpty();
             cluster.advance(1000);
         }
+    }
+
+    /** The leader has by then noted what it proposed, so it cannot go on. */
+    @ParameterizedTest
+    @EnumSource(names = {"PROPOSING", "READING_THE_VERDICTS"})
+    void aLeadersOwnBugStopsItAndAcknowledgesNothing(SimulatedLog.Place place) {
+        var cluster = new SimulatedLog(1, 2, 1, Schedule.MANUAL);
+        cluster.advance(1000);
+        List<Throwable> uncaught = new ArrayList<>();
+        cluster.planted.add(place);
+        var outcomes = cluster.log(0).save(0, new long[] {1}, new long[1]);
+        Thread.currentThread().setUncaughtExceptionHandler((_, bug) -> uncaught.add(bug));
+        try {
+            cluster.advance(100);
+        } catch (RuntimeException fromTheLoop) {
+            uncaught.add(fromTheLoop);
+        } finally {
+            Thread.currentThread().setUncaughtExceptionHandler(null);
+        }
+        assertThat(cluster.planted).isEmpty();
+        assertThat(uncaught).isNotEmpty();
+        assertThat(outcomes).isNotDone();
     }
 
     /** Wherever in the tick the leader is lost, what reaches a gateway before the close is saved, and nothing later. */

@@ -95,12 +95,15 @@ class ShardedLogTest {
             assertThat(log.readTick(0, 0).join().points()).containsExactly(points);
             assertThat(save(log, 1, vehicles, points)).containsOnly(ACCEPTED);
 
-            cluster.loseScratch(cluster.leader(0));
+            int leader = cluster.leader(0);
+            cluster.loseScratch(leader);
 
             assertThat(log.readTick(0, 0).join().points()).containsExactly(points);
             await(
                     "true outcomes",
                     () -> Set.copyOf(save(log, 0, vehicles, points)).equals(Set.of(ACCEPTED)));
+            await("a new replica", () -> cluster.log(leader).sealedThrough(0) == 0);
+            assertThat(cluster.log(leader).problems()).anyMatch(problem -> problem.contains("check the disk"));
         }
     }
 

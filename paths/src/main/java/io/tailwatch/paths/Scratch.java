@@ -1,6 +1,7 @@
 package io.tailwatch.paths;
 
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Room outside the heap for bytes that never change and need not outlive the process. */
@@ -41,5 +42,9 @@ public interface Scratch {
     /** What a read of any copy has found wrong. */
     default Optional<DamagedException> damage() {
         return Optional.empty();
+    }
+
+    default Stream<String> problems() {
+        return damage().map(found -> found.getMessage() + ", and restart the server to end this report").stream();
     }
 }

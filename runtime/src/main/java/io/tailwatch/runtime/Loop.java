@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -23,14 +24,21 @@ public interface Loop extends Executor {
     /** Runs the task after each pause of that length. */
     Timer every(Duration pause, Runnable task);
 
-    /** Runs the task with the future's result or failure. The future's own methods would swallow what the task throws. */
+    /** Runs the task with the future's result or failure.  */
     default <T> void when(CompletableFuture<T> future, BiConsumer<T, @Nullable Throwable> task) {
-        var _ = future.whenComplete((result, failure) -> execute(() -> task.accept(result, failure)));
+        Futures.when(future, (result, failure) -> execute(() -> task.accept(result, failure)));
     }
 
     /** The same, for a future that can fail only through a bug. */
     default <T> void then(CompletableFuture<T> future, Consumer<T> task) {
         when(future, (_, _) -> task.accept(future.join()));
+    }
+
+    /** Begins something on this loop, and gives its outcome. */
+    default <T> CompletableFuture<T> call(Supplier<CompletableFuture<T>> step) {
+        var begun = new CompletableFuture<CompletableFuture<T>>();
+        execute(() -> begun.complete(step.get()));
+        return begun.thenCompose(result -> result);
     }
 
     /** For this loop's tasks only. */

@@ -21,6 +21,7 @@ import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.ShardedLog;
 import io.tailwatch.log.TickClock;
 import io.tailwatch.log.VehicleRoom;
+import io.tailwatch.paths.Scratch;
 import io.tailwatch.paths.Window;
 import io.tailwatch.region.results.ResultCollector;
 import io.tailwatch.region.results.ResultSpace;
@@ -58,6 +59,9 @@ public final class Core implements Admin, AutoCloseable {
     private final QueryBook queries;
     private final ResultStore results;
     private final Streams streams;
+    private final Scratch resultFiles;
+
+    private boolean caughtUp;
 
     public Core(
             Platform platform,
@@ -92,6 +96,7 @@ public final class Core implements Admin, AutoCloseable {
                 groups,
                 view::layout,
                 control::submit));
+        resultFiles = resultSpace.scratch();
         results = new ResultStore(platform, peers, liveness, resultSpace);
         ticks = new TickDriver(
                 new TickParts(platform, config, roads, peers, liveness, clock, log, view, results), this::report);
@@ -114,7 +119,9 @@ public final class Core implements Admin, AutoCloseable {
         log.start();
         steering.start();
         ticks.start();
-        var _ = accounting.every(
+        liveness.onVerdict(this::ready);
+        accounting.every(ACCOUNTING_PAUSE, this::ready);
+        accounting.every(
                 ACCOUNTING_PAUSE,
                 () -> memory.update(
                         log.fullestShard(),
@@ -150,17 +157,24 @@ public final class Core implements Admin, AutoCloseable {
         return ticks;
     }
 
-    /** Whether this server serves at full speed. Another server's trouble does not count. */
-    public boolean ready() {
-        return liveness.hasMajority()
-                && groups.ready()
-                && !isReplaying()
-                && !view.layout().plans().isEmpty();
+    /** Whether this server has caught up since it last gained a majority. From then on it lags only when others are in trouble. */
+    public synchronized boolean ready() {
+        caughtUp = liveness.hasMajority()
+                && (caughtUp
+                        || (groups.ready()
+                                && !isReplaying()
+                                && !view.layout().plans().isEmpty()));
+        return caughtUp;
     }
 
     public List<String> problems() {
-        return Stream.of(groups.problems(), log.problems(), memory.problems())
+        return Stream.of(
+                        groups.problems(),
+                        log.problems(),
+                        memory.problems(),
+                        resultFiles.problems().toList())
                 .flatMap(List::stream)
+                .distinct()
                 .toList();
     }
 

@@ -4,10 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.control.Command;
 import io.tailwatch.control.Control;
+import io.tailwatch.server.Core;
 import io.tailwatch.simulation.Scenario.RandomFaults;
 import io.tailwatch.simulation.Scenario.Script;
+import io.tailwatch.simulation.cluster.Seams;
 import io.tailwatch.simulation.faults.Fault;
+import io.tailwatch.transport.Peers;
+import io.tailwatch.transport.Topic;
+import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -71,6 +77,42 @@ class FoundBugsTest {
             crew.world.run(3000);
         };
         Simulation.pass(new Scenario(1, 3, 2, 3, false, 20, script));
+    }
+
+    /** It has just returned itself, so it has no region, and the others hold two replicas of one of its shards. */
+    @Test
+    void aReadyServerStaysReadyWhileTwoOthersReturn() {
+        pass(10, false, (crew, injector) -> {
+            crew.world.run(8000);
+            injector.inject(Fault.CRASH, crew.cluster.server(0), 2000);
+            crew.world.run(2500);
+            assertThat(crew.world.runUntil(() -> crew.cluster.server(0).running() != null, 10_000))
+                    .isTrue();
+            Core core = crew.cluster.server(0).running().core();
+            assertThat(crew.world.runUntil(core::ready, 10_000)).isTrue();
+            injector.inject(Fault.CRASH, crew.cluster.server(1), 3500);
+            injector.inject(Fault.CRASH, crew.cluster.server(2), 3500);
+            for (int millis = 0; millis < 10_000; millis += 20) {
+                crew.world.run(20);
+                assertThat(core.ready()).as("ready after %d ms", millis).isTrue();
+            }
+        });
+    }
+
+    @Test
+    void aBugInWhatFollowsAFutureStopsTheServer() {
+        Seams garbled = (_, kind, part) -> kind != Peers.class
+                ? part
+                : Proxy.newProxyInstance(
+                        kind.getClassLoader(),
+                        new Class<?>[] {kind},
+                        (_, method, arguments) ->
+                                method.getName().equals("callRepeatable") && arguments[1] == Topic.READ_PATHS
+                                        ? CompletableFuture.completedFuture(new byte[0])
+                                        : method.invoke(part, arguments));
+        Scenario calm = new Scenario(1, 3, 2, 3, false, 20, (crew, _) -> crew.world.run(5000));
+
+        assertThat(Simulation.run(calm, garbled, null).report()).contains("a task threw", "PathAnswer.read");
     }
 
     private static void pass(int seeds, boolean manual, Script script) {

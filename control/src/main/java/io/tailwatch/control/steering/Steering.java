@@ -8,6 +8,7 @@ import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.log.TickClock;
 import io.tailwatch.paths.Window;
 import io.tailwatch.roads.distance.RoadIndex;
+import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.Priority;
@@ -21,11 +22,11 @@ import java.util.EnumSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.slf4j.event.Level;
 
 /** Runs on every server and acts on the one that leads the control group. Others send it their reports. */
 public final class Steering {
@@ -152,10 +153,10 @@ public final class Steering {
     private void decided(Duty duty, Optional<Throwable> failure) {
         busy.remove(duty);
         if (failure.isPresent()) {
-            Throwable cause = Failures.cause(failure.get());
-            LOG.atLevel(cause instanceof ChangeException ? Level.DEBUG : Level.ERROR)
-                    .setCause(cause)
-                    .log("A control decision was not committed");
+            if (!(Failures.cause(failure.get()) instanceof ChangeException refusal)) {
+                throw new CompletionException(failure.get());
+            }
+            LOG.debug("A control decision was not committed", refusal);
             role = Role.FOLLOWING;
         } else if (role == Role.TAKING_OVER) {
             role = Role.LEADING;
@@ -166,12 +167,15 @@ public final class Steering {
     /** A recovery may be next in line, so no map is made on a thread that can starve. */
     private CompletableFuture<Void> makeMap(Supplier<Optional<Command.Plan>> making) {
         return CompletableFuture.supplyAsync(making, parts.platform.workers(Priority.LIVE))
-                .thenComposeAsync(
-                        plan -> plan.map(this::commit).orElseGet(() -> CompletableFuture.completedFuture(null)), loop);
+                .thenCompose(plan -> plan.map(this::commit).orElseGet(() -> CompletableFuture.completedFuture(null)));
     }
 
     private CompletableFuture<Void> commit(Command command) {
-        return parts.commit.apply(command).thenRunAsync(() -> committed(command), loop);
+        return Futures.after(parts.commit.apply(command), (_, failure) -> {
+            if (failure == null) {
+                committed(command);
+            }
+        });
     }
 
     private void committed(Command command) {

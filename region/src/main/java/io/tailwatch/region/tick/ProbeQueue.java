@@ -2,6 +2,7 @@ package io.tailwatch.region.tick;
 
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -54,8 +55,9 @@ final class ProbeQueue {
         waiting.removeIf(probes -> {
             if (answerer != null && probes.version.equals(version)) {
                 begun.add(probes);
-                var _ = answerer.apply(probes.request)
-                        .thenAccept(matches -> probes.reply.complete(new ByteWriter(matches.length + 8)
+                Futures.ifSucceeds(
+                        answerer.apply(probes.request),
+                        matches -> probes.reply.complete(new ByteWriter(matches.length + 8)
                                 .unsigned(ANSWERED)
                                 .block(matches)
                                 .toArray()));

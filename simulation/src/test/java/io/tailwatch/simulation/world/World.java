@@ -93,6 +93,7 @@ public final class World {
         long until = nanos + (long) (millis * 1e6);
         long mostScheduled = scheduled + (long) (MOST_EVENTS_A_SECOND * Math.max(1, millis / 1000));
         WorldLog.CURRENT.set(this);
+        Thread.currentThread().setUncaughtExceptionHandler((_, bug) -> fail("a task threw", bug));
         try {
             while (broken == null && !events.isEmpty() && events.peek().nanos <= until) {
                 Event next = events.remove();
@@ -105,6 +106,7 @@ public final class World {
             }
         } finally {
             WorldLog.CURRENT.remove();
+            Thread.currentThread().setUncaughtExceptionHandler(null);
         }
         if (broken != null) {
             throw broken;
