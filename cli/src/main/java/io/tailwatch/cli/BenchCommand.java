@@ -42,7 +42,7 @@ import picocli.CommandLine.Option;
         })
 final class BenchCommand implements Callable<Integer> {
     /** The oracle's work for a result grows with the graph and the fleet; this much in all takes half a minute. */
-    private static final int ORACLE_BUDGET = 240_000_000;
+    private static final int ORACLE_BUDGET = 160_000_000;
 
     /** A sender that has to touch new memory stalls, and then measures itself. */
     private static final long HEAP_BYTES_A_VEHICLE = 2000;

@@ -38,7 +38,7 @@ public record Ride(
         return new Ride(seat, rider, briefK, briefFrom, briefUntil, hardship, costlyFrom, costlyUntil);
     }
 
-    public Ride withRider(long vehicle) {
-        return new Ride(seat, vehicle, k, from, until, hardship, costlyFrom, costlyUntil);
+    public Ride withRider(int newSeat, long vehicle) {
+        return new Ride(newSeat, vehicle, k, from, until, hardship, costlyFrom, costlyUntil);
     }
 }

@@ -13,10 +13,15 @@ public final class ShortestPaths {
     private final int[] nearestFirst;
 
     public ShortestPaths(RoadGraph graph, int... sources) {
+        this(graph, sources, Long.MAX_VALUE);
+    }
+
+    /** Goes no further than the horizon, and gives that as the distance of all the nodes beyond. */
+    public ShortestPaths(RoadGraph graph, int[] sources, long horizonDm) {
         distancesDm = new long[graph.nodeCount()];
         homewardEdges = new int[graph.nodeCount()];
         nearestFirst = new int[graph.nodeCount()];
-        Arrays.fill(distancesDm, Long.MAX_VALUE);
+        Arrays.fill(distancesDm, horizonDm);
         Arrays.fill(homewardEdges, NO_EDGE);
         Heap heap = new Heap();
         for (int source : Arrays.stream(sources).distinct().toArray()) {
@@ -41,7 +46,7 @@ public final class ShortestPaths {
                 }
             }
         }
-        if (settled < graph.nodeCount()) {
+        if (horizonDm == Long.MAX_VALUE && settled < graph.nodeCount()) {
             throw new IllegalArgumentException("the graph is not connected");
         }
     }

@@ -1,5 +1,6 @@
 package io.tailwatch.simulator.oracle;
 
+import java.util.function.Function;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
@@ -50,6 +51,18 @@ public final class Oracle {
 
     /** The result at this tick, whatever ticks the query asks for. A long answer does not hold up {@link #add}. */
     public Result answer(Query query, long tick) {
+        return answer(query, tick, this::search);
+    }
+
+    /**
+     * The same, but quicker on a large graph, for comparing with a result whose k-th score is known. Scores up to the
+     * ceiling are exact, since no part of such a sum is beyond it. Higher ones may be understated, but stay higher.
+     */
+    public Result answer(Query query, long tick, long ceilingDm) {
+        return answer(query, tick, node -> new ShortestPaths(graph, new int[] {node}, ceilingDm + 1).distancesDm());
+    }
+
+    private Result answer(Query query, long tick, Function<Integer, long[]> search) {
         Recording.Excerpt past = recording.excerpt(tick - 2L * window + 2, tick, query.rider());
         long[] path = new long[window];
         int rider = past.wantedColumn();
@@ -58,24 +71,24 @@ public final class Oracle {
         }
         Map<Integer, long[]> riderSearches = new HashMap<>();
         Origin[] origins = new Origin[window];
-        Arrays.setAll(origins, slot -> new Origin(path[slot], riderSearches));
+        Arrays.setAll(origins, slot -> new Origin(path[slot], node -> riderSearches.computeIfAbsent(node, search)));
 
         Set<Long> excluded = new HashSet<>(query.exclude());
         TreeSet<Match> best = new TreeSet<>(BEST_FIRST);
         for (int column = 0; column < past.vehicles().length; column++) {
             long vehicle = past.vehicles()[column];
-            if (column == rider || excluded.contains(vehicle) || !fillPath(past, column, path)) {
+            long limit = best.size() < query.k() ? Long.MAX_VALUE : best.last().scoreDm();
+            if (exceeds(past, column, origins, limit)
+                    || column == rider
+                    || excluded.contains(vehicle)
+                    || !fillPath(past, column, path)) {
                 continue;
             }
-            // No distance is negative, so a sum that has passed the k-th best stays behind it.
-            long limit = best.size() < query.k() ? Long.MAX_VALUE : best.last().scoreDm();
             long score = 0;
-            for (int slot = 0; slot < window && score <= limit; slot++) {
+            for (int slot = 0; slot < window; slot++) {
                 score += origins[slot].distanceTo(path[slot]);
             }
-            if (score <= limit) {
-                best.add(new Match(score, vehicle, column));
-            }
+            best.add(new Match(score, vehicle, column));
             if (best.size() > query.k()) {
                 best.removeLast();
             }
@@ -86,6 +99,16 @@ public final class Oracle {
                 .mapToInt(match -> silentTicks(past, match.column()))
                 .toArray();
         return new Result(query.id(), tick, Status.EXACT, silentTicks(past, rider), vehicles, scores, silences);
+    }
+
+    /** Whether the slots in which the vehicle reported already add up to more than the limit. The others only add to that. */
+    private boolean exceeds(Recording.Excerpt past, int column, Origin[] origins, long limit) {
+        long sum = 0;
+        for (int age = 0; age < window && sum <= limit; age++) {
+            long point = past.point(past.lastTick() - age, column);
+            sum += point == Point.NONE ? 0 : origins[window - 1 - age].distanceTo(point);
+        }
+        return sum > limit;
     }
 
     private static int silentTicks(Recording.Excerpt past, int liveColumn) {
@@ -146,12 +169,12 @@ public final class Oracle {
         private final long[] viaFrom;
         private final long[] viaTo;
 
-        Origin(long point, Map<Integer, long[]> riderSearches) {
+        Origin(long point, Function<Integer, long[]> search) {
             edge = Point.edge(point);
             offset = Point.offset(point);
             rest = graph.lengthDm(edge) - offset;
-            viaFrom = riderSearches.computeIfAbsent(graph.from(edge), Oracle.this::search);
-            viaTo = riderSearches.computeIfAbsent(graph.to(edge), Oracle.this::search);
+            viaFrom = search.apply(graph.from(edge));
+            viaTo = search.apply(graph.to(edge));
         }
 
         long distanceTo(long point) {

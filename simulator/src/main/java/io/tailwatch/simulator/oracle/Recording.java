@@ -42,11 +42,14 @@ final class Recording {
             return;
         }
         long[] row = rows.getOrDefault(tick, EMPTY);
+        // In a pass of its own, so that the cache misses overlap.
+        int[] known = new int[points.length];
+        Arrays.setAll(known, i -> columnOf.get(vehicleIds[i]));
         for (int i = 0; i < points.length; i++) {
             if (points[i] == Point.NONE || vehicleIds[i] < 0) {
                 continue;
             }
-            int column = column(vehicleIds[i]);
+            int column = known[i] >= 0 ? known[i] : column(vehicleIds[i]);
             if (column >= row.length) {
                 int filled = row.length;
                 row = Arrays.copyOf(row, vehicles.size() + vehicles.size() / 32 + 16);

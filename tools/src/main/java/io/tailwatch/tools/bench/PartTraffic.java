@@ -1,5 +1,8 @@
 package io.tailwatch.tools.bench;
 
+import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.simulator.Followers;
@@ -12,17 +15,53 @@ import org.jspecify.annotations.Nullable;
 
 /** The traffic that one {@link Part} sends: the riders that all parts share, then its own vehicles. */
 public final class PartTraffic {
-    private final Part part;
-    private final Traffic own;
-    private final @Nullable Traffic shared;
+    /** One core generates this many in well under a tick. A larger fleet is several, generated side by side. */
+    private static final int MOST_IN_A_FLEET = 2_500_000;
+
+    /** Generated ids are below this, so each fleet's can be moved apart from the others'. */
+    private static final long IDS_PER_FLEET = 1L << 40;
+
+    private record Fleet(Traffic traffic, LongUnaryOperator rename, int firstSeat) {
+        Stream<Ride> rides(int ticks) {
+            return traffic.rides(ticks).stream()
+                    .map(ride -> ride.withRider(firstSeat + ride.seat(), rename.applyAsLong(ride.rider())));
+        }
+
+        PositionBatch next(long tick) {
+            PositionBatch batch = traffic.next(tick);
+            Arrays.setAll(batch.vehicles(), i -> rename.applyAsLong(batch.vehicles()[i]));
+            return batch;
+        }
+    }
+
+    private final List<Fleet> shared;
+    private final List<Fleet> own;
 
     PartTraffic(RoadGraph graph, Workload workload) {
-        part = workload.part();
+        this(graph, workload, MOST_IN_A_FLEET);
+    }
+
+    PartTraffic(RoadGraph graph, Workload workload, int mostInAFleet) {
+        Part part = workload.part();
         int riders = part.sharedRiders();
-        var sharing = CompletableFuture.supplyAsync(
-                () -> part.isWhole() ? null : variant(graph, workload, riders, riders, part.count()));
-        own = variant(
-                graph, workload, part.shareOf(workload.vehicles()), part.shareOf(workload.queries()), part.index());
+        CompletableFuture<List<Fleet>> sharing = CompletableFuture.supplyAsync(() -> part.isWhole()
+                ? List.of()
+                : List.of(new Fleet(variant(graph, workload, riders, riders, part.count()), part::sharedVehicle, 0)));
+        int vehicles = part.shareOf(workload.vehicles());
+        int queries = part.shareOf(workload.queries());
+        int fleets = Math.min(queries, Math.ceilDiv(vehicles, mostInAFleet));
+        own = IntStream.range(0, fleets)
+                .parallel()
+                .mapToObj(i -> new Fleet(
+                        variant(
+                                graph,
+                                workload,
+                                (vehicles + i) / fleets,
+                                (queries + i) / fleets,
+                                part.index() + i * (part.count() + 1)),
+                        id -> part.ownVehicle(id + i * IDS_PER_FLEET),
+                        i * Math.ceilDiv(queries, fleets)))
+                .toList();
         shared = sharing.join();
     }
 
@@ -32,39 +71,29 @@ public final class PartTraffic {
 
     /** The rides that every part follows. */
     List<Ride> sharedRides(int ticks) {
-        return shared == null
-                ? List.of()
-                : shared.rides(ticks).stream()
-                        .map(ride -> ride.withRider(part.sharedVehicle(ride.rider())))
-                        .toList();
+        return shared.stream().flatMap(fleet -> fleet.rides(ticks)).toList();
     }
 
     List<Ride> ownRides(int ticks) {
-        return own.rides(ticks).stream()
-                .map(ride -> ride.withRider(part.ownVehicle(ride.rider())))
-                .toList();
+        return own.stream().flatMap(fleet -> fleet.rides(ticks)).toList();
     }
 
     PositionBatch next(long tick) {
-        PositionBatch mine = own.next(tick);
-        if (shared == null) {
-            Arrays.setAll(mine.vehicles(), i -> part.ownVehicle(mine.vehicles()[i]));
-            return mine;
+        List<PositionBatch> batches = Stream.concat(shared.stream(), own.stream()).toList().parallelStream()
+                .map(fleet -> fleet.next(tick))
+                .toList();
+        if (batches.size() == 1) {
+            return batches.getFirst();
         }
-        PositionBatch common = shared.next(tick);
-        long[] vehicles = new long[common.size() + mine.size()];
-        Arrays.setAll(
-                vehicles,
-                i -> i < common.size()
-                        ? part.sharedVehicle(common.vehicles()[i])
-                        : part.ownVehicle(mine.vehicles()[i - common.size()]));
-        return new PositionBatch(
-                tick, vehicles, joined(common.edgeIds(), mine.edgeIds()), joined(common.offsetsDm(), mine.offsetsDm()));
-    }
-
-    private static int[] joined(int[] first, int[] second) {
-        int[] both = Arrays.copyOf(first, first.length + second.length);
-        System.arraycopy(second, 0, both, first.length, second.length);
-        return both;
+        int size = batches.stream().mapToInt(PositionBatch::size).sum();
+        PositionBatch all = new PositionBatch(tick, new long[size], new int[size], new int[size]);
+        int at = 0;
+        for (PositionBatch batch : batches) {
+            System.arraycopy(batch.vehicles(), 0, all.vehicles(), at, batch.size());
+            System.arraycopy(batch.edgeIds(), 0, all.edgeIds(), at, batch.size());
+            System.arraycopy(batch.offsetsDm(), 0, all.offsetsDm(), at, batch.size());
+            at += batch.size();
+        }
+        return all;
     }
 }

@@ -64,7 +64,9 @@ final class SampleCheck {
 
     private void compare(Result result) {
         Query query = plan.queries().get(plan.indexOf(result.query()));
-        Result expected = oracle.answer(query, result.tick());
+        Result expected = result.vehicles().length == query.k()
+                ? oracle.answer(query, result.tick(), result.scoresDm()[query.k() - 1])
+                : oracle.answer(query, result.tick());
         boolean rightStatus = result.status() == expected.status() || result.status() == Status.LATE;
         if (!rightStatus || !result.sameAnswer(withOtherParts(expected, result, query.k()))) {
             faults.add(() -> "got " + result + ", but the oracle has " + expected);

@@ -58,7 +58,7 @@ final class Samples {
     }
 
     /**
-     * Takes out the wanted number, with the kinds of rider in turn. Up to half are from the ticks in and just after the
+     * Takes out the wanted number, with the kinds of costly rider in turn. Up to half are from the ticks in and just after the
      * disturbances, the worst first, and the rest are spread over the run.
      */
     synchronized List<Result> choose(LongPredicate isKnowable, List<Disturbance> disturbances) {
@@ -110,7 +110,10 @@ final class Samples {
                         .filter(ofKind -> !ofKind.isEmpty())
                         .toList();
                 if (chosen.size() < upTo && !kinds.isEmpty()) {
-                    chosen.add(kinds.get(chosen.size() % kinds.size()).removeFirst());
+                    // The first kind is the ordinary one, which gets half.
+                    int turn = chosen.size();
+                    int kind = turn % 2 == 0 || kinds.size() == 1 ? 0 : 1 + turn / 2 % (kinds.size() - 1);
+                    chosen.add(kinds.get(kind).removeFirst());
                 }
             }
         }

@@ -85,6 +85,15 @@ class SplitRunTest {
     }
 
     @Test
+    void severalFleetsAddUpToThePartAndHoldItsRiders() {
+        PartTraffic traffic = new PartTraffic(GRAPH, workload(0), 50);
+        long[] vehicles = traffic.next(FIRST).vehicles();
+
+        assertThat(vehicles).hasSize(134 + workload(0).part().sharedRiders()).doesNotHaveDuplicates();
+        assertThat(traffic.ownRides(1)).hasSize(4).allSatisfy(ride -> assertThat(vehicles).contains(ride.rider()));
+    }
+
+    @Test
     void aPartOutOfRangeOrWithoutAStartIsRefused() {
         assertThatThrownBy(() -> Part.parse("4/3", 1L)).isInstanceOf(BadInputException.class);
         assertThatThrownBy(() -> Part.parse("1/3", null)).isInstanceOf(BadInputException.class);
