@@ -12,7 +12,6 @@ import io.tailwatch.tools.LocalCluster;
 import io.tailwatch.tools.Progress;
 import io.tailwatch.tools.Stint;
 import io.tailwatch.tools.bench.Bench;
-import io.tailwatch.tools.bench.BenchReport;
 import io.tailwatch.tools.bench.ClusterClock;
 import io.tailwatch.tools.bench.Part;
 import io.tailwatch.tools.bench.PartTraffic;
@@ -91,6 +90,13 @@ final class BenchCommand implements Callable<Integer> {
     private int churn;
 
     @Option(
+            names = "--surge",
+            paramLabel = "N",
+            description =
+                    "Overload matching: add this many queries on costly riders for the middle third of the ticks.")
+    private int surge;
+
+    @Option(
             names = "--mobile-delay",
             description = "Delay each batch as a mobile network would: 200 ms at the median, 1 s at p99.")
     private boolean mobileDelay;
@@ -161,9 +167,8 @@ final class BenchCommand implements Callable<Integer> {
         Workload workload = workload(graph);
         try (OutputStream rows = csv == null ? OutputStream.nullOutputStream() : Outputs.create(csv)) {
             Bench bench = drive(graph, workload, settings);
-            BenchReport report = bench.report();
-            report.lines().forEach(System.out::println);
-            rows.write(report.csv().getBytes(StandardCharsets.UTF_8));
+            bench.figures().forEach(System.out::println);
+            rows.write(bench.csv().getBytes(StandardCharsets.UTF_8));
             bench.check().forEach(System.out::println);
             return bench.isFaultless() ? 0 : Main.FAILED;
         }
@@ -205,6 +210,7 @@ final class BenchCommand implements Callable<Integer> {
                 feedSize,
                 streams,
                 churn,
+                surge,
                 mobileDelay,
                 Objects.requireNonNullElse(samples, affordable),
                 Part.parse(part, start));

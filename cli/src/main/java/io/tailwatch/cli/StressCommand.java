@@ -5,6 +5,7 @@ import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.tools.ClusterSettings;
@@ -12,6 +13,7 @@ import io.tailwatch.tools.stress.Caller;
 import io.tailwatch.tools.stress.Churn;
 import io.tailwatch.tools.stress.DeafSubscribers;
 import io.tailwatch.tools.stress.Flood;
+import io.tailwatch.tools.stress.Hoard;
 import io.tailwatch.tools.stress.Resumes;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,7 +28,7 @@ import picocli.CommandLine.Option;
         name = "stress",
         description = "Misbehaves towards a running test cluster, and tallies its answers. Run bench beside it.",
         footer = "  tailwatch stress flood --cluster marrow --graph city --rate 10000000 --seconds 30",
-        synopsisSubcommandLabel = "(flood | churn | deaf | resume)")
+        synopsisSubcommandLabel = "(flood | hoard | churn | deaf | resume)")
 final class StressCommand {
     /** What every kind of stress needs. */
     static final class Target {
@@ -60,14 +62,39 @@ final class StressCommand {
                             defaultValue = "65536",
                             description = "Positions a request (default: 65536).")
                     int batch,
+            @Option(names = "--grow", description = "Begin with no vehicles, and reach them all at the end.")
+                    boolean grow,
             @Option(names = "--latlon", description = "Send JSON with coordinates.") boolean latlon)
             throws IOException, InterruptedException {
         ClusterSettings.requireRange("--rate", rate, 1, Integer.MAX_VALUE);
         ClusterSettings.requireRange("--vehicles", vehicles, 1, Integer.MAX_VALUE);
         ClusterSettings.requireRange("--batch", batch, 1, PositionBatch.MAX_SIZE);
-        Flood flood =
-                new Flood(GraphFolder.read(graph), rate, Objects.requireNonNullElse(vehicles, rate), batch, latlon);
+        Flood flood = new Flood(
+                GraphFolder.read(graph), rate, Objects.requireNonNullElse(vehicles, rate), batch, grow, latlon);
         run(target, (caller, _, schedule, duration) -> flood.run(caller, schedule, duration));
+    }
+
+    @Command(name = "hoard", description = "Starts queries in the feed stress-hoard, and never ends them.")
+    void hoard(
+            @Mixin Target target,
+            @Option(names = "--rate", paramLabel = "N", required = true, description = "Queries a second.") int rate,
+            @Option(
+                            names = "--k",
+                            paramLabel = "K",
+                            defaultValue = "100",
+                            description = "Matches a query (default: 100).")
+                    int k,
+            @Option(
+                            names = "--riders",
+                            paramLabel = "N",
+                            defaultValue = "1000",
+                            description = "Riders, which a flood of so many vehicles keeps live (default: 1000).")
+                    int riders)
+            throws IOException, InterruptedException {
+        ClusterSettings.requireRange("--rate", rate, 1, 1_000_000);
+        ClusterSettings.requireRange("--k", k, 1, Query.MAX_K);
+        ClusterSettings.requireRange("--riders", riders, 1, Integer.MAX_VALUE);
+        run(target, (caller, _, _, duration) -> new Hoard(rate, k, riders).run(caller, duration));
     }
 
     @Command(name = "churn", description = "Starts and ends queries with single PUTs and DELETEs.")

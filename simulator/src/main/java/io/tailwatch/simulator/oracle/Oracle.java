@@ -1,6 +1,5 @@
 package io.tailwatch.simulator.oracle;
 
-import java.util.function.Function;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /** Scores every live vehicle against the rider, slot by slot, with Dijkstra's distances. Thread-safe. */
 public final class Oracle {

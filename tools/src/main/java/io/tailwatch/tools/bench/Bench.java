@@ -22,8 +22,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -56,6 +58,8 @@ public final class Bench {
     private final ResultLedger ledger;
     private final Samples samples;
     private final Resender resender;
+    private final Surge surge;
+    private final Set<Integer> seenDown = new ConcurrentSkipListSet<>();
     private final long firstKnowableTick;
     private final TickCosts costs;
     private final ClusterClock clock;
@@ -93,6 +97,7 @@ public final class Bench {
         // Positions that came before this run are in the cluster's windows, but not in the oracle's.
         firstKnowableTick = plan.firstTick() + (costs.hasSeenPaths() ? window : 0);
         samples = new Samples(plan, workload.samples(), workload.seed());
+        surge = new Surge(plan);
         resender = new Resender(client::send, schedule, clock, sent);
     }
 
@@ -112,7 +117,7 @@ public final class Bench {
                                     workload.mobileDelay(),
                                     new PositionObserver())
                             .run(traffic::next, plan.firstTick(), plan.lastTick()));
-            var _ = start(threads, () -> clock.follow(client));
+            var _ = start(threads, () -> clock.follow(client, this::noteServersDown));
             for (int i = 0; i < Resender.AT_ONCE; i++) {
                 var _ = start(threads, resender::work);
             }
@@ -167,6 +172,14 @@ public final class Bench {
         }
     }
 
+    private void noteServersDown(JsonNode status) {
+        for (JsonNode server : status.path("servers")) {
+            if (!server.path("up").asBoolean()) {
+                seenDown.add(server.path("id").asInt());
+            }
+        }
+    }
+
     private static String glimpse(Tally tick) {
         Tally copy = Tally.sum(List.of(tick));
         return String.format(
@@ -186,6 +199,9 @@ public final class Bench {
     private void received(FeedEvent event, long receivedMillis) {
         ledger.received(event);
         samples.received(event);
+        if (workload.surge() > 0) {
+            surge.received(event);
+        }
         if (event.tick() >= plan.firstTick() && event.tick() <= plan.lastTick()) {
             tally(event.tick()).received(event.results(), 1000 * (receivedMillis - schedule.closeMillis(event.tick())));
         }
@@ -208,7 +224,21 @@ public final class Bench {
         return tallies.get((int) (tick - plan.firstTick()));
     }
 
-    public BenchReport report() {
+    public List<String> figures() {
+        List<String> lines = new ArrayList<>(report().lines());
+        if (workload.surge() > 0) {
+            lines.add(BenchReport.line("Surge", "%s", surge.describe(Disturbance.among(plan.firstTick(), tallies))));
+        }
+        lines.add(BenchReport.line("Servers seen down", "%s", seenDown.isEmpty() ? "none" : seenDown));
+        return lines;
+    }
+
+    /** One row for each tick, the warm-up included. */
+    public String csv() {
+        return report().csv();
+    }
+
+    private BenchReport report() {
         return new BenchReport(
                 workload,
                 schedule,

@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A run's figures, over its measured ticks. */
-public final class BenchReport {
+final class BenchReport {
     private static final int BALANCE_TICKS = 10;
     private static final int MOST_DISTURBANCES = 25;
     private static final int MOST_TICKS_LISTED = 16;
@@ -54,7 +54,7 @@ public final class BenchReport {
         total = Tally.sum(tallies.subList(workload.warmup(), tallies.size()));
     }
 
-    public List<String> lines() {
+    List<String> lines() {
         List<String> lines = new ArrayList<>();
         lines.add(line(
                 "Load",
@@ -298,8 +298,7 @@ public final class BenchReport {
                 .toList());
     }
 
-    /** One row for each tick, the warm-up included. */
-    public String csv() {
+    String csv() {
         StringBuilder out = new StringBuilder(
                 "tick,measured,offered,accepted,due,on_time,late,incomplete,p50_ms,p99_ms,max_ms,ack_p99_ms,"
                         + "lookups,migrated,match_cpu_ms,busiest_match_cpu_ms,process_cpu_ms,busiest_process_cpu_ms\n");
@@ -337,7 +336,7 @@ public final class BenchReport {
     }
 
     /** Rounds down, so that 100% means every one. */
-    private static String percent(long part, long whole) {
+    static String percent(long part, long whole) {
         return String.format(Locale.ROOT, "%.4f%%", whole == 0 ? 0 : Math.floor(1e6 * part / whole) / 1e4);
     }
 
@@ -348,7 +347,7 @@ public final class BenchReport {
     }
 
     @SuppressWarnings("AnnotateFormatMethod")
-    private static String line(String label, String format, Object... values) {
+    static String line(String label, String format, Object... values) {
         return "%-19s".formatted(label) + String.format(Locale.ROOT, format, values);
     }
 }

@@ -10,6 +10,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -51,15 +52,17 @@ public final class ClusterClock implements InstantSource {
         }
     }
 
-    /** Asks the servers in turn until it is interrupted. */
-    void follow(TailwatchClient client) throws InterruptedException {
+    /** Asks the servers in turn until it is interrupted, and passes on their statuses. */
+    void follow(TailwatchClient client, Consumer<JsonNode> statuses) throws InterruptedException {
         List<URI> servers = client.servers();
         for (int turn = 0; ; turn++) {
             note();
             Thread.sleep(PAUSE);
             long sent = nanos.getAsLong();
             try {
-                learn(sent, client.status(servers.get(turn % servers.size())));
+                JsonNode status = client.status(servers.get(turn % servers.size()));
+                learn(sent, status);
+                statuses.accept(status);
             } catch (ClientException _) {
                 // The server may be down on purpose, and the last estimate stands.
             }

@@ -1,8 +1,5 @@
 package io.tailwatch.tools.bench;
 
-import java.util.function.LongUnaryOperator;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.simulator.Followers;
@@ -11,7 +8,9 @@ import io.tailwatch.simulator.Traffic;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The traffic that one {@link Part} sends: the riders that all parts share, then its own vehicles. */
 public final class PartTraffic {

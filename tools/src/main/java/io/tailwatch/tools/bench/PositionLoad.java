@@ -114,7 +114,7 @@ public final class PositionLoad {
                 long leaves =
                         dueMicros + (long) (MOBILE_MEDIAN_MICROS * Math.exp(MOBILE_DEVIATION * random.nextGaussian()));
                 // On the timer's own thread, since the common pool may be busy generating.
- CompletableFuture.delayedExecutor(leaves - nowMicros(), TimeUnit.MICROSECONDS, Runnable::run)
+                CompletableFuture.delayedExecutor(leaves - nowMicros(), TimeUnit.MICROSECONDS, Runnable::run)
                         .execute(() -> send(batch, from, leaves));
             } else {
                 send(batch, from, dueMicros);

@@ -19,6 +19,7 @@ final class QueryPlan {
     private final List<Query> queries = new ArrayList<>();
     private final List<Ride> rides = new ArrayList<>();
     private final int sharedCount;
+    private final int firstOfSurge;
     private final Workload workload;
     private final long firstTick;
     private final long lastTick;
@@ -40,6 +41,23 @@ final class QueryPlan {
                 int until = Math.min(workload.allTicks(), tick + CHURN_LIFE_TICKS) - 1;
                 add(on.brief(workload.k(), tick, until), "churn-" + i % churnFeeds, false);
             }
+        }
+        firstOfSurge = queries.size();
+        addSurge(own);
+    }
+
+    /** On the riders that are costly throughout it, or on any if there are none. */
+    private void addSurge(List<Ride> own) {
+        int from = (int) (firstSurgeTick() - firstTick);
+        int until = (int) (lastSurgeTick() - firstTick);
+        List<Ride> costly = own.stream()
+                .filter(ride -> ride.from() <= from && until <= ride.until())
+                .filter(ride -> ride.isCostlyAt(from) && ride.isCostlyAt(until))
+                .toList();
+        List<Ride> riders = costly.isEmpty() ? own : costly;
+        for (int i = 0; i < workload.part().shareOf(workload.surge()); i++) {
+            String feed = "surge-" + workload.part().index() + "-" + i / workload.feedSize();
+            add(riders.get(i % riders.size()).brief(workload.k(), from, until), feed, false);
         }
     }
 
@@ -78,6 +96,18 @@ final class QueryPlan {
 
     long firstMeasuredTick() {
         return firstTick + workload.warmup();
+    }
+
+    long firstSurgeTick() {
+        return firstMeasuredTick() + workload.ticks() / 3;
+    }
+
+    long lastSurgeTick() {
+        return firstSurgeTick() + (workload.ticks() - 1) / 3;
+    }
+
+    boolean isOfSurge(long id) {
+        return indexOf(id) >= firstOfSurge;
     }
 
     long lastTick() {

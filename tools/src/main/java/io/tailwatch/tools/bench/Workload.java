@@ -13,6 +13,7 @@ import io.tailwatch.tools.ClusterSettings;
  * @param ticks the measured ticks, which follow the warm-up
  * @param streams how many of the queries are followed on a stream of their own instead of in a feed
  * @param churn further queries started each tick, each standing for ten
+ * @param surge further queries on costly riders, in the middle third of the measured ticks
  * @param mobileDelay whether batches are held up as a mobile network would
  * @param samples results to compare with the oracle
  * @param part the share of the vehicles and queries that this machine sends
@@ -29,6 +30,7 @@ public record Workload(
         int feedSize,
         int streams,
         int churn,
+        int surge,
         boolean mobileDelay,
         int samples,
         Part part) {
@@ -39,6 +41,7 @@ public record Workload(
         ClusterSettings.requireRange("--feed-size", feedSize, 1, Integer.MAX_VALUE);
         ClusterSettings.requireRange("--streams", streams, 0, queries);
         ClusterSettings.requireRange("--churn", churn, 0, Query.MAX_PER_REQUEST);
+        ClusterSettings.requireRange("--surge", surge, 0, 2_000_000);
         ClusterSettings.requireRange("--samples", samples, 0, 1_000_000);
         if (part.count() > Math.min(vehicles, queries) || (!part.isWhole() && streams + churn > 0)) {
             throw new BadInputException(

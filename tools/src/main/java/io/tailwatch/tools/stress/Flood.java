@@ -16,10 +16,11 @@ import java.util.stream.Collectors;
  * the results of any benchmark beside it unless it is refused.
  *
  * @param fleet how many vehicles take turns; fewer than the rate makes most positions repeats
+ * @param growing whether the rate rises evenly from nothing, as vehicles join and then report every second
  * @param coordinates whether to send JSON with lat and lon, instead of binary batches
  */
-public record Flood(RoadGraph graph, long perSecond, long fleet, int batchSize, boolean coordinates) {
-    private static final long FIRST_VEHICLE = 1L << 62;
+public record Flood(RoadGraph graph, long perSecond, long fleet, int batchSize, boolean growing, boolean coordinates) {
+    static final long FIRST_VEHICLE = 1L << 62;
     private static final int MOST_AT_ONCE = 200;
 
     private record Rejection(String reason) {}
@@ -28,7 +29,11 @@ public record Flood(RoadGraph graph, long perSecond, long fleet, int batchSize, 
 
     public void run(Caller caller, Schedule schedule, Duration duration) {
         long leftOut = Pacer.run((double) perSecond / batchSize, duration, MOST_AT_ONCE, number -> {
-            PositionBatch batch = batch(schedule.tickAt(System.currentTimeMillis()), number * batchSize);
+            long first = number * batchSize;
+            if (growing && first % fleet > fleet * (1 + first / perSecond) / duration.toSeconds()) {
+                return;
+            }
+            PositionBatch batch = batch(schedule.tickAt(System.currentTimeMillis()), first);
             Optional<String> reply = coordinates
                     ? caller.call("POST", "/v1/positions", "application/json", json(batch))
                     : caller.call(

@@ -16,6 +16,7 @@ import io.tailwatch.testkit.OddGraphs;
 import io.tailwatch.tools.Faults;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -28,7 +29,7 @@ class BenchChecksTest {
     private static final long FIRST = 100;
     private static final RoadGraph GRAPH = OddGraphs.random(1, 40);
     private static final Workload WORKLOAD =
-            new Workload(Scenario.STEADY, 1, 20, 1, 19, 0, 4, 100, 10, 0, 0, false, 32, Part.WHOLE);
+            new Workload(Scenario.STEADY, 1, 20, 1, 19, 0, 4, 100, 10, 0, 0, 0, false, 32, Part.WHOLE);
 
     private final QueryPlan plan = new QueryPlan(WORKLOAD, WORKLOAD.newTraffic(GRAPH), FIRST);
     private final Query query = plan.queries().getFirst();
@@ -107,7 +108,7 @@ class BenchChecksTest {
     @Test
     void samplesComeFromEveryKindOfRiderAndFromAFaultAndItsAftermath() {
         Workload workload =
-                new Workload(Scenario.WILD_POINTS, 1, 200, 100, 10, 0, 300, 100, 10, 0, 0, false, 12, Part.WHOLE);
+                new Workload(Scenario.WILD_POINTS, 1, 200, 100, 10, 0, 300, 100, 10, 0, 0, 0, false, 12, Part.WHOLE);
         QueryPlan wide = new QueryPlan(workload, workload.newTraffic(GRAPH), FIRST);
         Samples samples = new Samples(wide, workload.samples(), 1);
         List<Tally> tallies = Stream.generate(Tally::new).limit(300).toList();
@@ -130,6 +131,31 @@ class BenchChecksTest {
         assertThat(chosen).map(Result::tick).contains(FIRST, 171L, 172L, 173L, wide.lastTick());
         assertThat(Samples.describe(chosen, wide, disturbances))
                 .contains("6 in or just after", "ordinary", "wild-points");
+    }
+
+    @Test
+    void aSurgeStandsForTheMiddleThirdAndIsCountedApart() {
+        Workload workload =
+                new Workload(Scenario.WILD_POINTS, 1, 200, 100, 10, 2, 9, 100, 10, 0, 0, 40, false, 0, Part.WHOLE);
+        QueryPlan surging = new QueryPlan(workload, workload.newTraffic(GRAPH), FIRST);
+        Surge surge = new Surge(surging);
+        List<Query> own = surging.queries().stream()
+                .filter(asked -> surging.isOfSurge(asked.id()))
+                .toList();
+        assertThat(own).hasSize(40).allMatch(asked -> asked.fromTick() == 105 && asked.untilTick() == 107);
+
+        surge.received(new FeedEvent(
+                105,
+                0,
+                surging.queries().stream()
+                        .map(asked -> own.indexOf(asked) >= 10
+                                ? Result.incomplete(asked.id(), 105)
+                                : Result.noPath(asked.id(), 105))
+                        .toList()));
+
+        assertThat(surge.describe(List.of(new Disturbance(105, Collections.nCopies(5, new Tally())))))
+                .isEqualTo(
+                        "on time in ticks 5 to 7: ordinary riders 100.0000%, costly riders 100.0000%, the surge 25.0000%; then 2 more disturbed");
     }
 
     @Test

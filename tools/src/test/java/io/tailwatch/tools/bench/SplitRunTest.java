@@ -26,7 +26,8 @@ class SplitRunTest {
     private static final RoadGraph GRAPH = OddGraphs.random(1, 40);
 
     private static Workload workload(int index) {
-        return new Workload(Scenario.STEADY, 1, 400, 10, 10, 0, 4, 100, 10, 0, 0, false, 64, new Part(index, PARTS, 1));
+        return new Workload(
+                Scenario.STEADY, 1, 400, 10, 10, 0, 4, 100, 10, 0, 0, 0, false, 64, new Part(index, PARTS, 1));
     }
 
     /** The faults that one part finds in a cluster which does this to the last part's positions. */
@@ -90,7 +91,9 @@ class SplitRunTest {
         long[] vehicles = traffic.next(FIRST).vehicles();
 
         assertThat(vehicles).hasSize(134 + workload(0).part().sharedRiders()).doesNotHaveDuplicates();
-        assertThat(traffic.ownRides(1)).hasSize(4).allSatisfy(ride -> assertThat(vehicles).contains(ride.rider()));
+        assertThat(traffic.ownRides(1))
+                .hasSize(4)
+                .allSatisfy(ride -> assertThat(vehicles).contains(ride.rider()));
     }
 
     @Test
