@@ -1,5 +1,7 @@
 package io.tailwatch.transport;
 
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.vertx.core.internal.net.NetSocketInternal;
@@ -16,6 +18,7 @@ final class Connection {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
     private static final int MAX_HELLO_BYTES = 4096;
     private static final int MAX_UNSENT_BYTES = 64 << 20;
+    private static final int MOST_FRAMES_A_FLUSH = 32;
     private static final Frame.Kind[] KINDS = Frame.Kind.values();
     private static final Topic[] TOPICS = Topic.values();
 
@@ -32,6 +35,9 @@ final class Connection {
     Connection(NetSocket netSocket) {
         socket = (NetSocketInternal) netSocket;
         socket.setWriteQueueMaxSize(MAX_UNSENT_BYTES);
+        // Frames that are sent in one turn of the loop share a TLS record, a system call and a segment.
+        ChannelHandlerContext vertx = socket.channelHandlerContext();
+        vertx.pipeline().addBefore(vertx.name(), null, new FlushConsolidationHandler(MOST_FRAMES_A_FLUSH, true));
         socket.messageHandler(message -> read((ByteBuf) message));
         socket.exceptionHandler(_ -> close());
         socket.closeHandler(_ -> close());

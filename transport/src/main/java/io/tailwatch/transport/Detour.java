@@ -26,20 +26,17 @@ final class Detour {
     private static final Topic[] TOPICS = Topic.values();
     private static final byte[] NOTHING = {};
 
-    /** Several round trips within one data centre. */
-    private static final long HEAD_START_MILLIS = 6;
-
     /** Between overloaded servers every way is slow and any may win, and copies would only add to the load. */
     private static final int SLOWER_BY = 3;
 
-    private static final long SCOUT_EVERY_MILLIS = 20;
-    private static final long SUSPECT_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+    /** A reply proves the way for this long. Callers suspect a server whenever it is slow, which is mostly for its work. */
+    private static final long PROVEN_FOR_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
+
     private static final long CONFIRMED_FOR_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** By then the connection has been replaced. */
     private static final Duration LONGEST_STALL = Duration.ofSeconds(1);
 
-    private final Vertx timers;
     private final int target;
     private final IntFunction<Links.@Nullable Pair> links;
     private final IntSupplier anyOther;
@@ -47,13 +44,15 @@ final class Detour {
     /** The direct echo that is awaited, if any. */
     private CompletableFuture<byte[]> echo = CompletableFuture.completedFuture(NOTHING);
 
-    private long suspectedNanos = System.nanoTime() - SUSPECT_EVERY_NANOS;
+    private long suspectedNanos;
     private long confirmedNanos;
     private int through = NOBODY;
 
+    /** The server that passed on the last echo that went round, if it came back. */
+    private int scouted = NOBODY;
+
     /** {@code anyOther} picks a server to go through, or {@link #NOBODY}. */
-    Detour(Vertx timers, int target, IntFunction<Links.@Nullable Pair> links, IntSupplier anyOther) {
-        this.timers = timers;
+    Detour(int target, IntFunction<Links.@Nullable Pair> links, IntSupplier anyOther) {
         this.target = target;
         this.links = links;
         this.anyOther = anyOther;
@@ -84,14 +83,11 @@ final class Detour {
 
     void suspect() {
         Links.Pair direct = links.apply(target);
-        long now = System.nanoTime();
-        if (direct != null && direct.urgent().isOpen() && echo.isDone() && now - suspectedNanos > SUSPECT_EVERY_NANOS) {
-            CompletableFuture<byte[]> sent = new CompletableFuture<>();
-            echo = sent;
-            suspectedNanos = now;
+        if (direct != null && direct.urgent().isOpen() && echo.isDone() && direct.isQuietFor(PROVEN_FOR_NANOS)) {
+            echo = new CompletableFuture<>();
+            suspectedNanos = System.nanoTime();
             through = NOBODY;
-            direct.urgent().call(Topic.ECHO, NOTHING, LONGEST_STALL, sent, null);
-            timers.setTimer(HEAD_START_MILLIS, _ -> scout(sent, anyOther.getAsInt()));
+            direct.urgent().call(Topic.ECHO, NOTHING, LONGEST_STALL, echo, null);
         }
     }
 
@@ -103,22 +99,18 @@ final class Detour {
         }
     }
 
-    /** Keeps trying one server while it answers, and others when it does not, until the direct echo has ended. */
-    private void scout(CompletableFuture<byte[]> direct, int server) {
-        if (direct.isDone()) {
-            return;
-        }
+    /** At each step while the direct echo is awaited: tries one server while that answers, and others when it does not. */
+    void scout() {
+        int server = scouted == NOBODY ? anyOther.getAsInt() : scouted;
+        scouted = NOBODY;
         long leftNanos = System.nanoTime();
-        CompletableFuture<?> answered = send(server, Topic.ECHO, NOTHING, LONGEST_STALL)
-                .thenRun(() -> {
-                    long now = System.nanoTime();
-                    if (!direct.isDone() && now - suspectedNanos > SLOWER_BY * (now - leftNanos)) {
-                        confirm(server);
-                    }
-                });
-        timers.setTimer(
-                SCOUT_EVERY_MILLIS,
-                _ -> scout(direct, answered.state() == CompletableFuture.State.SUCCESS ? server : anyOther.getAsInt()));
+        var _ = send(server, Topic.ECHO, NOTHING, LONGEST_STALL).thenRun(() -> {
+            long now = System.nanoTime();
+            if (isSuspected() && now - suspectedNanos > SLOWER_BY * (now - leftNanos)) {
+                scouted = server;
+                confirm(server);
+            }
+        });
     }
 
     private void confirm(int server) {

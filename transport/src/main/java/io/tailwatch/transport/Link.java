@@ -50,6 +50,7 @@ final class Link {
     private boolean retired;
     private long nextDialNanos = System.nanoTime();
     private long openedNanos;
+    private long repliedNanos = System.nanoTime() - DetectorTimes.LEASE;
     private long outstandingBytes;
     private int nextCall;
     private String lastObjection = "";
@@ -67,6 +68,10 @@ final class Link {
 
     boolean isOpen() {
         return connection != null && connection.trusted();
+    }
+
+    boolean isQuietFor(long nanos) {
+        return System.nanoTime() - repliedNanos > nanos;
     }
 
     /** Whether the last attempt to connect was turned away, which silence never is. */
@@ -203,6 +208,7 @@ final class Link {
     }
 
     private void receive(Frame frame) {
+        repliedNanos = System.nanoTime();
         dialler.detector().answered(peer.id());
         Call call = remove(frame.call());
         if (call == null) {

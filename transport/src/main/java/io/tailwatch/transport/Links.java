@@ -1,5 +1,7 @@
 package io.tailwatch.transport;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,10 @@ final class Links implements NoteLinks {
             }
         }
 
+        boolean isQuietFor(long nanos) {
+            return urgent.isQuietFor(nanos) && bulk.isQuietFor(nanos);
+        }
+
         void retire() {
             urgent.retire();
             bulk.retire();
@@ -30,6 +36,7 @@ final class Links implements NoteLinks {
 
     private final Supplier<Link.Dialler> diallers;
     private final Map<Integer, Pair> byServer = new HashMap<>();
+    private final Set<Integer> overdue = ConcurrentHashMap.newKeySet();
     private List<Member> members = List.of();
 
     /** The dialler is made after the detector, which is made after these links. */
@@ -69,8 +76,23 @@ final class Links implements NoteLinks {
         }
     }
 
-    void keepOpen() {
-        byServer.values().forEach(Pair::keepOpen);
+    /** On any thread. It wakes none, since callers repeat it many times a tick. */
+    void suspect(int server) {
+        overdue.add(server);
+    }
+
+    void step(FailureDetector detector) {
+        follow(detector.members());
+        byServer.forEach((server, pair) -> {
+            pair.keepOpen();
+            if (pair.detour().isSuspected()) {
+                detector.doubt(server);
+                pair.detour().scout();
+            }
+            if (overdue.remove(server) && detector.isUp(server)) {
+                pair.detour().suspect();
+            }
+        });
     }
 
     @Nullable
@@ -107,7 +129,7 @@ final class Links implements NoteLinks {
                         _ -> new Pair(
                                 new Link(dialler, member, address, false),
                                 new Link(dialler, member, address, true),
-                                new Detour(dialler.vertx(), member.id(), this::to, this::anyResponsive)));
+                                new Detour(member.id(), this::to, this::anyResponsive)));
             }
         }
         gone.forEach(Pair::retire);

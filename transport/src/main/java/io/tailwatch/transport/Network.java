@@ -168,8 +168,7 @@ public final class Network implements AutoCloseable {
     }
 
     private void step() {
-        links.follow(detector.members());
-        links.keepOpen();
+        links.step(detector);
         watchCores();
         detector.step();
         deadlines.check();
@@ -225,16 +224,7 @@ public final class Network implements AutoCloseable {
 
         @Override
         public void suspect(int server) {
-            try {
-                context.runOnContext(_ -> {
-                    if (detector.isUp(server)) {
-                        detector.doubt(server);
-                        links.tryDetour(server);
-                    }
-                });
-            } catch (RejectedExecutionException _) {
-                // The network thread has ended, and with it every call.
-            }
+            links.suspect(server);
         }
 
         private CompletableFuture<byte[]> call(
