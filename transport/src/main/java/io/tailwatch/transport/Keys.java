@@ -13,7 +13,7 @@ import java.nio.file.Path;
  */
 public record Keys(Path caCert, Path cert, Path key) {
     /** The native engine is quicker, but cannot be loaded from a folder that is mounted noexec. */
-    public SSLEngineOptions engine() {
+    public static SSLEngineOptions engine() {
         return OpenSSLEngineOptions.isAvailable() ? new OpenSSLEngineOptions() : new JdkSSLEngineOptions();
     }
 }

@@ -41,7 +41,7 @@ final class SocketOptions {
         options.setTcpNoDelay(true).setSoLinger(0).setTcpUserTimeout(UNACKNOWLEDGED_TIMEOUT_MILLIS);
         if (keys != null) {
             options.setSsl(true)
-                    .setSslEngineOptions(keys.engine())
+                    .setSslEngineOptions(Keys.engine())
                     .setEnabledSecureTransportProtocols(Set.of("TLSv1.3"))
                     .setSslHandshakeTimeout(TLS_TIMEOUT_MILLIS)
                     .setSslHandshakeTimeoutUnit(TimeUnit.MILLISECONDS)

@@ -139,7 +139,7 @@ public final class Gateway implements AutoCloseable {
         Keys keys = parts.keys();
         if (keys != null) {
             options.setSsl(true)
-                    .setSslEngineOptions(keys.engine())
+                    .setSslEngineOptions(Keys.engine())
                     .setKeyCertOptions(new PemKeyCertOptions()
                             .setCertPath(keys.cert().toString())
                             .setKeyPath(keys.key().toString()));

@@ -16,7 +16,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
@@ -31,9 +30,6 @@ public final class Caller implements AutoCloseable {
     private final ClientOptions options;
     private final HttpClient http;
     private final Supplier<List<URI>> servers;
-
-    /** The JDK's are slow, and a server ends one that takes ten seconds. */
-    private final Semaphore handshakes = new Semaphore(256);
 
     private final AtomicInteger turn = new AtomicInteger();
     private final Map<String, Histogram> microsByAnswer = new ConcurrentSkipListMap<>();
@@ -68,25 +64,24 @@ public final class Caller implements AutoCloseable {
         }
     }
 
-    /** Sends a GET on a connection of its own. In HTTP/1.0, so that the body comes as it is and ends with the socket. */
+    /** Sends a GET on a connection of its own. */
     Socket connect(String path) throws IOException {
-        handshakes.acquireUninterruptibly();
-        try {
-            return get(path);
-        } finally {
-            handshakes.release();
-        }
-    }
-
-    private Socket get(String path) throws IOException {
         URI server = nextServer();
         Socket socket = server.getScheme().equals("https")
                 ? http.sslContext().getSocketFactory().createSocket(server.getHost(), server.getPort())
                 : new Socket(server.getHost(), server.getPort());
-        String token = options.token() == null ? "" : "Authorization: Bearer " + options.token() + "\r\n";
-        socket.getOutputStream()
-                .write(("GET " + path + " HTTP/1.0\r\n" + token + "\r\n").getBytes(StandardCharsets.UTF_8));
+        socket.getOutputStream().write(getRequest(path).getBytes(StandardCharsets.UTF_8));
         return socket;
+    }
+
+    /** In HTTP/1.0, so that the body comes as it is and ends with the socket. */
+    String getRequest(String path) {
+        String token = options.token() == null ? "" : "Authorization: Bearer " + options.token() + "\r\n";
+        return "GET " + path + " HTTP/1.0\r\n" + token + "\r\n";
+    }
+
+    ClientOptions options() {
+        return options;
     }
 
     void count(String what, long more) {
