@@ -34,12 +34,19 @@ public final class RoadGraph {
     public static final int TWO_WAY = 0;
 
     private static final int HEADER_BYTES = 16;
-    private static final int FREE = -1;
+    private static final long FREE = -1;
+    private static final int LENGTH_UNIT_DM = 8;
 
     private final MemorySegment image;
     private final LongBuffer nodeIds;
     private final DoubleBuffer lats;
     private final DoubleBuffer lons;
+    /**
+     * A hash table with linear probing, at most half full. A slot is {@link #FREE}, or an edge's id in the high half and in
+     * the low its index and then {@link #lengthBits} of its length, rounded down. So one cache miss places most positions.
+     */
+    private final LongBuffer idSlots;
+
     private final IntBuffer edgeIds;
     private final IntBuffer from;
     private final IntBuffer to;
@@ -47,10 +54,8 @@ public final class RoadGraph {
     private final IntBuffer firstArc;
     private final IntBuffer arcEdge;
     private final IntBuffer arcHead;
-    /** A hash table with linear probing, at most half full. A slot is an edge's id, or {@link #FREE}, and its index. */
-    private final IntBuffer idSlots;
-
     private final ByteBuffer oneWay;
+    private final int lengthBits;
     private final Optional<String> whyNoSnapping;
 
     public RoadGraph(Nodes nodes, Edges edges) {
@@ -66,8 +71,9 @@ public final class RoadGraph {
         listArcs();
         MemorySegment.ofBuffer(idSlots).fill((byte) FREE);
         for (int edge = 0; edge < edgeCount(); edge++) {
-            int slot = slotOf(edgeId(edge));
-            idSlots.put(slot, edgeId(edge)).put(slot + 1, edge);
+            int id = edgeId(edge);
+            int length = Math.min(lengthDm(edge) / LENGTH_UNIT_DM, lengthMask());
+            idSlots.put(slotOf(id, firstSlotOf(id)), (long) id << Integer.SIZE | (long) edge << lengthBits | length);
         }
     }
 
@@ -92,6 +98,7 @@ public final class RoadGraph {
         nodeIds = columns.next(8 * nodes).asLongBuffer();
         lats = columns.next(8 * nodes).asDoubleBuffer();
         lons = columns.next(8 * nodes).asDoubleBuffer();
+        idSlots = columns.next(8L * image.getAtIndex(JAVA_INT, 2)).asLongBuffer();
         edgeIds = columns.next(4 * edges).asIntBuffer();
         from = columns.next(4 * edges).asIntBuffer();
         to = columns.next(4 * edges).asIntBuffer();
@@ -99,8 +106,8 @@ public final class RoadGraph {
         firstArc = columns.next(4 * (nodes + 1)).asIntBuffer();
         arcEdge = columns.next(8 * edges).asIntBuffer();
         arcHead = columns.next(8 * edges).asIntBuffer();
-        idSlots = columns.next(8L * image.getAtIndex(JAVA_INT, 2)).asIntBuffer();
         oneWay = columns.next(edges);
+        lengthBits = Math.min(Short.SIZE, Integer.numberOfLeadingZeros((int) edges) - 1);
     }
 
     private static MemorySegment blankImage(int nodes, int edges) {
@@ -128,18 +135,26 @@ public final class RoadGraph {
         arcHead.put(arc, head);
     }
 
-    /** Where the slot with this id starts, or else the free one where it would go. */
-    private int slotOf(int edgeId) {
-        int slot = firstSlotOf(edgeId);
-        while (idSlots.get(slot) != edgeId && idSlots.get(slot) != FREE) {
-            slot = slot + 2 == idSlots.capacity() ? 0 : slot + 2;
+    /** The slot with this id, or else the free one where it would go. */
+    private int slotOf(int edgeId, int firstSlot) {
+        int slot = firstSlot;
+        while (idIn(idSlots.get(slot)) != edgeId && idSlots.get(slot) != FREE) {
+            slot = slot + 1 == idSlots.capacity() ? 0 : slot + 1;
         }
         return slot;
     }
 
     private int firstSlotOf(int edgeId) {
         long hash = Integer.toUnsignedLong(HashCommon.murmurHash3(edgeId));
-        return 2 * (int) ((hash * (idSlots.capacity() / 2)) >>> 32);
+        return (int) ((hash * idSlots.capacity()) >>> 32);
+    }
+
+    private static int idIn(long slot) {
+        return (int) (slot >> Integer.SIZE);
+    }
+
+    private int lengthMask() {
+        return (1 << lengthBits) - 1;
     }
 
     /** In the machine's byte order. It is cached on disk, so a new layout or numbering needs a new version there. */
@@ -173,29 +188,28 @@ public final class RoadGraph {
 
     /** The index of the edge with this id, or -1. */
     public int edgeIndex(int edgeId) {
-        return idSlots.get(slotOf(edgeId) + 1);
+        return (int) idSlots.get(slotOf(edgeId, firstSlotOf(edgeId))) >> lengthBits;
     }
 
-    /**
-     * The {@link Point} at the far end of each of these edges, or {@link Point#NONE} for an unknown id. It is nearly all
-     * cache misses, so each pass that has them is a loop of loads with no branch on what they bring, and they overlap.
-     */
-    public long[] farEnds(int[] ids) {
+    /** Gives each {@link #point}. The cost is cache misses, so they have a loop with no branch, in which they overlap. */
+    public long[] points(int[] ids, int[] offsetsDm) {
         int[] slots = new int[ids.length];
         for (int i = 0; i < ids.length; i++) {
             slots[i] = firstSlotOf(ids[i]);
         }
-        long[] ends = new long[ids.length];
+        long[] points = new long[ids.length];
         for (int i = 0; i < ids.length; i++) {
-            ends[i] = idSlots.get(slots[i]);
+            points[i] = idSlots.get(slots[i]);
         }
         for (int i = 0; i < ids.length; i++) {
-            ends[i] = ends[i] == ids[i] ? idSlots.get(slots[i] + 1) : edgeIndex(ids[i]);
+            int found = (int) (idIn(points[i]) == ids[i] ? points[i] : idSlots.get(slotOf(ids[i], slots[i])));
+            int edge = found >> lengthBits;
+            int offset = offsetsDm[i];
+            boolean isOn = (edge | offset) >= 0
+                    && (offset <= (found & lengthMask()) * LENGTH_UNIT_DM || offset <= lengthDm(edge));
+            points[i] = isOn ? Point.of(edge, offset) : Point.NONE;
         }
-        for (int i = 0; i < ids.length; i++) {
-            ends[i] = ends[i] < 0 ? Point.NONE : Point.of((int) ends[i], lengthDm((int) ends[i]));
-        }
-        return ends;
+        return points;
     }
 
     public int from(int edge) {

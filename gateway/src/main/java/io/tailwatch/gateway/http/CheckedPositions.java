@@ -29,18 +29,15 @@ final class CheckedPositions {
 
     /** Takes over the batch's array of vehicles. */
     static CheckedPositions of(PositionBatch batch, RoadGraph graph) {
-        long[] edgeEnds = graph.farEnds(batch.edgeIds());
-        // Each result is written over the place that it was read from.
-        CheckedPositions checked = new CheckedPositions(graph, batch.vehicles(), edgeEnds, edgeEnds.length);
-        for (int i = 0; i < edgeEnds.length; i++) {
+        long[] points = graph.points(batch.edgeIds(), batch.offsetsDm());
+        CheckedPositions checked = new CheckedPositions(graph, batch.vehicles(), points, points.length);
+        for (int i = 0; i < points.length; i++) {
             long vehicle = batch.vehicles()[i];
-            long offsetDm = Integer.toUnsignedLong(batch.offsetsDm()[i]);
             if (vehicle < 0) {
                 checked.invalidate(i, "vehicle " + Long.toUnsignedString(vehicle) + " is above 2^63-1");
-            } else if (isOn(edgeEnds[i], offsetDm)) {
-                edgeEnds[i] = Point.of(Point.edge(edgeEnds[i]), (int) offsetDm);
-            } else {
-                checked.invalidate(i, whyOff(edgeEnds[i], Integer.toUnsignedLong(batch.edgeIds()[i]), offsetDm));
+            } else if (points[i] == Point.NONE) {
+                long edgeId = Integer.toUnsignedLong(batch.edgeIds()[i]);
+                checked.invalidate(i, checked.whyOff(edgeId, Integer.toUnsignedLong(batch.offsetsDm()[i])));
             }
         }
         return checked;
@@ -49,30 +46,30 @@ final class CheckedPositions {
     /** Adds positions given as vehicle, edge id and offset in turn. Together, their cache misses overlap. */
     void addOnEdges(long[] triples, int count) {
         int[] edgeIds = new int[count];
-        Arrays.setAll(edgeIds, i -> triples[3 * i + 1] > Integer.MAX_VALUE ? -1 : (int) triples[3 * i + 1]);
-        long[] edgeEnds = graph.farEnds(edgeIds);
+        int[] offsetsDm = new int[count];
+        Arrays.setAll(edgeIds, i -> asInt(triples[3 * i + 1]));
+        Arrays.setAll(offsetsDm, i -> asInt(triples[3 * i + 2]));
+        long[] placed = graph.points(edgeIds, offsetsDm);
         for (int i = 0; i < count; i++) {
-            addBefore(edgeEnds[i], triples[3 * i], triples[3 * i + 1], triples[3 * i + 2]);
+            if (placed[i] == Point.NONE) {
+                addInvalid(whyOff(triples[3 * i + 1], triples[3 * i + 2]));
+            } else {
+                add(triples[3 * i], placed[i]);
+            }
         }
     }
 
-    private void addBefore(long end, long vehicle, long edgeId, long offsetDm) {
-        if (isOn(end, offsetDm)) {
-            add(vehicle, Point.of(Point.edge(end), (int) offsetDm));
-        } else {
-            addInvalid(whyOff(end, edgeId, offsetDm));
-        }
+    /** What does not fit is no edge's id and no offset, and nor is -1. */
+    private static int asInt(long value) {
+        return value == (int) value ? (int) value : -1;
     }
 
-    private static boolean isOn(long end, long offsetDm) {
-        return end != Point.NONE && offsetDm >= 0 && offsetDm <= Point.offset(end);
-    }
-
-    private static String whyOff(long end, long edgeId, long offsetDm) {
-        return end == Point.NONE
+    private String whyOff(long edgeId, long offsetDm) {
+        int edge = graph.edgeIndex(asInt(edgeId));
+        return edge < 0
                 ? "unknown edge " + edgeId
                 : "offset " + Metres.format(offsetDm) + " m is off edge " + edgeId + ", which is "
-                        + Metres.format(Point.offset(end)) + " m long";
+                        + Metres.format(graph.lengthDm(edge)) + " m long";
     }
 
     void addInvalid(String detail) {
