@@ -1,6 +1,7 @@
 package io.tailwatch.consensus;
 
 import io.tailwatch.runtime.disk.DurableFiles;
+import io.tailwatch.runtime.disk.PageCache;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
@@ -93,6 +94,11 @@ final class ReplicaFolder {
         if (synced == null || !Files.exists(synced)) {
             DurableFiles.sync(log);
             syncedSegment = openSegments().stream().findAny().orElse(null);
+            if (synced != null) {
+                // Only a restart or a new replica reads it again, and the next segment can have its pages.
+                list(log, synced.getFileName().toString().replace("inprogress_", "") + "-*")
+                        .forEach(PageCache::drop);
+            }
         }
     }
 

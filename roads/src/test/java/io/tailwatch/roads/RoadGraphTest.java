@@ -14,7 +14,8 @@ class RoadGraphTest {
     @ValueSource(ints = {1, 2, 1000, 300_000})
     void placesABatchExactlyOnItsEdges(int edges) {
         var random = new Random(edges);
-        int[] ids = random.ints(0, Integer.MAX_VALUE).distinct().limit(edges + 1).toArray();
+        int[] ids =
+                random.ints(0, Integer.MAX_VALUE).distinct().limit(edges + 1).toArray();
         int[] lengths = IntStream.generate(() -> random.nextInt(1 << random.nextInt(31)))
                 .limit(edges)
                 .toArray();
@@ -26,7 +27,8 @@ class RoadGraphTest {
             int[] offsets = IntStream.of(lengths).map(length -> length + beyond).toArray();
             assertThat(graph.points(Arrays.copyOf(ids, edges), offsets))
                     .isEqualTo(IntStream.range(0, edges)
-                            .mapToLong(edge -> beyond > 0 || offsets[edge] < 0 ? Point.NONE : Point.of(edge, offsets[edge]))
+                            .mapToLong(edge ->
+                                    beyond > 0 || offsets[edge] < 0 ? Point.NONE : Point.of(edge, offsets[edge]))
                             .toArray());
         }
         assertThat(graph.points(new int[] {ids[edges], -1, Integer.MIN_VALUE}, new int[3]))
