@@ -44,7 +44,7 @@ public record ClusterState(
     }
 
     public Optional<MapPlan> latestPlan() {
-        return planFor(Long.MAX_VALUE);
+        return planFor(MapPlan.NEVER - 1);
     }
 
     /** Manual clock: the oldest tick that some region may have yet to do. */
@@ -66,7 +66,7 @@ public record ClusterState(
 
     /** The members that have no region, and none that is about to start. */
     public Set<Integer> withoutRegion() {
-        Optional<MapPlan> plan = planFor(MapPlan.REHEARSAL - 1);
+        Optional<MapPlan> plan = latestPlan();
         return membership.members().stream()
                 .map(Member::id)
                 .filter(server -> plan.isPresent() && !plan.get().includes(server))
@@ -118,7 +118,7 @@ public record ClusterState(
             return this;
         }
         List<MapPlan> kept = plans.reversed().stream()
-                .filter(old -> !old.rehearsal())
+                .filter(old -> old.fromTick() != MapPlan.NEVER)
                 .limit(replacesAll ? 0 : KEPT_PLANS - 1)
                 .toList()
                 .reversed();

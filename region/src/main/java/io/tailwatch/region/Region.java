@@ -1,5 +1,9 @@
 package io.tailwatch.region;
 
+import java.util.function.IntFunction;
+import io.tailwatch.paths.Cut;
+import io.tailwatch.paths.VehiclePath;
+import io.tailwatch.engine.partition.Cadence;
 import io.tailwatch.control.QuerySet;
 import io.tailwatch.engine.Engine;
 import io.tailwatch.engine.PredictingEngine;
@@ -114,28 +118,28 @@ public final class Region {
         watches.sweep(now.tick());
         List<LocalQuery> atHome = homes.update(nextQueries, now, workers);
         engine.plan(workers, hurry);
-        warm(atHome.stream().filter(home -> home.coldAt(now.tick())).toList(), now, workers, hurry);
-    }
-
-    /** Searches the loaded tick with no other region's help, and drops the answers: only the predictions are kept. */
-    public void rehearse(QuerySet queries, Workers workers, BooleanSupplier hurry) {
-        RegionView now = Objects.requireNonNull(held);
-        warm(homes.update(queries, now, workers), now, workers, hurry);
-    }
-
-    private void warm(List<LocalQuery> chosen, RegionView now, Workers workers, BooleanSupplier hurry) {
-        Chunks.forEach(workers, chosen, home -> {
+        List<LocalQuery> cold = atHome.stream().filter(home -> home.coldAt(now.tick())).toList();
+        Chunks.forEach(workers, cold, home -> {
             if (home.extraNanos == 0 && !hurry.getAsBoolean()) {
                 home.search(watches, now.tick(), home.guess(watches, now.tick()));
             }
         });
     }
 
-    public CostProfile profile(long measuredCpuNanosPerTick, boolean byCount) {
+    /** With {@code byCount} every path costs the same and every server is as fast, so regions get equal counts. */
+    public CostProfile profile(long measuredNanos, boolean byCount) {
         RegionView now = Objects.requireNonNull(held);
         float[] costs = engine.predictedCosts();
         homes.chargeUnforeseen(now.tick(), window.period(), costs);
-        return CostProfile.sample(engine, costs, keys, now, measuredCpuNanosPerTick, byCount);
+        for (int slot = 0; byCount && slot < costs.length; slot++) {
+            costs[slot] = Math.signum(costs[slot]);
+        }
+        long epoch = Cadence.epochOfNextMap(window, now);
+        IntFunction<Cut> place = slot -> {
+            VehiclePath path = engine.path(slot);
+            return new Cut(keys.key(keys.expectedCentre(path.points(), now.tick(), epoch)), path.vehicle());
+        };
+        return CostProfile.of(now.tick(), now.map(), costs, place, byCount ? pathCount() : measuredNanos);
     }
 
     public int pathCount() {

@@ -11,7 +11,6 @@ import io.tailwatch.control.Membership;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.control.ReplicatedQueryBook;
 import io.tailwatch.control.steering.Growth;
-import io.tailwatch.control.steering.RegionReport;
 import io.tailwatch.control.steering.Steering;
 import io.tailwatch.engine.partition.CostProfile;
 import io.tailwatch.engine.partition.PathRent;
@@ -190,7 +189,7 @@ public final class Core implements Admin, AutoCloseable {
     }
 
     private void report(CostProfile profile) {
-        steering.report(RegionReport.of(rent.addTo(profile, memory.regionPaths())));
+        steering.report(rent.addTo(profile, memory.regionPaths()));
     }
 
     private void applyMembership() {

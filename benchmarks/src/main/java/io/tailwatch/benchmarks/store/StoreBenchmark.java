@@ -1,5 +1,7 @@
 package io.tailwatch.benchmarks.store;
 
+import java.util.TreeMap;
+import io.tailwatch.paths.Cut;
 import io.tailwatch.benchmarks.rig.Cpu;
 import io.tailwatch.benchmarks.store.Arrivals.Part;
 import io.tailwatch.engine.partition.Balancer;
@@ -104,8 +106,10 @@ public final class StoreBenchmark {
         load("new leaders", held);
         report("vehicle", vehicles);
         int[] survivors = IntStream.range(0, rosters.length - 1).toArray();
-        RegionMap recovery =
-                new Balancer().next(held.map(), Map.of(), survivors).orElseThrow();
+        TreeMap<Cut, Integer> owners = new TreeMap<>();
+        RegionMap map = held.map();
+        IntStream.range(0, survivors.length).forEach(range -> owners.put(map.start(range), map.owners()[range]));
+        RegionMap recovery = RegionMap.of(map.number() + 1, survivors, owners);
         int lost = rosters[survivors.length].pathCount();
         rosters = Arrays.copyOf(rosters, survivors.length);
         load("lost region", new RegionView(held.tick(), held.epoch(), recovery));

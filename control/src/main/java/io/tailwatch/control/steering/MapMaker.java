@@ -1,5 +1,8 @@
 package io.tailwatch.control.steering;
 
+import java.util.List;
+import io.tailwatch.paths.Cut;
+import io.tailwatch.engine.partition.CostProfile.Piece;
 import io.tailwatch.engine.partition.Balancer;
 import io.tailwatch.engine.partition.CostProfile;
 import io.tailwatch.paths.PathKeys;
@@ -32,10 +35,9 @@ final class MapMaker {
     }
 
     /** Whether every region has said that it holds no paths, which leaves the balancer nothing to go by. */
-    static boolean isEmpty(RegionMap map, Map<Integer, RegionReport> reports) {
+    static boolean isEmpty(RegionMap map, Map<Integer, CostProfile> reports) {
         return Arrays.stream(map.servers())
-                .allMatch(server ->
-                        reports.containsKey(server) && reports.get(server).empty());
+                .allMatch(server -> reports.containsKey(server) && reports.get(server).pieces().isEmpty());
     }
 
     RegionMap guess(int[] servers) {
@@ -43,30 +45,35 @@ final class MapMaker {
     }
 
     /** Shares the regions of the servers that are not up among the map's others. */
-    RegionMap recover(RegionMap map, Map<Integer, RegionReport> reports, int[] up) {
+    RegionMap recover(RegionMap map, Map<Integer, CostProfile> reports, int[] up) {
         int[] survivors = Arrays.stream(up).filter(map::includes).toArray();
-        if (survivors.length == 0 || isEmpty(map, reports)) {
-            return guess(up);
-        }
-        return survivors.length == map.servers().length
-                ? map
-                : balancer.next(map, profiles(map, reports), survivors).orElseThrow();
+        return survivors.length == 0 ? guess(up) : balance(map, reports, survivors, Double.MAX_VALUE).orElse(map);
     }
 
     /** A better map for these servers, if there is one. */
-    Optional<RegionMap> balance(RegionMap map, Map<Integer, RegionReport> reports, int[] servers, double strain) {
+    Optional<RegionMap> balance(RegionMap map, Map<Integer, CostProfile> reports, int[] servers, double strain) {
         return isEmpty(map, reports) && !Arrays.equals(servers, map.servers())
                 ? Optional.of(guess(servers))
                 : balancer.next(map, profiles(map, reports), servers, strain);
     }
 
-    private static Map<Integer, CostProfile> profiles(RegionMap map, Map<Integer, RegionReport> reports) {
-        Map<Integer, CostProfile> profiles = new TreeMap<>();
-        reports.forEach((server, report) -> {
-            if (map.includes(server)) {
-                profiles.put(server, report.profile());
-            }
-        });
+    /** The reports that are as new as any of the map's regions', or else the roads. */
+    private Map<Integer, CostProfile> profiles(RegionMap map, Map<Integer, CostProfile> reports) {
+        long oldest = oldestReport(map, reports);
+        if (oldest == Long.MIN_VALUE) {
+            List<Piece> roads = LongStream.of(roadKeys).mapToObj(key -> new Piece(new Cut(key, 0), 1, 1)).toList();
+            return Map.of(map.servers()[0], new CostProfile(oldest, roads, 0));
+        }
+        Map<Integer, CostProfile> profiles = new TreeMap<>(reports);
+        profiles.values().removeIf(report -> report.tick() < oldest);
         return profiles;
+    }
+
+    /** The tick of the oldest report from the map's regions, or the least of all ticks if one has sent none. */
+    static long oldestReport(RegionMap map, Map<Integer, CostProfile> reports) {
+        return Arrays.stream(map.servers())
+                .mapToLong(server -> reports.containsKey(server) ? reports.get(server).tick() : Long.MIN_VALUE)
+                .min()
+                .orElseThrow();
     }
 }

@@ -1,5 +1,6 @@
 package io.tailwatch.control.steering;
 
+import io.tailwatch.engine.partition.CostProfile;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.Command;
 import io.tailwatch.control.MapPlan;
@@ -31,8 +32,8 @@ final class MapPlanner {
     /** A server that keeps coming and going must not drag paths to and fro. */
     static final Duration JOIN_AFTER = Duration.ofSeconds(2);
 
-    /** A joiner that never keeps up is too slow for its share, which balancing can only correct once it has joined. */
-    static final int LONGEST_REHEARSAL_TICKS = 40;
+    /** While results are on time, a server has this long to replay its log and compile its code before it gets a region. */
+    static final Duration SETTLING = Duration.ofSeconds(10);
 
     /** Ticks from the last closed one to a planned map's first: enough for every region to hear of it and prepare. */
     private static final int LEAD_TICKS = 2;
@@ -42,11 +43,9 @@ final class MapPlanner {
     private final Window window;
     private final TickClock clock;
 
-    private final Map<Integer, RegionReport> reports = new TreeMap<>();
+    private final Map<Integer, CostProfile> reports = new TreeMap<>();
     private final Map<Integer, Long> upSinceNanos = new HashMap<>();
     private long balancedTick = Long.MIN_VALUE;
-    private long rehearsedMap;
-    private long rehearsedSinceTick;
 
     MapPlanner(Liveness liveness, MapMaker maker, Window window, TickClock clock) {
         this.liveness = liveness;
@@ -56,10 +55,10 @@ final class MapPlanner {
     }
 
     void report(int server, byte[] report) {
-        reports.put(server, RegionReport.decode(report));
+        reports.put(server, CostProfile.decode(report));
     }
 
-    /** The first of these that applies: the first map, a recovery, the end of a rehearsal, and balancing. */
+    /** The first of these that applies: the first map, a recovery, and balancing. */
     Optional<Making> next(ClusterState layout, long nowNanos) {
         int[] up = layout.membership().members().stream()
                 .mapToInt(Member::id)
@@ -72,7 +71,7 @@ final class MapPlanner {
         }
         if (layout.plans().isEmpty()) {
             boolean waitedEnough = up.length == layout.membership().members().size()
-                    || Arrays.stream(up).allMatch(server -> isSteady(server, nowNanos));
+                    || Arrays.stream(up).allMatch(server -> hasBeenUp(server, JOIN_AFTER, nowNanos));
             return waitedEnough ? Optional.of(() -> plan(layout, 0, maker.guess(up), true)) : Optional.empty();
         }
         // After a restart of all, the servers that are missing are likely to be back before the shards are.
@@ -80,27 +79,24 @@ final class MapPlanner {
             return Optional.empty();
         }
         long tick = loadedTick(layout);
-        MapPlan settled = layout.planFor(MapPlan.REHEARSAL - 1).orElseThrow();
+        MapPlan settled = layout.latestPlan().orElseThrow();
         Set<Integer> silent = silentRegions(layout, tick);
         if (silent.stream().anyMatch(this::isLost)) {
             int[] staying = IntStream.concat(Arrays.stream(up), silent.stream().mapToInt(server -> server))
                     .filter(server -> !isLost(server))
                     .sorted()
                     .toArray();
-            Map<Integer, RegionReport> known = new TreeMap<>(reports);
+            Map<Integer, CostProfile> known = new TreeMap<>(reports);
             return Optional.of(() -> plan(layout, tick, maker.recover(settled.map(), known, staying), true));
         }
         if (!silent.isEmpty()) {
             return Optional.empty();
         }
         long fromTick = Cadence.firstTick(window, tick + LEAD_TICKS);
-        if (layout.plans().getLast().rehearsal()) {
-            return afterRehearsal(layout.plans().getLast().map(), settled, tick)
-                    .map(map -> () -> plan(layout, fromTick, map, false));
-        }
+        Duration settling = joinsAtOnce(settled) ? JOIN_AFTER : SETTLING;
         int[] wanted = Arrays.stream(up)
                 .filter(server -> !layout.membership().retiring().contains(server)
-                        && (settled.includes(server) || isSteady(server, nowNanos)))
+                        && (settled.includes(server) || hasBeenUp(server, settling, nowNanos)))
                 .toArray();
         if (settled.fromTick() > tick
                 || wanted.length == 0
@@ -108,14 +104,13 @@ final class MapPlanner {
                         && !(takeFreshReports(settled) && hasSpareTime(settled.map())))) {
             return Optional.empty();
         }
-        boolean rehearse = !Arrays.stream(wanted).allMatch(settled::includes) && !joinsAtOnce(settled);
-        Map<Integer, RegionReport> known = new TreeMap<>(reports);
+        Map<Integer, CostProfile> known = new TreeMap<>(reports);
         return Optional.of(() -> maker.balance(settled.map(), known, wanted, Cadence.toleratedStrain(window, fromTick))
-                .flatMap(map -> plan(layout, rehearse ? MapPlan.REHEARSAL : fromTick, map, false)));
+                .flatMap(map -> plan(layout, fromTick, map, false)));
     }
 
     private static Optional<Command.Plan> plan(ClusterState layout, long fromTick, RegionMap map, boolean recovery) {
-        long number = layout.latestPlan().map(plan -> plan.map().number()).orElse(0L) + 1;
+        long number = layout.plans().isEmpty() ? 1 : layout.plans().getLast().map().number() + 1;
         return Optional.of(new Command.Plan(new MapPlan(fromTick, map.renumbered(number)), recovery));
     }
 
@@ -134,35 +129,18 @@ final class MapPlanner {
         long oldestInUse =
                 layout.planFor(tick - LAGGING_TICKS).orElseThrow().map().number();
         return layout.plans().stream()
-                .filter(plan -> !plan.rehearsal() && plan.map().number() >= oldestInUse)
+                .filter(plan -> plan.map().number() >= oldestInUse)
                 .flatMapToInt(plan -> Arrays.stream(plan.map().servers()))
                 .filter(server -> !liveness.isUp(server))
                 .boxed()
                 .collect(Collectors.toSet());
     }
 
-    /** With nothing at stake, or results stale already, a rehearsal would only hold up balancing. */
+    /** With nothing at stake, or results stale already, waiting would only hold up balancing. */
     private boolean joinsAtOnce(MapPlan inForce) {
         return clock.manual()
                 || MapMaker.isEmpty(inForce.map(), reports)
                 || Progress.countOverloaded(liveness, inForce.map()) > 0;
-    }
-
-    /** The rehearsed map once the joiners keep up, or the old one again if they fail. */
-    private Optional<RegionMap> afterRehearsal(RegionMap map, MapPlan inForce, long tick) {
-        if (rehearsedMap != map.number()) {
-            rehearsedMap = map.number();
-            rehearsedSinceTick = tick;
-        }
-        if (!Arrays.stream(map.servers()).allMatch(liveness::isUp)) {
-            return Optional.of(inForce.map());
-        }
-        boolean warm = Arrays.stream(map.servers())
-                .allMatch(server -> inForce.includes(server)
-                        || Progress.of(liveness, server).rehearsedMap() == map.number());
-        return warm || joinsAtOnce(inForce) || tick - rehearsedSinceTick > LONGEST_REHEARSAL_TICKS
-                ? Optional.of(map)
-                : Optional.empty();
     }
 
     /** With most regions overloaded there is nowhere to move work to, and what moves has to be searched afresh. */
@@ -170,17 +148,13 @@ final class MapPlanner {
         return 2 * Progress.countOverloaded(liveness, map) <= map.servers().length;
     }
 
-    private boolean isSteady(int server, long nowNanos) {
-        return nowNanos - upSinceNanos.getOrDefault(server, nowNanos) > JOIN_AFTER.toNanos();
+    private boolean hasBeenUp(int server, Duration time, long nowNanos) {
+        return nowNanos - upSinceNanos.getOrDefault(server, nowNanos) > time.toNanos();
     }
 
     /** Whether every region has reported since the last balancing, under the latest map. */
     private boolean takeFreshReports(MapPlan latest) {
-        long oldest = Arrays.stream(latest.map().servers())
-                .mapToLong(server ->
-                        reports.containsKey(server) ? reports.get(server).tick() : Long.MIN_VALUE)
-                .min()
-                .orElseThrow();
+        long oldest = MapMaker.oldestReport(latest.map(), reports);
         boolean fresh = oldest > balancedTick && oldest >= latest.fromTick();
         balancedTick = fresh ? oldest : balancedTick;
         return fresh;

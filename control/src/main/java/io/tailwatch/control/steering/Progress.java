@@ -14,9 +14,8 @@ import java.util.stream.LongStream;
  * @param tick the tick that it is at, having finished or skipped all before it
  * @param map the map that it is doing that tick under
  * @param overloaded whether it had to leave work undone in its last search
- * @param rehearsedMap the map under which this server, about to join, has shown that it keeps up
  */
-public record Progress(long tick, long map, boolean overloaded, long rehearsedMap) {
+public record Progress(long tick, long map, boolean overloaded) {
 
     public static final String SUBJECT = "tick";
 
@@ -30,7 +29,6 @@ public record Progress(long tick, long map, boolean overloaded, long rehearsedMa
                 .signed(tick)
                 .unsigned(map)
                 .unsigned(overloaded ? 1 : 0)
-                .unsigned(rehearsedMap)
                 .toArray();
     }
 
@@ -51,7 +49,7 @@ public record Progress(long tick, long map, boolean overloaded, long rehearsedMa
     public static Progress of(Liveness liveness, int server) {
         return liveness.announced(server, SUBJECT)
                 .map(ByteReader::new)
-                .map(in -> new Progress(in.signed(), in.unsigned(), in.unsigned() == 1, in.unsigned()))
-                .orElse(new Progress(0, 0, false, 0));
+                .map(in -> new Progress(in.signed(), in.unsigned(), in.unsigned() == 1))
+                .orElse(new Progress(0, 0, false));
     }
 }

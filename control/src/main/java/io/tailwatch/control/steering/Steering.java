@@ -1,5 +1,6 @@
 package io.tailwatch.control.steering;
 
+import io.tailwatch.engine.partition.CostProfile;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.HostedGroups;
 import io.tailwatch.control.ClusterState;
@@ -88,7 +89,7 @@ public final class Steering {
     }
 
     /** Every voter gets the report, so that one which takes over from a dead leader can share out its region well. */
-    public void report(RegionReport report) {
+    public void report(CostProfile report) {
         byte[] message = report.encode();
         parts.groups.replicas(Groups.CONTROL).forEach(voter -> tell(voter, Topic.REGION_REPORT, message));
     }

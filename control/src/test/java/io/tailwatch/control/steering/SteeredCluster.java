@@ -1,5 +1,6 @@
 package io.tailwatch.control.steering;
 
+import java.util.stream.IntStream;
 import io.tailwatch.consensus.SoleVoter;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.Command;
@@ -39,7 +40,7 @@ final class SteeredCluster {
     /** Such commands are not committed until {@link #release}. */
     Predicate<Command> stalls = _ -> false;
 
-    IntFunction<Progress> progress = _ -> new Progress(closedTick() + 1, 1, false, 0);
+    IntFunction<Progress> progress = _ -> new Progress(closedTick() + 1, 1, false);
 
     private final SimulatedTime time = new SimulatedTime(1, Instant.ofEpochSecond(1000));
     private final CompletableFuture<Void> released = new CompletableFuture<>();
@@ -98,19 +99,14 @@ final class SteeredCluster {
     void reportCosts(IntUnaryOperator millisOfServer) {
         RegionMap map = layout().latestPlan().orElseThrow().map();
         for (int server : map.servers()) {
-            List<Cut> bounds = map.boundsOf(server);
-            long[] keys = new long[100];
-            long[] costs = new long[keys.length];
-            int[] paths = new int[keys.length];
-            for (int piece = 0; piece < keys.length; piece++) {
-                keys[piece] = bounds.getFirst().key() + 1 + piece;
-                costs[piece] = 10_000L * millisOfServer.applyAsInt(server);
-                paths[piece] = 100;
-            }
-            CostProfile profile = new CostProfile(closedTick(), bounds, keys, new long[keys.length], costs, paths, 0);
+            long first = map.boundsOf(server).getFirst().key() + 1;
+            List<CostProfile.Piece> pieces = IntStream.range(0, 100)
+                    .mapToObj(i -> new CostProfile.Piece(new Cut(first + i, 0), 10_000.0 * millisOfServer.applyAsInt(server), 100))
+                    .toList();
+            CostProfile profile = new CostProfile(closedTick(), pieces, 0);
             var _ = network.ends
                     .get(server)
-                    .call(0, Topic.REGION_REPORT, RegionReport.of(profile).encode(), Duration.ofSeconds(1));
+                    .call(0, Topic.REGION_REPORT, profile.encode(), Duration.ofSeconds(1));
         }
         advance(100);
     }

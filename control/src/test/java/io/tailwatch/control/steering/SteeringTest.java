@@ -1,5 +1,9 @@
 package io.tailwatch.control.steering;
 
+import java.util.List;
+import java.util.Set;
+import java.util.HashSet;
+import io.tailwatch.paths.Cut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.control.Command;
@@ -47,12 +51,12 @@ class SteeringTest {
 
     @Test
     void aRegionStaysWithAMissingServerUntilTheOthersHaveBegun() {
-        cluster.progress = _ -> new Progress(0, 0, false, 0);
+        cluster.progress = _ -> new Progress(0, 0, false);
         cluster.advance(3000);
         cluster.network.down.add(2);
         cluster.advance(3000);
         assertThat(latest().map().servers()).containsExactly(0, 1, 2, 3);
-        cluster.progress = _ -> new Progress(cluster.closedTick(), 1, false, 0);
+        cluster.progress = _ -> new Progress(cluster.closedTick(), 1, false);
         cluster.advance(50);
         assertThat(latest().map().servers()).containsExactly(0, 1, 3);
     }
@@ -68,48 +72,62 @@ class SteeringTest {
     }
 
     @Test
-    void aReturningServerTakesARegionOnceItHasKeptUpWithIt() {
-        RegionMap rehearsed = rehearse(2);
-        cluster.advance(10_000);
-        assertThat(latest().rehearsal()).isTrue();
-
-        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 1, false, rehearsed.number());
+    void aRegionThatIsLostBeforeAnyReportIsSharedByItsRoads() {
+        cluster.advance(3000);
+        RegionMap before = latest().map();
+        cluster.network.down.add(2);
         cluster.advance(50);
-        assertThat(latest().fromTick()).isBetween(cluster.closedTick() + 2, cluster.closedTick() + 4);
-        assertThat(latest().map().owners()).isEqualTo(rehearsed.owners());
+        List<Cut> lost = before.boundsOf(2);
+        RegionMap after = latest().map();
+        Set<Integer> heirs = new HashSet<>();
+        for (int range = 0; range < after.owners().length; range++) {
+            Cut start = after.start(range);
+            int former = before.owner(start.key(), start.vehicle());
+            assertThat(former).isIn(2, after.owners()[range]);
+            if (after.start(range + 1).compareTo(lost.getFirst()) > 0 && start.compareTo(lost.getLast()) < 0) {
+                heirs.add(after.owners()[range]);
+            }
+        }
+        assertThat(heirs).containsExactlyInAnyOrder(0, 1, 3);
     }
 
     @Test
-    void anOverloadedClusterDoesNotWaitForARehearsal() {
-        rehearse(2);
-        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 1, server == 1, 0);
-        cluster.advance(50);
-        assertThat(latest().rehearsal()).isFalse();
+    void aReturningServerTakesARegionOnceItHasSettled() {
+        loseAndRegain(2);
+        cluster.advance(MapPlanner.SETTLING.toMillis() - 100);
+        assertThat(latest().includes(2)).isFalse();
+        cluster.advance(200);
+        assertThat(latest().includes(2)).isTrue();
+        assertThat(latest().fromTick()).isBetween(cluster.closedTick() + 2, cluster.closedTick() + 4);
+    }
+
+    @Test
+    void anOverloadedClusterDoesNotWaitForAServerToSettle() {
+        loseAndRegain(2);
+        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 1, server == 1);
+        cluster.advance(MapPlanner.JOIN_AFTER.toMillis() + 100);
         assertThat(latest().includes(2)).isTrue();
     }
 
     @Test
     void workMovesOffAnOverloadedRegionUnlessMostAre() {
         cluster.advance(3000);
-        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 1, server > 0, 0);
+        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 1, server > 0);
         cluster.reportCosts(server -> server == 3 ? 900 : 100);
         cluster.advance(5000);
         assertThat(latest().map().number()).isOne();
 
-        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 1, server == 3, 0);
+        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 1, server == 3);
         cluster.reportCosts(server -> server == 3 ? 900 : 100);
         assertThat(latest().map().number()).isEqualTo(2);
     }
 
-    private RegionMap rehearse(int server) {
+    private void loseAndRegain(int server) {
         cluster.advance(3000);
         cluster.reportCosts(_ -> 100);
         cluster.network.down.add(server);
         cluster.advance(1000);
         cluster.reportCosts(_ -> 100);
         cluster.network.down.clear();
-        cluster.advance(MapPlanner.JOIN_AFTER.plus(Duration.ofMillis(100)).toMillis());
-        assertThat(latest().rehearsal()).isTrue();
-        return latest().map();
     }
 }

@@ -11,10 +11,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/**
- * Decides the next region map from the regions' profiles. What it remembers between calls (where the cost lies, and how
- * fast each server is) is soon learnt again by a new one. One thread at a time.
- */
+/** Decides the next region map from the regions' profiles. A new one soon learns each server's speed again. One thread at a time. */
 public final class Balancer {
     /** Nothing moves until a server is expected to be this far above the mean, so noise causes no moves. */
     static final double TOLERATED_STRAIN = 1.03;
@@ -24,78 +21,35 @@ public final class Balancer {
     /** A new map must remove this much overload, or a path too heavy for any server would be passed round for ever. */
     private static final double MIN_RELIEF = 0.02;
 
-    private final CostPicture picture = new CostPicture();
     private final Calibration calibration = new Calibration();
-    private final Map<Integer, Long> profiledTicks = new HashMap<>();
 
     /**
      * A map for these servers, numbered one above the current one, or nothing if that will do. When servers have only
-     * been lost, their ranges are shared out and no other path moves.
+     * been lost, their ranges are shared out and no other path moves. With the same servers, nothing moves until one's
+     * expected time is the tolerated strain times the mean.
      *
-     * @param latest by server; any may be missing, already seen, or taken under an older map
+     * @param profiles by server. Between them they have every path about once, though perhaps under an older map.
      */
-    public Optional<RegionMap> next(RegionMap current, Map<Integer, CostProfile> latest, int[] servers) {
-        return next(current, latest, servers, TOLERATED_STRAIN);
-    }
-
-    /** The same, but with the same servers nothing moves until one's expected time is this many times the mean. */
     public Optional<RegionMap> next(
-            RegionMap current, Map<Integer, CostProfile> latest, int[] servers, double toleratedStrain) {
-        if (servers.length == 0) {
-            throw new IllegalArgumentException("a map needs a server");
-        }
-        absorb(current, latest);
-        Set<Integer> wanted = setOf(servers);
-        Set<Integer> present = setOf(current.servers());
-        int lost = (int)
-                present.stream().filter(server -> !wanted.contains(server)).count();
-        boolean joined = !present.containsAll(wanted);
-        boolean allProfiled = profiledTicks.keySet().containsAll(present);
-        if (lost == 0 && !joined && !allProfiled) {
-            return Optional.empty();
-        }
-        IntPredicate guessFor = server -> !wanted.contains(server) || !profiledTicks.containsKey(server);
-        MapBuilder draft = new MapBuilder(picture.under(current, guessFor), current, servers, calibration);
+            RegionMap current, Map<Integer, CostProfile> profiles, int[] servers, double toleratedStrain) {
+        calibration.learn(profiles);
+        int[] joiners = IntStream.of(servers).filter(server -> !current.includes(server)).toArray();
+        IntStream.of(joiners).forEach(calibration::join);
+        int lost = current.servers().length + joiners.length - servers.length;
+        MapBuilder draft = new MapBuilder(profiles.values(), current, servers, calibration);
         if (lost > 0) {
-            boolean guessed =
-                    present.stream().anyMatch(server -> !wanted.contains(server) && !profiledTicks.containsKey(server));
-            Inheritance.share(draft, lost, guessed);
+            Inheritance.share(draft, lost);
         }
-        profiledTicks.keySet().retainAll(wanted);
-        calibration.keepOnly(wanted);
-        if (joined) {
+        if (joiners.length > 0) {
             new Leveller(draft).level();
         }
-        boolean changed = lost > 0 || joined || rebalance(draft, toleratedStrain);
+        boolean changed = lost > 0 || joiners.length > 0 || rebalance(draft, toleratedStrain);
         return changed ? Optional.of(draft.toMap(current.number() + 1)) : Optional.empty();
     }
 
-    /** The CPU time that a server takes for a unit of predicted cost, where about 1 is usual. */
+    /** The time that a server takes for a unit of predicted cost, where about 1 is usual. */
     public double slowness(int server) {
         return calibration.slowness(server);
-    }
-
-    private void absorb(RegionMap current, Map<Integer, CostProfile> latest) {
-        Map<Integer, CostProfile> fresh = new TreeMap<>(latest);
-        fresh.entrySet()
-                .removeIf(entry -> Objects.equals(
-                        profiledTicks.get(entry.getKey()), entry.getValue().tick()));
-        fresh.keySet().retainAll(setOf(current.servers()));
-        // The profiles of one tick hold each path once between them, and replace what was known of their ranges.
-        for (long tick : fresh.values().stream()
-                .mapToLong(CostProfile::tick)
-                .distinct()
-                .sorted()
-                .toArray()) {
-            Map<Integer, CostProfile> round = new TreeMap<>(fresh);
-            round.values().removeIf(profile -> profile.tick() != tick);
-            round.forEach((server, profile) -> {
-                picture.erase(profile.bounds().isEmpty() ? current.boundsOf(server) : profile.bounds());
-                profiledTicks.put(server, tick);
-            });
-            round.values().forEach(picture::add);
-        }
-        calibration.learn(fresh);
     }
 
     private static boolean rebalance(MapBuilder draft, double toleratedStrain) {
@@ -111,9 +65,5 @@ public final class Balancer {
         return IntStream.range(0, draft.serverCount())
                 .mapToDouble(server -> Math.max(0, draft.strain(server) - 1))
                 .sum();
-    }
-
-    private static Set<Integer> setOf(int[] servers) {
-        return IntStream.of(servers).boxed().collect(Collectors.toSet());
     }
 }

@@ -32,7 +32,7 @@ public final class Cadence {
     }
 
     /** The epoch in which a map made from this holding's profile will start, or the next if it is later still. */
-    static long epochOfNextMap(Window window, RegionView held) {
+    public static long epochOfNextMap(Window window, RegionView held) {
         return Math.min(window.epochOf(held.tick() + REPORT_LEAD_TICKS), window.epochOf(held.tick()) + window.period());
     }
 

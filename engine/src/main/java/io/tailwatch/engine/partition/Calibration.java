@@ -1,110 +1,66 @@
 package io.tailwatch.engine.partition;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Learns how much CPU each server takes for a unit of predicted cost, against the others. A slow machine and a district
- * that the cost model underrates look the same here, and call for the same cure: less predicted cost on that server.
+ * Learns how long each server takes for a unit of predicted cost, against the others. A slow machine, one that is busy with
+ * other work and a district that the cost model underrates look the same here, and call for the same cure: less cost on that server.
  */
 final class Calibration {
     /** The part of an error that one report corrects: little if it could be noise, more if it is far beyond that. */
-    private static final double MIN_GAIN = 0.08;
+    private static final double MIN_GAIN = 0.1;
 
     private static final double MAX_GAIN = 0.6;
-    private static final double GAIN_PER_ERROR = 5;
-
-    /** The same work takes this much more or less time from one epoch to the next, with what else the cores are doing. */
-    private static final double NOISE = 0.04;
-
+    private static final double GAIN_PER_ERROR = 2;
     private static final double MAX_ERROR = 2;
     private static final double MAX_SLOWNESS = 5;
 
-    /** A measurement is a mean over about the time of the last two profiles. */
-    private static final int PROFILES_MEASURED = 2;
-
-    /** In the time measured, the predicted cost lay between two bounds. Only a measurement outside them is news. */
-    private record Evidence(int server, long tick, double measured, double least, double most) {
-        double middle() {
-            return (least + most) / 2;
-        }
-    }
+    /** A server that joins has cold code and no paths, so it starts with a small share. */
+    private static final double JOINERS_SLOWNESS = 4;
 
     private final Map<Integer, Double> slowness = new HashMap<>();
-    private final Map<Integer, NavigableMap<Long, Double>> logErrorsByTick = new HashMap<>();
-    private final Map<Integer, ArrayDeque<Long>> recentPredictions = new HashMap<>();
+    private final Map<Integer, Long> learntTicks = new HashMap<>();
 
     double slowness(int server) {
         return slowness.getOrDefault(server, 1.0);
     }
 
-    /** Takes profiles that it has not seen before. */
-    void learn(Map<Integer, CostProfile> fresh) {
-        List<Evidence> evidence = new ArrayList<>();
-        fresh.forEach((server, profile) -> {
-            ArrayDeque<Long> recent = recentPredictions.computeIfAbsent(server, _ -> new ArrayDeque<>());
-            recent.add(profile.predictedNanos());
-            if (recent.size() > PROFILES_MEASURED) {
-                recent.remove();
-            }
-            if (profile.measuredNanos() > 0 && profile.predictedNanos() > 0) {
-                evidence.add(new Evidence(
-                        server,
-                        profile.tick(),
-                        profile.measuredNanos(),
-                        Collections.min(recent),
-                        Collections.max(recent)));
+    void join(int server) {
+        slowness.put(server, JOINERS_SLOWNESS);
+    }
+
+    /** Takes each server's latest profile, which it may have seen before. */
+    void learn(Map<Integer, CostProfile> latest) {
+        Map<Integer, CostProfile> fresh = new TreeMap<>();
+        latest.forEach((server, profile) -> {
+            boolean isNew = !Long.valueOf(profile.tick()).equals(learntTicks.put(server, profile.tick()));
+            if (isNew && profile.measuredNanos() > 0 && profile.predictedNanos() > 0) {
+                fresh.put(server, profile);
             }
         });
-        double measured = evidence.stream().mapToDouble(Evidence::measured).sum();
-        double expected = evidence.stream()
-                .mapToDouble(each -> each.middle() * slowness(each.server))
+        double measured = fresh.values().stream().mapToDouble(CostProfile::measuredNanos).sum();
+        double expected = fresh.entrySet().stream()
+                .mapToDouble(each -> expected(each.getKey(), each.getValue()))
                 .sum();
-        for (Evidence each : evidence) {
-            double implied = each.measured * expected / measured / slowness(each.server);
-            double error = Math.clamp(implied / Math.clamp(implied, each.least, each.most), 1 / MAX_ERROR, MAX_ERROR);
+        fresh.forEach((server, profile) -> {
+            double part = expected(server, profile) / expected;
+            double error = Math.log(Math.clamp((double) profile.measuredNanos() / measured / part, 1 / MAX_ERROR, MAX_ERROR));
             // Fixed overheads swamp the time of a region with little to do, and a region with far too much to do is
-            // slowed by its own size. Neither says much about how the server would do with a fair share.
-            double share = each.middle() * slowness(each.server) * evidence.size() / expected;
+            // cut short. Neither says much about how the server would do with a fair share.
+            double share = part * fresh.size();
             double trust = Math.pow(Math.min(share, 1 / share), 2);
-            double logError = Math.log(error);
-            double gain = Math.min(MAX_GAIN, MIN_GAIN + GAIN_PER_ERROR * Math.max(0, lasting(each, logError) - NOISE));
-            double corrected = slowness(each.server) * Math.exp(logError * gain * trust);
-            slowness.put(each.server, corrected);
-        }
-        // Only ratios matter. Without this they could all drift to a limit together, or away from a newcomer's 1.
-        double usual = Math.exp(
-                slowness.values().stream().mapToDouble(Math::log).average().orElse(0));
+            double gain = Math.clamp(GAIN_PER_ERROR * Math.abs(error), MIN_GAIN, MAX_GAIN);
+            slowness.put(server, slowness(server) * Math.exp(error * gain * trust));
+        });
+        // Only ratios matter. Without this they could all drift to a limit together.
+        slowness.keySet().retainAll(latest.keySet());
+        double usual = Math.exp(slowness.values().stream().mapToDouble(Math::log).average().orElse(0));
         slowness.replaceAll((_, value) -> Math.clamp(value / usual, 1 / MAX_SLOWNESS, MAX_SLOWNESS));
     }
 
-    /**
-     * How much of an error the newest measurement of other ticks showed too. One slow spell is no reason to move anything,
-     * and two reports in a row both contain it.
-     */
-    private double lasting(Evidence evidence, double logError) {
-        NavigableMap<Long, Double> byTick = logErrorsByTick.computeIfAbsent(evidence.server, _ -> new TreeMap<>());
-        byTick.put(evidence.tick, logError);
-        Map.Entry<Long, Double> earlier =
-                byTick.floorEntry(evidence.tick - PROFILES_MEASURED * Cadence.TICKS_PER_REPORT);
-        if (earlier == null) {
-            return 0;
-        }
-        double before = earlier.getValue();
-        byTick.headMap(earlier.getKey()).clear();
-        return logError * before > 0 ? Math.min(Math.abs(logError), Math.abs(before)) : 0;
-    }
-
-    void keepOnly(Set<Integer> servers) {
-        slowness.keySet().retainAll(servers);
-        logErrorsByTick.keySet().retainAll(servers);
-        recentPredictions.keySet().retainAll(servers);
+    private double expected(int server, CostProfile profile) {
+        return (double) profile.predictedNanos() * slowness(server);
     }
 }

@@ -1,67 +1,101 @@
 package io.tailwatch.engine.partition;
 
-import io.tailwatch.engine.Engine;
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.Cut;
-import io.tailwatch.paths.PathKeys;
-import io.tailwatch.paths.RegionView;
-import io.tailwatch.paths.VehiclePath;
+import io.tailwatch.paths.RegionMap;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
+import java.util.function.IntFunction;
 
 /**
- * Where along the curve one region's predicted cost will lie when the next map starts, in about a hundred pieces. Piece
- * i starts at the {@link Cut} {@code (keys[i], vehicles[i])}. Paths that are about to leave the region lie outside it.
+ * Where along the curve one region's predicted cost will lie when the next map starts, in about a hundred pieces. Paths
+ * that are about to leave the region lie outside it.
  *
- * @param bounds the region's ranges, each as its start and its end; none if it has no paths
- * @param costs each piece's predicted CPU nanoseconds a tick
- * @param paths about how many paths each piece has
- * @param measuredNanos the region's recent time a tick, comparable between servers; 0 if it is not to be used
+ * @param measuredNanos the time that the region has lately taken for a tick, comparable between servers; 0 if unknown
  */
-public record CostProfile(
-        long tick, List<Cut> bounds, long[] keys, long[] vehicles, long[] costs, int[] paths, long measuredNanos) {
-    /**
-     * Profiles a region while nothing is changing it. Only a sample of its paths is located.
-     *
-     * @param byCount gives every path the same cost and ignores the measurement, so regions get equal counts
-     */
-    public static CostProfile sample(
-            Engine engine, PathKeys keys, RegionView held, long measuredCpuNanosPerTick, boolean byCount) {
-        return sample(engine, engine.predictedCosts(), keys, held, measuredCpuNanosPerTick, byCount);
+public record CostProfile(long tick, List<Piece> pieces, long measuredNanos) {
+    private static final int PIECES = 128;
+    private static final int MIN_SAMPLES = 1024;
+    private static final int PATHS_PER_SAMPLE = 64;
+
+    /** The predicted CPU nanoseconds a tick, and the paths, from one cut to the next. They count as if all were at the first. */
+    public record Piece(Cut start, double cost, double paths) {
+        Piece plus(Piece later) {
+            return new Piece(start, cost + later.cost, paths + later.paths);
+        }
     }
 
-    /** The same with given costs by slot, which it may overwrite. */
-    public static CostProfile sample(
-            Engine engine,
-            float[] costs,
-            PathKeys keys,
-            RegionView held,
-            long measuredCpuNanosPerTick,
-            boolean byCount) {
-        for (int slot = 0; byCount && slot < costs.length; slot++) {
-            costs[slot] = costs[slot] > 0 ? 1 : 0;
+    /** Profiles a region of that map from its costs by slot. */
+    public static CostProfile of(long tick, RegionMap map, float[] costs, IntFunction<Cut> placeOfSlot, long measuredNanos) {
+        List<Piece> samples = sample(costs, placeOfSlot);
+        double pieceCost = samples.stream().mapToDouble(Piece::cost).sum() / PIECES;
+        List<Piece> pieces = new ArrayList<>();
+        int range = -1;
+        long previousKey = -1;
+        for (Piece sample : samples) {
+            Cut place = sample.start;
+            int rangeNow = map.rangeOf(place.key(), place.vehicle());
+            // A piece is counted as if it were all at its start, so none may cross into another range.
+            if (rangeNow == range && pieces.getLast().cost + sample.cost / 2 <= pieceCost) {
+                pieces.add(pieces.removeLast().plus(sample));
+            } else {
+                range = rangeNow;
+                boolean splitsKey = place.key() == previousKey || place.key() == map.start(range).key();
+                pieces.add(new Piece(splitsKey ? place : new Cut(place.key(), 0), sample.cost, sample.paths));
+            }
+            previousKey = place.key();
         }
-        List<Cut> bounds = IntStream.range(0, costs.length)
-                .filter(slot -> costs[slot] > 0)
-                .limit(1)
-                .mapToObj(slot -> place(engine.path(slot), keys, held.tick(), held.epoch()))
-                .flatMap(any -> held.map().boundsOf(held.map().owner(any.key(), any.vehicle())).stream())
-                .toList();
-        long epoch = Cadence.epochOfNextMap(keys.window(), held);
-        return CostSampler.profile(
-                costs,
-                slot -> place(engine.path(slot), keys, held.tick(), epoch),
-                held,
-                bounds,
-                byCount ? 0 : measuredCpuNanosPerTick);
+        return new CostProfile(tick, pieces, measuredNanos);
+    }
+
+    /**
+     * Locating every path would cost more than matching it, so slots are sampled at equal steps of cumulative cost. The
+     * total is kept, and a path that costs more than a step is never missed.
+     */
+    private static List<Piece> sample(float[] costs, IntFunction<Cut> placeOfSlot) {
+        double total = 0;
+        for (float cost : costs) {
+            total += cost;
+        }
+        double step = total / Math.max(MIN_SAMPLES, costs.length / PATHS_PER_SAMPLE);
+        List<Piece> samples = new ArrayList<>();
+        double owed = step / 2;
+        for (int slot = 0; total > 0 && slot < costs.length; slot++) {
+            if (costs[slot] >= step) {
+                samples.add(new Piece(placeOfSlot.apply(slot), costs[slot], 1));
+            } else if ((owed += costs[slot]) >= step) {
+                owed -= step;
+                samples.add(new Piece(placeOfSlot.apply(slot), step, step / costs[slot]));
+            }
+        }
+        samples.sort(Comparator.comparing(Piece::start));
+        return samples;
     }
 
     /** The whole region's predicted cost. */
     public long predictedNanos() {
-        return LongStream.of(costs).sum();
+        return Math.round(pieces.stream().mapToDouble(Piece::cost).sum());
     }
 
-    private static Cut place(VehiclePath path, PathKeys keys, long tick, long epoch) {
-        return new Cut(keys.key(keys.expectedCentre(path.points(), tick, epoch)), path.vehicle());
+    public byte[] encode() {
+        ByteWriter out = new ByteWriter(16 * PIECES).signed(tick).unsigned(measuredNanos);
+        for (Piece piece : pieces) {
+            out.unsigned(piece.start.key()).unsigned(piece.start.vehicle());
+            out.unsigned(Math.round(piece.cost)).unsigned(Math.round(piece.paths));
+        }
+        return out.toArray();
+    }
+
+    public static CostProfile decode(byte[] bytes) {
+        ByteReader in = new ByteReader(bytes);
+        long tick = in.signed();
+        long measuredNanos = in.unsigned();
+        List<Piece> pieces = new ArrayList<>();
+        while (in.hasMore()) {
+            pieces.add(new Piece(new Cut(in.unsigned(), in.unsigned()), (double) in.unsigned(), in.unsignedInt()));
+        }
+        return new CostProfile(tick, pieces, measuredNanos);
     }
 }

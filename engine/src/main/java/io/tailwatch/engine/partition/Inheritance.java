@@ -13,8 +13,7 @@ final class Inheritance {
 
     private Inheritance() {}
 
-    /** Costs that were guessed may all lie in one corner of a range, so then the heirs take thin stripes in turn. */
-    static void share(MapBuilder draft, int lostServers, boolean guessed) {
+    static void share(MapBuilder draft, int lostServers) {
         double estate = orphans(draft).mapToDouble(Run::cost).sum();
         List<Integer> heirs = IntStream.range(0, draft.serverCount())
                 .boxed()
@@ -22,13 +21,13 @@ final class Inheritance {
                 .limit((long) HEIRS_PER_SERVER * lostServers)
                 .toList();
         // Equal parts whatever the heirs hold now: the load is urgent, and ends when the slowest heir has its part.
-        int parts = heirs.size() * (guessed ? Math.ceilDiv(CostPicture.GUESSED_PIECES, heirs.size()) : 1);
+        int parts = heirs.size();
         double given = 0;
         for (int i = 0; i < parts; i++) {
             double due = i == parts - 1 ? Double.POSITIVE_INFINITY : estate * (i + 1) / parts;
             for (Run orphan : orphans(draft).toList()) {
                 Run part = draft.end(orphan, true, due - given);
-                draft.give(part, heirs.get(i % heirs.size()));
+                draft.give(part, heirs.get(i));
                 given += part.cost();
                 if (part.to() < orphan.to()) {
                     break;

@@ -1,5 +1,8 @@
 package io.tailwatch.engine.partition;
 
+import java.util.Collection;
+import java.util.stream.Stream;
+import io.tailwatch.engine.partition.CostProfile.Piece;
 import io.tailwatch.paths.Cut;
 import io.tailwatch.paths.RegionMap;
 import java.util.ArrayList;
@@ -30,16 +33,18 @@ final class MapBuilder {
     private final double[] loads;
     private final double[] targets;
 
-    MapBuilder(NavigableMap<Cut, CostPicture.Piece> pieces, RegionMap map, int[] servers, Calibration calibration) {
+    MapBuilder(Collection<CostProfile> profiles, RegionMap map, int[] servers, Calibration calibration) {
         this.servers = servers;
+        TreeMap<Cut, Piece> pieces = new TreeMap<>();
+        Stream.concat(
+                        IntStream.range(0, map.owners().length).mapToObj(range -> new Piece(map.start(range), 0, 0)),
+                        profiles.stream().flatMap(profile -> profile.pieces().stream()))
+                .forEach(piece -> pieces.merge(piece.start(), piece, Piece::plus));
         starts = pieces.keySet().toArray(Cut[]::new);
-        double total =
-                pieces.values().stream().mapToDouble(CostPicture.Piece::cost).sum();
+        double total = pieces.values().stream().mapToDouble(Piece::cost).sum();
         double unit = total > 0 ? total / servers.length : 1;
-        costs = pieces.values().stream()
-                .mapToDouble(piece -> piece.cost() / unit)
-                .toArray();
-        paths = pieces.values().stream().mapToDouble(CostPicture.Piece::paths).toArray();
+        costs = pieces.values().stream().mapToDouble(piece -> piece.cost() / unit).toArray();
+        paths = pieces.values().stream().mapToDouble(Piece::paths).toArray();
         Map<Integer, Integer> indexes = new HashMap<>();
         IntStream.range(0, servers.length).forEach(index -> indexes.put(servers[index], index));
         owners = new int[starts.length];
@@ -59,7 +64,7 @@ final class MapBuilder {
         return servers.length;
     }
 
-    /** The server's expected CPU time, where 1 is what all would take if balanced. */
+    /** The server's expected time, where 1 is what all would take if balanced. */
     double strain(int server) {
         return loads[server] / targets[server];
     }

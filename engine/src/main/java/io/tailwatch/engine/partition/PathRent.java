@@ -1,5 +1,7 @@
 package io.tailwatch.engine.partition;
 
+import java.util.List;
+import io.tailwatch.engine.partition.CostProfile.Piece;
 import java.util.Arrays;
 
 /**
@@ -16,7 +18,7 @@ public final class PathRent {
 
     /** The profile to report, for a region with room for so many paths. One thread at a time. */
     public CostProfile addTo(CostProfile profile, long room) {
-        double paths = Arrays.stream(profile.paths()).sum();
+        double paths = profile.pieces().stream().mapToDouble(Piece::paths).sum();
         double excess = Math.min(1, paths / (double) Math.max(1, room) - AIMED_FULLNESS);
         // It falls slowly, or the paths would come straight back.
         rent = Math.clamp(rent + (1 + rent) * excess / (excess > 0 ? 2 : 16), 0, HIGHEST);
@@ -24,10 +26,9 @@ public final class PathRent {
             return profile;
         }
         double each = rent * (double) profile.predictedNanos() / paths;
-        long[] costs = new long[profile.costs().length];
-        Arrays.setAll(costs, piece -> profile.costs()[piece] + (long) (each * profile.paths()[piece]));
-        return new CostProfile(
-                profile.tick(), profile.bounds(), profile.keys(), profile.vehicles(), costs, profile.paths(), (long)
-                        ((1 + rent) * (double) profile.measuredNanos()));
+        List<Piece> dearer = profile.pieces().stream()
+                .map(piece -> new Piece(piece.start(), piece.cost() + each * piece.paths(), piece.paths()))
+                .toList();
+        return new CostProfile(profile.tick(), dearer, (long) ((1 + rent) * (double) profile.measuredNanos()));
     }
 }

@@ -52,7 +52,7 @@ class BalancerTest {
             Map<Integer, CostProfile> profiles = city.profiles(city.map);
             profiles.replaceAll((server, profile) ->
                     rents.computeIfAbsent(server, _ -> new PathRent()).addTo(profile, room));
-            city.adopt(city.balancer.next(city.map, profiles, city.map.servers()));
+            city.adopt(city.balance(profiles, city.map.servers()));
             assertThat(city.mostPaths()).isLessThan(step < 5 ? 2 * room : room);
         }
         // Equal counts would give over 3.
@@ -77,7 +77,7 @@ class BalancerTest {
         for (int step = 0; step < 30; step++) {
             Map<Integer, CostProfile> profiles = city.profiles(older);
             older = city.map;
-            int movedNow = city.adopt(city.balancer.next(city.map, profiles, city.map.servers()));
+            int movedNow = city.adopt(city.balance(profiles, city.map.servers()));
             moved += step < 4 ? 0 : movedNow;
             assertThat(city.busiest()).isLessThan(step < 2 ? 1.3 : 1.1);
         }
@@ -132,7 +132,7 @@ class BalancerTest {
             IntStream.range(20_000, 22_000).forEach(i -> city.places[i] = new Cut(held[i].key() + Curve.END / 2000, i));
             Map<Integer, CostProfile> profiles = city.profiles(city.map, held);
             assertThat(city.busiest()).isGreaterThan(1.3);
-            city.adopt(city.balancer.next(city.map, profiles, city.map.servers()));
+            city.adopt(city.balance(profiles, city.map.servers()));
             assertThat(city.busiest()).isLessThan(1.1);
         }
     }
@@ -157,27 +157,40 @@ class BalancerTest {
 
     @Test
     void aLostServersPathsSpreadAndNothingElseMoves() {
-        for (boolean withProfiles : new boolean[] {true, false}) {
-            City city = new City(5, 6).settled();
-            int[] survivors = {0, 1, 3, 4};
-            RegionMap after = new Balancer()
-                    .next(city.map, withProfiles ? city.profiles(city.map) : Map.of(), survivors)
-                    .orElseThrow();
-            Set<Integer> heirs = new HashSet<>();
-            for (Cut place : city.places) {
-                int before = city.map.owner(place.key(), place.vehicle());
-                int now = after.owner(place.key(), place.vehicle());
-                if (before == 2) {
-                    heirs.add(now);
-                } else {
-                    assertThat(now).isEqualTo(before);
-                }
+        City city = new City(5, 6).settled();
+        int[] survivors = {0, 1, 3, 4};
+        RegionMap after = city.balance(city.profiles(city.map), survivors).orElseThrow();
+        Set<Integer> heirs = new HashSet<>();
+        for (Cut place : city.places) {
+            int before = city.map.owner(place.key(), place.vehicle());
+            int now = after.owner(place.key(), place.vehicle());
+            if (before == 2) {
+                heirs.add(now);
+            } else {
+                assertThat(now).isEqualTo(before);
             }
-            assertThat(after.number()).isEqualTo(city.map.number() + 1);
-            assertThat(after.servers()).isEqualTo(survivors);
-            assertThat(heirs).hasSizeGreaterThanOrEqualTo(withProfiles ? 4 : 2);
-            city.map = after;
-            assertThat(city.busiest()).isLessThan(withProfiles ? 1.08 : 1.5);
+        }
+        assertThat(after.number()).isEqualTo(city.map.number() + 1);
+        assertThat(after.servers()).isEqualTo(survivors);
+        assertThat(heirs).hasSize(4);
+        city.map = after;
+        assertThat(city.busiest()).isLessThan(1.08);
+    }
+
+    @Test
+    void aJoinerStartsWithASmallShareAndGrowsIntoAFullOne() {
+        for (int servers : new int[] {3, 5, 40}) {
+            City city = new City(servers - 1, servers).settled();
+            city.adopt(city.balance(city.profiles(city.map), IntStream.range(0, servers).toArray()));
+            double share = 0;
+            for (int step = 0; step < 8; step++) {
+                double grown = city.loads(city.map)[servers - 1] / city.mean();
+                assertThat(grown - share).isLessThan(0.4);
+                share = grown;
+                city.step();
+            }
+            assertThat(city.busiest()).isLessThan(1.08);
+            assertThat(city.balancer.slowness(servers - 1)).isLessThan(1.15);
         }
     }
 
@@ -186,10 +199,10 @@ class BalancerTest {
         City city = new City(5, 7).settled();
         for (int servers = 6; servers <= 40; servers++) {
             int[] ids = IntStream.range(0, servers).toArray();
-            city.adopt(city.balancer.next(city.map, city.profiles(city.map), ids));
+            city.adopt(city.balance(city.profiles(city.map), ids));
             assertThat(city.map.servers()).isEqualTo(ids);
         }
-        city.step();
+        city.settled();
         assertThat(city.busiest()).isLessThan(1.08);
         assertThat(Arrays.stream(city.loads(city.map)).limit(40).min().orElseThrow())
                 .isGreaterThan(0.7 * city.mean());
@@ -199,30 +212,21 @@ class BalancerTest {
     void anEmptyClusterKeepsItsMapButStillChangesServers() {
         City city = new City(3, 8);
         Arrays.fill(city.costs, 0);
-        assertThat(city.balancer.next(city.map, city.profiles(city.map), new int[] {0, 1, 2}))
-                .isEmpty();
-        assertThat(city.balancer
-                        .next(city.map, Map.of(), new int[] {0, 1, 2, 3})
-                        .orElseThrow()
-                        .servers())
-                .hasSize(4);
-        assertThat(city.balancer
-                        .next(city.map, Map.of(), new int[] {9})
-                        .orElseThrow()
-                        .owners())
-                .containsOnly(9);
+        assertThat(city.balance(city.profiles(city.map), new int[] {0, 1, 2})).isEmpty();
+        assertThat(city.balance(Map.of(), new int[] {0, 1, 2, 3}).orElseThrow().servers()).hasSize(4);
+        assertThat(city.balance(Map.of(), new int[] {9}).orElseThrow().owners()).containsOnly(9);
     }
 
     @Test
-    void aProfileIsSmallKeepsTheTotalAndSurvivesJson() {
+    void aProfileIsSmallAndKeepsTheTotalAndThePlaces() {
         City city = new City(1, 9);
         CostProfile profile = Objects.requireNonNull(city.profiles(city.map).get(0));
-        byte[] json = Json.write(profile);
-        assertThat(json.length).isLessThan(5000);
-        assertThat(Json.read(json, CostProfile.class))
-                .usingRecursiveComparison()
-                .isEqualTo(profile);
-        assertThat(profile.predictedNanos() / city.mean()).isBetween(0.998, 1.002);
+        assertThat(profile.encode().length).isLessThan(2000);
+        CostProfile decoded = CostProfile.decode(profile.encode());
+        assertThat(decoded.pieces().stream().map(CostProfile.Piece::start))
+                .isEqualTo(profile.pieces().stream().map(CostProfile.Piece::start).toList());
+        assertThat(decoded.measuredNanos()).isEqualTo(profile.measuredNanos());
+        assertThat(decoded.predictedNanos() / city.mean()).isBetween(0.998, 1.002);
     }
 
     /** Paths along a tenth of the curve, of which those downtown cost fifty times the others. */
@@ -260,9 +264,13 @@ class BalancerTest {
             }
         }
 
+        Optional<RegionMap> balance(Map<Integer, CostProfile> profiles, int[] servers) {
+            return balancer.next(map, profiles, servers, Balancer.TOLERATED_STRAIN);
+        }
+
         /** Balances once, and returns the paths moved. */
         int step() {
-            return adopt(balancer.next(map, profiles(map), map.servers()));
+            return adopt(balance(profiles(map), map.servers()));
         }
 
         int adopt(Optional<RegionMap> next) {
@@ -293,12 +301,7 @@ class BalancerTest {
                 long measured = (long) (3 * load * (1 + noise * random.nextGaussian()));
                 profiles.put(
                         server,
-                        CostSampler.profile(
-                                slotCosts,
-                                slot -> places[paths.get(slot)],
-                                new RegionView(tick, tick, under),
-                                under.boundsOf(server),
-                                measured));
+                        CostProfile.of(tick, under, slotCosts, slot -> places[paths.get(slot)], measured));
             }
             return profiles;
         }

@@ -1,5 +1,6 @@
 package io.tailwatch.region.tick;
 
+import io.tailwatch.paths.RegionView;
 import io.tailwatch.control.steering.Progress;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
@@ -39,10 +40,10 @@ final class Barrier {
     }
 
     /** Completes on the loop, when all of the map's regions are done with the task. Cancel it to stop asking. */
-    CompletableFuture<Void> arrive(Task task) {
+    CompletableFuture<Void> arrive(RegionView task) {
         int[] servers = task.map().servers();
         ByteWriter out =
-                task.version().write(new ByteWriter(32 + servers.length)).unsigned(servers.length);
+                RegionVersion.of(task).write(new ByteWriter(32 + servers.length)).unsigned(servers.length);
         Arrays.stream(servers).forEach(out::unsigned);
         CompletableFuture<Void> released = new CompletableFuture<>();
         ask(servers[Math.floorMod(task.tick(), servers.length)], out.toArray(), released);

@@ -19,7 +19,7 @@ final class Itinerary {
     }
 
     /** The tick after the task whose tick the region holds, if it holds any. There must be a map. */
-    long tickAfter(@Nullable Task held) {
+    long tickAfter(@Nullable RegionView held) {
         ClusterState state = parts.control().layout();
         boolean startsOver = held == null
                 || (parts.clock().manual() && state.isSuperseded(held.map().number()));
@@ -27,39 +27,30 @@ final class Itinerary {
     }
 
     /**
-     * Null if this server has no region then. A map's first tick is searched under the next tick's epoch, whose key ticks its window also holds. After a loss,
+     * A server that the map leaves out follows the ticks with an empty region, so it joins by an ordinary handover.
+     *
+     * <p>A map's first tick is searched under the next tick's epoch, whose key ticks its window also holds. After a loss,
      * regions may have moved on to that epoch already, and would otherwise hand paths back only to take them again.
      */
-    @Nullable
-    Task taskAt(long tick) {
-        ClusterState state = parts.control().layout();
-        MapPlan plan = state.planFor(tick).orElseThrow();
-        MapPlan latest = state.latestPlan().orElseThrow();
-        int self = parts.peers().self();
-        if (plan.includes(self)) {
-            long epoch = parts.window().epochOf(plan.fromTick() == tick ? tick + 1 : tick);
-            return new Task(new RegionView(tick, epoch, plan.map()), false);
-        }
-        return latest.includes(self)
-                ? new Task(new RegionView(tick, parts.window().epochOf(tick), latest.map()), true)
-                : null;
+    RegionView taskAt(long tick) {
+        MapPlan plan = parts.control().layout().planFor(tick).orElseThrow();
+        return new RegionView(tick, parts.window().epochOf(plan.fromTick() == tick ? tick + 1 : tick), plan.map());
     }
 
     /** Whether the map of a task that is under way is still the one for its tick. */
-    boolean isPlanned(Task task) {
-        Task now = taskAt(task.tick());
-        return now != null && now.map().number() == task.map().number() && now.rehearsal() == task.rehearsal();
+    boolean isPlanned(RegionView task) {
+        return taskAt(task.tick()).map().number() == task.map().number();
     }
 
     /** Whether the manual clock has left an unfinished task's tick behind. On the wall clock its paths are needed all the same. */
-    boolean isSkipped(Task task) {
+    boolean isSkipped(RegionView task) {
         return parts.clock().manual() && skipFrom(task.tick()) != task.tick();
     }
 
     /** What to hold for the tick after the task's, before that closes. */
-    RegionView handoverAfter(Task task) {
-        Task next = taskAt(task.tick() + 1);
-        return new RegionView(task.tick(), parts.window().epochOf(task.tick() + 1), (next == null ? task : next).map());
+    RegionView handoverAfter(RegionView task) {
+        long next = task.tick() + 1;
+        return new RegionView(task.tick(), parts.window().epochOf(next), taskAt(next).map());
     }
 
     private long skipFrom(long tick) {
@@ -69,7 +60,7 @@ final class Itinerary {
     }
 
     /** Whether the held tick was given a new map, as after a server's loss, and so has to be searched again. */
-    private static boolean isReplanned(Task held, ClusterState state) {
+    private static boolean isReplanned(RegionView held, ClusterState state) {
         MapPlan plan = state.planFor(held.tick()).orElseThrow();
         return plan.fromTick() <= held.tick()
                 && plan.map().number() > held.map().number();

@@ -21,6 +21,7 @@ final class Jobs {
     private AtomicBoolean cancelled = new AtomicBoolean();
     private @Nullable Runnable waiting;
     private int running;
+    private long busyNanos;
 
     /** Every job is followed by {@code onEnd}. */
     Jobs(Platform platform, Loop loop, Runnable onEnd) {
@@ -52,7 +53,18 @@ final class Jobs {
     /** The job is given a flag that asks it to end early. Its outcome comes back on the loop. */
     <T> void start(Function<BooleanSupplier, T> job, Consumer<T> then) {
         AtomicBoolean flag = cancelled;
-        start(Priority.MATCHING, () -> job.apply(flag::get), then);
+        long startNanos = platform.nanos();
+        start(Priority.MATCHING, () -> job.apply(flag::get), outcome -> {
+            busyNanos += platform.nanos() - startNanos;
+            then.accept(outcome);
+        });
+    }
+
+    /** How long such jobs have kept each thread busy since the last call, their waits for a core included. */
+    long takeBusyNanos() {
+        long taken = busyNanos;
+        busyNanos = 0;
+        return taken / platform.width(Priority.MATCHING);
     }
 
     /** The same for a short job that must not wait for a matching thread. */

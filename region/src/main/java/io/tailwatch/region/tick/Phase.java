@@ -13,8 +13,6 @@ public enum Phase {
     SEARCHING,
     /** Has stored its results, and answers probes until all regions have. */
     FINISHED,
-    /** Searches a region that this server does not have yet, only to be ready for it. */
-    REHEARSING,
     /** Lets the results go out before a handover, whose reads would share their threads. */
     DELIVERING,
     /** Waits for the paths that change owner for the next tick. */
@@ -27,9 +25,9 @@ public enum Phase {
         Set<Phase> legal = switch (this) {
             case IDLE -> Set.of(READING);
             case READING -> Set.of(LOADING);
-            case LOADING -> Set.of(SEARCHING, REHEARSING, DELIVERING, PLANNING);
+            case LOADING -> Set.of(SEARCHING, FINISHED, DELIVERING, PLANNING);
             case SEARCHING -> Set.of(FINISHED);
-            case FINISHED, REHEARSING -> Set.of(DELIVERING, PLANNING);
+            case FINISHED -> Set.of(DELIVERING, PLANNING);
             case DELIVERING -> Set.of(HANDING_OVER);
             case HANDING_OVER -> Set.of(PLANNING);
             case PLANNING -> Set.of();

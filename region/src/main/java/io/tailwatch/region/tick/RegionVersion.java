@@ -1,5 +1,6 @@
 package io.tailwatch.region.tick;
 
+import io.tailwatch.paths.RegionView;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import java.util.Comparator;
@@ -14,6 +15,10 @@ record RegionVersion(long map, long tick) implements Comparable<RegionVersion> {
 
     private static final Comparator<RegionVersion> ORDER =
             Comparator.comparingLong(RegionVersion::map).thenComparingLong(RegionVersion::tick);
+
+    static RegionVersion of(RegionView view) {
+        return new RegionVersion(view.map().number(), view.tick());
+    }
 
     /** The earliest that can follow this one. */
     RegionVersion next() {

@@ -1,5 +1,6 @@
 package io.tailwatch.region.tick;
 
+import io.tailwatch.paths.RegionView;
 import io.tailwatch.control.QuerySet;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.wire.ByteReader;
@@ -23,7 +24,7 @@ final class SearchRound {
     private final Loop loop;
     private final Jobs jobs;
     private final Runnable onNews;
-    private final Task task;
+    private final RegionView task;
     private final Region region;
     private final Agenda agenda = new Agenda();
     private final List<ProbeBatch> awaited = new ArrayList<>();
@@ -33,7 +34,7 @@ final class SearchRound {
     private boolean gathering;
     private boolean concluded;
 
-    SearchRound(TickParts parts, Loop loop, Jobs jobs, Runnable onNews, Task task, Region region) {
+    SearchRound(TickParts parts, Loop loop, Jobs jobs, Runnable onNews, RegionView task, Region region) {
         this.parts = parts;
         this.loop = loop;
         this.jobs = jobs;
@@ -88,7 +89,7 @@ final class SearchRound {
                     () -> {
                         boolean complete = givesUp || found.complete();
                         List<Result> exact = found.results();
-                        parts.results().add(task.view(), givesUp ? found.giveUp() : exact, complete);
+                        parts.results().add(task, givesUp ? found.giveUp() : exact, complete);
                         return exact;
                     },
                     then);
@@ -132,7 +133,7 @@ final class SearchRound {
             return;
         }
         byte[] probes = batch.request();
-        byte[] request = task.version()
+        byte[] request = RegionVersion.of(task)
                 .write(new ByteWriter(probes.length + 32))
                 .block(probes)
                 .toArray();

@@ -1,5 +1,6 @@
 package io.tailwatch.region.tick;
 
+import io.tailwatch.paths.RegionView;
 import io.tailwatch.control.steering.Progress;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +13,6 @@ final class Standing {
     private long tick;
     private long map;
     private int shortTicks;
-    private int punctualRehearsals;
-    private long rehearsedMap;
     private @Nullable Progress told;
 
     Standing(TickParts parts) {
@@ -26,23 +25,18 @@ final class Standing {
         map = parts.control().layout().planFor(next).orElseThrow().map().number();
     }
 
-    boolean hasPassed(Task task) {
+    boolean hasPassed(RegionView task) {
         return tick > task.tick();
     }
 
-    void finished(Task task, boolean shortOfTime) {
+    void finished(RegionView task, boolean shortOfTime) {
         tick = task.tick() + 1;
-        shortTicks = shortOfTime && !task.rehearsal() ? shortTicks + 1 : 0;
-        punctualRehearsals = task.rehearsal() && !shortOfTime ? punctualRehearsals + 1 : 0;
-        // More than an epoch, so that the planning at its end has been rehearsed too.
-        if (punctualRehearsals > parts.window().period()) {
-            rehearsedMap = task.map().number();
-        }
+        shortTicks = shortOfTime ? shortTicks + 1 : 0;
     }
 
     /** A replay waits for it on the manual clock. Nothing does in a healthy tick of the wall clock, so there it costs no message of its own. */
     void tell() {
-        Progress progress = new Progress(tick, map, shortTicks >= OVERLOADED_TICKS, rehearsedMap);
+        Progress progress = new Progress(tick, map, shortTicks >= OVERLOADED_TICKS);
         if (progress.equals(told)) {
             return;
         }

@@ -1,5 +1,6 @@
 package io.tailwatch.region.tick;
 
+import io.tailwatch.paths.RegionView;
 import io.tailwatch.control.QuerySet;
 import io.tailwatch.engine.partition.CostProfile;
 import io.tailwatch.model.Result;
@@ -40,9 +41,9 @@ public final class TickDriver implements AutoCloseable {
     private volatile Phase phase = Phase.IDLE;
 
     /** The task whose tick the region holds. */
-    private @Nullable Task loaded;
+    private @Nullable RegionView loaded;
 
-    private @Nullable Task task;
+    private @Nullable RegionView task;
     private @Nullable SearchRound round;
     private Found found = new Found(-1, List.of());
     private CompletableFuture<Void> released = new CompletableFuture<>();
@@ -133,7 +134,7 @@ public final class TickDriver implements AutoCloseable {
 
     /** Starts what the next phase begins with and names it, or names the present one to wait. */
     private Phase advance() {
-        Task now = task;
+        RegionView now = task;
         if (now == null) {
             return resting || closed || !jobs.idle() ? Phase.IDLE : begin();
         }
@@ -152,7 +153,6 @@ public final class TickDriver implements AutoCloseable {
             case LOADING -> beginSearch(now);
             case SEARCHING -> search(now);
             case FINISHED -> released.isDone() || hasCome(stopMillis(now)) ? leaveTick(now) : phase;
-            case REHEARSING -> awaitJob(now) ? leaveTick(now) : phase;
             case DELIVERING -> hasCome(handoverMillis) ? handOver(now) : phase;
             case HANDING_OVER -> feed.hasReplies() ? plan(now, feed.takeLoad()) : phase;
             case PLANNING -> awaitJob(now) ? Phase.IDLE : phase;
@@ -161,7 +161,7 @@ public final class TickDriver implements AutoCloseable {
 
     private void enter(Phase next) {
         phase = phase.to(next);
-        Task now = Objects.requireNonNull(task);
+        RegionView now = Objects.requireNonNull(task);
         LOG.debug("Tick {}, map {}: {}", now.tick(), now.map().number(), next);
         if (next == Phase.IDLE) {
             leave();
@@ -180,17 +180,14 @@ public final class TickDriver implements AutoCloseable {
             feed.dropRegion();
             loaded = null;
         }
-        Task next = itinerary.taskAt(tick);
-        if (next == null) {
-            return Phase.IDLE;
-        }
+        RegionView next = itinerary.taskAt(tick);
         task = next;
-        probes.closeUntil(next.version());
-        feed.read(next.view());
+        probes.closeUntil(RegionVersion.of(next));
+        feed.read(next);
         return Phase.READING;
     }
 
-    private Phase load(Task now) {
+    private Phase load(RegionView now) {
         Consumer<Workers> load = feed.takeLoad();
         loaded = now;
         jobs.startAlone(_ -> load.accept(jobs.workers()));
@@ -198,7 +195,7 @@ public final class TickDriver implements AutoCloseable {
     }
 
     /** A tick that can no longer be on time is not searched. Its paths are only a step towards the next. */
-    private Phase beginSearch(Task now) {
+    private Phase beginSearch(RegionView now) {
         Region region = feed.region();
         if (region.pathCount() > 0) {
             busy.complete(null);
@@ -206,20 +203,18 @@ public final class TickDriver implements AutoCloseable {
         loadedMs = parts.clock().millisSinceClose(now.tick());
         shortOfTime = hasCome(stopMillis(now));
         if (shortOfTime) {
-            probes.closeUntil(now.version().next());
+            probes.closeUntil(RegionVersion.of(now).next());
             return leaveTick(now);
         }
-        if (now.rehearsal()) {
-            QuerySet queries = queriesAt(now.tick());
-            jobs.startAlone(hurry -> region.rehearse(queries, jobs.workers(), hurry));
-            return Phase.REHEARSING;
+        if (!now.map().includes(parts.peers().self())) {
+            return finish(now);
         }
         round = new SearchRound(parts, loop, jobs, this::step, now, region);
-        probes.open(now.version(), round::answer);
+        probes.open(RegionVersion.of(now), round::answer);
         return Phase.SEARCHING;
     }
 
-    private Phase search(Task now) {
+    private Phase search(RegionView now) {
         SearchRound own = Objects.requireNonNull(round);
         boolean stops = hasCome(stopMillis(now));
         if (!own.ended() && !stops && !makesWayForTurn(now, own)) {
@@ -228,28 +223,32 @@ public final class TickDriver implements AutoCloseable {
         shortOfTime = own.isShortOfTime();
         overruns = stops && !own.ended() ? overruns + 1 : 0;
         own.conclude(!own.ended(), results -> found = new Found(now.tick(), results));
+        return finish(now);
+    }
+
+    private Phase finish(RegionView now) {
         released = barrier.arrive(now);
         loop.when(released, (_, _) -> step());
         return Phase.FINISHED;
     }
 
     /** Without time for a turn, the tick after it would be too slow for ordinary riders as well. */
-    private boolean makesWayForTurn(Task now, SearchRound own) {
+    private boolean makesWayForTurn(RegionView now, SearchRound own) {
         return overruns >= 2
                 && feed.region().turnsAfter(now.tick())
                 && hasCome(parts.clock().afterClose(now.tick(), parts.timing().searchBeforeTurnMillis()))
                 && own.hasOnlyCostlyLeft();
     }
 
-    private Phase leaveTick(Task now) {
+    private Phase leaveTick(RegionView now) {
         endRound(now);
         // The results must be in the store before the tick counts as finished.
         if (!jobs.idle()) {
             return phase;
         }
         boolean nextIsWaiting = isNextWaiting(now);
-        standing.finished(now, shortOfTime || (now.rehearsal() && nextIsWaiting));
-        meter.searched(new TickMeter.Timeline(loadedMs, parts.clock().millisSinceClose(now.tick()), shortOfTime));
+        standing.finished(now, shortOfTime);
+        meter.searched(new TickMeter.Timeline(loadedMs, parts.clock().millisSinceClose(now.tick()), jobs.takeBusyNanos()));
         handoverMillis = parts.clock().manual()
                 ? 0
                 : Math.min(
@@ -261,34 +260,32 @@ public final class TickDriver implements AutoCloseable {
     }
 
     /** Asks for the paths that change owner for the next tick, so that they move before it closes. */
-    private Phase handOver(Task now) {
+    private Phase handOver(RegionView now) {
         feed.read(itinerary.handoverAfter(now));
         return Phase.HANDING_OVER;
     }
 
     /** It runs at matching's priority: on a thread that can starve, it would keep the region from the next tick. */
-    private Phase plan(Task now, Consumer<Workers> handover) {
+    private Phase plan(RegionView now, Consumer<Workers> handover) {
         Region region = feed.region();
         QuerySet queries = queriesAt(now.tick() + 1);
         jobs.startAlone(hurry -> {
             handover.accept(jobs.workers());
             region.prepare(queries, jobs.workers(), hurry);
-            if (!now.rehearsal()) {
-                meter.measure(region);
-            }
+            meter.measure(region);
         });
         return Phase.PLANNING;
     }
 
     /** Whether a job that can be hurried has ended. */
-    private boolean awaitJob(Task now) {
+    private boolean awaitJob(RegionView now) {
         if (isNextWaiting(now)) {
             jobs.cancel();
         }
         return jobs.idle();
     }
 
-    private void endRound(Task now) {
+    private void endRound(RegionView now) {
         if (round != null) {
             round.conclude(false, results -> found = new Found(now.tick(), results));
         }
@@ -325,11 +322,11 @@ public final class TickDriver implements AutoCloseable {
         return parts.control().querySetAt(Math.min(tick, parts.control().closed()));
     }
 
-    private long stopMillis(Task now) {
+    private long stopMillis(RegionView now) {
         return parts.clock().afterClose(now.tick(), parts.timing().searchMillis());
     }
 
-    private boolean isNextWaiting(Task now) {
+    private boolean isNextWaiting(RegionView now) {
         return hasCome(parts.clock().afterClose(now.tick() + 1, 0));
     }
 

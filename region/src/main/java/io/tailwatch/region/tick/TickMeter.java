@@ -14,6 +14,11 @@ import java.util.function.Consumer;
 /** Measures each tick, and reports the region's cost every few ticks. Thread-safe. */
 final class TickMeter {
     private static final int KEPT_TICKS = 120;
+
+    /** A region's speed is the median of at least so many searches under one map. The first is cold, and any may meet a pause. */
+    private static final int LEAST_TIMED = 3;
+
+    private static final int MOST_TIMED = 7;
     private static final double NANOS_PER_MILLI = 1e6;
 
     private record Totals(long lookups, long migrated, long matchNanos, long readNanos, long processNanos) {}
@@ -21,13 +26,15 @@ final class TickMeter {
     private final TickParts parts;
     private final Consumer<CostProfile> reports;
     private final ArrayDeque<TickStats> recent = new ArrayDeque<>();
+    private final ArrayDeque<Long> searchNanos = new ArrayDeque<>();
+    private long timedMap;
     private Totals last;
     private long lastTick = Long.MIN_VALUE;
     private WeakReference<Region> counted = new WeakReference<>(null);
-    private volatile Timeline timeline = new Timeline(0, 0, false);
+    private volatile Timeline timeline = new Timeline(0, 0, 0);
 
     /** Of the tick that is measured next: see {@link TickStats}. */
-    record Timeline(long loadedMs, long searchedMs, boolean overloaded) {}
+    record Timeline(long loadedMs, long searchedMs, long busyNanos) {}
 
     TickMeter(TickParts parts, Consumer<CostProfile> reports) {
         this.parts = parts;
@@ -62,13 +69,27 @@ final class TickMeter {
         // A region that skips ticks needs a better map more than any.
         boolean skipped = held.tick() > lastTick + 1 && !rebuilt;
         lastTick = held.tick();
+        time(held.map().number(), times.busyNanos());
         if (Cadence.reportsAfter(held.tick()) || skipped) {
-            // Lateness depends on the time that a share takes, so a server with twice the threads is twice as fast.
-            // A tick that was cut short says nothing of its speed.
-            long nanos =
-                    times.overloaded() ? 0 : nanosPerTick() / parts.platform().width(Priority.MATCHING);
-            reports.accept(region.profile(nanos, parts.config().partition().equals("count")));
+            reports.accept(region.profile(usualNanos(), parts.config().partition().equals("count")));
         }
+    }
+
+    private void time(long map, long nanos) {
+        if (map != timedMap) {
+            searchNanos.clear();
+        } else if (nanos > 0) {
+            searchNanos.add(nanos);
+        }
+        timedMap = map;
+        if (searchNanos.size() > MOST_TIMED) {
+            searchNanos.remove();
+        }
+    }
+
+    private long usualNanos() {
+        int count = searchNanos.size();
+        return count < LEAST_TIMED ? 0 : searchNanos.stream().sorted().toList().get(count / 2);
     }
 
     synchronized List<TickStats> recent() {
@@ -90,15 +111,5 @@ final class TickMeter {
                 parts.platform().cpuNanos(Priority.MATCHING),
                 parts.log().readCpuNanos(),
                 TickStats.processCpuNanos());
-    }
-
-    /** The mean over an epoch, since planning falls on one tick of it. */
-    private long nanosPerTick() {
-        return (long) (NANOS_PER_MILLI
-                * recent().reversed().stream()
-                        .limit(parts.window().period())
-                        .mapToDouble(TickStats::matchCpuMs)
-                        .average()
-                        .orElse(0));
     }
 }
