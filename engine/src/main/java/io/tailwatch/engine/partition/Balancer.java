@@ -18,6 +18,9 @@ public final class Balancer {
 
     static final double URGENT_STRAIN = 1.15;
 
+    /** A server that is this many times as far below the mean calls for a new map too. */
+    private static final double IDLENESS_PER_STRAIN = 10;
+
     /** A new map must remove this much overload, or a path too heavy for any server would be passed round for ever. */
     private static final double MIN_RELIEF = 0.02;
 
@@ -53,7 +56,10 @@ public final class Balancer {
     }
 
     private static boolean rebalance(MapBuilder draft, double toleratedStrain) {
-        if (IntStream.range(0, draft.serverCount()).allMatch(server -> draft.strain(server) <= toleratedStrain)) {
+        double leastStrain = 1 - IDLENESS_PER_STRAIN * (toleratedStrain - 1);
+        if (IntStream.range(0, draft.serverCount())
+                .mapToDouble(draft::strain)
+                .allMatch(strain -> strain >= leastStrain && strain <= toleratedStrain)) {
             return false;
         }
         double before = overload(draft);
