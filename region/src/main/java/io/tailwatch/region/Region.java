@@ -1,18 +1,17 @@
 package io.tailwatch.region;
 
-import java.util.function.IntFunction;
-import io.tailwatch.paths.Cut;
-import io.tailwatch.paths.VehiclePath;
-import io.tailwatch.engine.partition.Cadence;
 import io.tailwatch.control.QuerySet;
 import io.tailwatch.engine.Engine;
 import io.tailwatch.engine.PredictingEngine;
+import io.tailwatch.engine.partition.Cadence;
 import io.tailwatch.engine.partition.CostProfile;
 import io.tailwatch.model.Result;
 import io.tailwatch.paths.Cover;
+import io.tailwatch.paths.Cut;
 import io.tailwatch.paths.PathKeys;
 import io.tailwatch.paths.PathRoster;
 import io.tailwatch.paths.RegionView;
+import io.tailwatch.paths.VehiclePath;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.roads.distance.Plane;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,7 +118,8 @@ public final class Region {
         watches.sweep(now.tick());
         List<LocalQuery> atHome = homes.update(nextQueries, now, workers);
         engine.plan(workers, hurry);
-        List<LocalQuery> cold = atHome.stream().filter(home -> home.coldAt(now.tick())).toList();
+        List<LocalQuery> cold =
+                atHome.stream().filter(home -> home.coldAt(now.tick())).toList();
         Chunks.forEach(workers, cold, home -> {
             if (home.extraNanos == 0 && !hurry.getAsBoolean()) {
                 home.search(watches, now.tick(), home.guess(watches, now.tick()));

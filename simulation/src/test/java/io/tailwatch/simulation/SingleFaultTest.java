@@ -2,6 +2,7 @@ package io.tailwatch.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.simulation.clients.Clients;
 import io.tailwatch.simulation.faults.Fault;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,7 +23,16 @@ class SingleFaultTest {
 
     @Test
     void aBlackoutNeedsTheExcuse() {
-        assertThat(report(1, Fault.BLACKOUT)).contains(LOST);
+        for (int seed = 0; seed < 4; seed++) {
+            Scenario scenario = new Scenario(seed, seed % 2 == 0 ? 5 : 3, 3, 12, false, 20, (crew, injector) -> {
+                crew.world.run(12_000);
+                long before = crew.tick() - 3;
+                injector.inject(Fault.BLACKOUT, crew.cluster.server(0), 9000);
+                crew.world.run(14_000);
+                Clients.lookBack(crew, before - 2, before);
+            });
+            assertThat(Simulation.pass(scenario).report()).contains(LOST);
+        }
     }
 
     private static String report(int seed, Fault fault) {

@@ -1,11 +1,9 @@
 package io.tailwatch.benchmarks.store;
 
-import java.util.TreeMap;
-import io.tailwatch.paths.Cut;
 import io.tailwatch.benchmarks.rig.Cpu;
 import io.tailwatch.benchmarks.store.Arrivals.Part;
-import io.tailwatch.engine.partition.Balancer;
 import io.tailwatch.log.ScratchFiles;
+import io.tailwatch.paths.Cut;
 import io.tailwatch.paths.NumberedVehicles;
 import io.tailwatch.paths.PathKeys;
 import io.tailwatch.paths.PathRoster;
@@ -27,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;

@@ -1,16 +1,16 @@
 package io.tailwatch.control.steering;
 
-import java.util.List;
-import io.tailwatch.paths.Cut;
-import io.tailwatch.engine.partition.CostProfile.Piece;
 import io.tailwatch.engine.partition.Balancer;
 import io.tailwatch.engine.partition.CostProfile;
+import io.tailwatch.engine.partition.CostProfile.Piece;
+import io.tailwatch.paths.Cut;
 import io.tailwatch.paths.PathKeys;
 import io.tailwatch.paths.RegionMap;
 import io.tailwatch.paths.Window;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.distance.RoadIndex;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -37,7 +37,8 @@ final class MapMaker {
     /** Whether every region has said that it holds no paths, which leaves the balancer nothing to go by. */
     static boolean isEmpty(RegionMap map, Map<Integer, CostProfile> reports) {
         return Arrays.stream(map.servers())
-                .allMatch(server -> reports.containsKey(server) && reports.get(server).pieces().isEmpty());
+                .allMatch(server -> reports.containsKey(server)
+                        && reports.get(server).pieces().isEmpty());
     }
 
     RegionMap guess(int[] servers) {
@@ -47,7 +48,9 @@ final class MapMaker {
     /** Shares the regions of the servers that are not up among the map's others. */
     RegionMap recover(RegionMap map, Map<Integer, CostProfile> reports, int[] up) {
         int[] survivors = Arrays.stream(up).filter(map::includes).toArray();
-        return survivors.length == 0 ? guess(up) : balance(map, reports, survivors, Double.MAX_VALUE).orElse(map);
+        return survivors.length == 0
+                ? guess(up)
+                : balance(map, reports, survivors, Double.MAX_VALUE).orElse(map);
     }
 
     /** A better map for these servers, if there is one. */
@@ -61,7 +64,9 @@ final class MapMaker {
     private Map<Integer, CostProfile> profiles(RegionMap map, Map<Integer, CostProfile> reports) {
         long oldest = oldestReport(map, reports);
         if (oldest == Long.MIN_VALUE) {
-            List<Piece> roads = LongStream.of(roadKeys).mapToObj(key -> new Piece(new Cut(key, 0), 1, 1)).toList();
+            List<Piece> roads = LongStream.of(roadKeys)
+                    .mapToObj(key -> new Piece(new Cut(key, 0), 1, 1))
+                    .toList();
             return Map.of(map.servers()[0], new CostProfile(oldest, roads, 0));
         }
         Map<Integer, CostProfile> profiles = new TreeMap<>(reports);
@@ -72,7 +77,8 @@ final class MapMaker {
     /** The tick of the oldest report from the map's regions, or the least of all ticks if one has sent none. */
     static long oldestReport(RegionMap map, Map<Integer, CostProfile> reports) {
         return Arrays.stream(map.servers())
-                .mapToLong(server -> reports.containsKey(server) ? reports.get(server).tick() : Long.MIN_VALUE)
+                .mapToLong(server ->
+                        reports.containsKey(server) ? reports.get(server).tick() : Long.MIN_VALUE)
                 .min()
                 .orElseThrow();
     }

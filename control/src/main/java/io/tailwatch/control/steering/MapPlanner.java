@@ -1,10 +1,10 @@
 package io.tailwatch.control.steering;
 
-import io.tailwatch.engine.partition.CostProfile;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.Command;
 import io.tailwatch.control.MapPlan;
 import io.tailwatch.engine.partition.Cadence;
+import io.tailwatch.engine.partition.CostProfile;
 import io.tailwatch.log.TickClock;
 import io.tailwatch.paths.RegionMap;
 import io.tailwatch.paths.Window;
@@ -110,7 +110,8 @@ final class MapPlanner {
     }
 
     private static Optional<Command.Plan> plan(ClusterState layout, long fromTick, RegionMap map, boolean recovery) {
-        long number = layout.plans().isEmpty() ? 1 : layout.plans().getLast().map().number() + 1;
+        long number =
+                layout.plans().isEmpty() ? 1 : layout.plans().getLast().map().number() + 1;
         return Optional.of(new Command.Plan(new MapPlan(fromTick, map.renumbered(number)), recovery));
     }
 

@@ -1,11 +1,11 @@
 package io.tailwatch.control.steering;
 
-import io.tailwatch.engine.partition.CostProfile;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.HostedGroups;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.Command;
 import io.tailwatch.control.QueryBook.ChangeException;
+import io.tailwatch.engine.partition.CostProfile;
 import io.tailwatch.log.TickClock;
 import io.tailwatch.paths.Window;
 import io.tailwatch.roads.distance.RoadIndex;

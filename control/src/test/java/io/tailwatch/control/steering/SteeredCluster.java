@@ -1,6 +1,5 @@
 package io.tailwatch.control.steering;
 
-import java.util.stream.IntStream;
 import io.tailwatch.consensus.SoleVoter;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.Command;
@@ -26,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Server 0's steering over the real control state, with regions that only say what the test tells them to. */
 final class SteeredCluster {
@@ -101,12 +101,11 @@ final class SteeredCluster {
         for (int server : map.servers()) {
             long first = map.boundsOf(server).getFirst().key() + 1;
             List<CostProfile.Piece> pieces = IntStream.range(0, 100)
-                    .mapToObj(i -> new CostProfile.Piece(new Cut(first + i, 0), 10_000.0 * millisOfServer.applyAsInt(server), 100))
+                    .mapToObj(i -> new CostProfile.Piece(
+                            new Cut(first + i, 0), 10_000.0 * millisOfServer.applyAsInt(server), 100))
                     .toList();
             CostProfile profile = new CostProfile(closedTick(), pieces, 0);
-            var _ = network.ends
-                    .get(server)
-                    .call(0, Topic.REGION_REPORT, profile.encode(), Duration.ofSeconds(1));
+            var _ = network.ends.get(server).call(0, Topic.REGION_REPORT, profile.encode(), Duration.ofSeconds(1));
         }
         advance(100);
     }

@@ -1,16 +1,15 @@
 package io.tailwatch.control.steering;
 
-import java.util.List;
-import java.util.Set;
-import java.util.HashSet;
-import io.tailwatch.paths.Cut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.control.Command;
 import io.tailwatch.control.MapPlan;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.paths.Cut;
 import io.tailwatch.paths.RegionMap;
-import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class SteeringTest {

@@ -1,14 +1,8 @@
 package io.tailwatch.engine.partition;
 
 import io.tailwatch.paths.RegionMap;
-import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Decides the next region map from the regions' profiles. A new one soon learns each server's speed again. One thread at a time. */
@@ -36,7 +30,9 @@ public final class Balancer {
     public Optional<RegionMap> next(
             RegionMap current, Map<Integer, CostProfile> profiles, int[] servers, double toleratedStrain) {
         calibration.learn(profiles);
-        int[] joiners = IntStream.of(servers).filter(server -> !current.includes(server)).toArray();
+        int[] joiners = IntStream.of(servers)
+                .filter(server -> !current.includes(server))
+                .toArray();
         IntStream.of(joiners).forEach(calibration::join);
         int lost = current.servers().length + joiners.length - servers.length;
         MapBuilder draft = new MapBuilder(profiles.values(), current, servers, calibration);

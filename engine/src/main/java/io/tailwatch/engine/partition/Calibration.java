@@ -40,13 +40,15 @@ final class Calibration {
                 fresh.put(server, profile);
             }
         });
-        double measured = fresh.values().stream().mapToDouble(CostProfile::measuredNanos).sum();
+        double measured =
+                fresh.values().stream().mapToDouble(CostProfile::measuredNanos).sum();
         double expected = fresh.entrySet().stream()
                 .mapToDouble(each -> expected(each.getKey(), each.getValue()))
                 .sum();
         fresh.forEach((server, profile) -> {
             double part = expected(server, profile) / expected;
-            double error = Math.log(Math.clamp((double) profile.measuredNanos() / measured / part, 1 / MAX_ERROR, MAX_ERROR));
+            double error =
+                    Math.log(Math.clamp((double) profile.measuredNanos() / measured / part, 1 / MAX_ERROR, MAX_ERROR));
             // Fixed overheads swamp the time of a region with little to do, and a region with far too much to do is
             // cut short. Neither says much about how the server would do with a fair share.
             double share = part * fresh.size();
@@ -56,7 +58,8 @@ final class Calibration {
         });
         // Only ratios matter. Without this they could all drift to a limit together.
         slowness.keySet().retainAll(latest.keySet());
-        double usual = Math.exp(slowness.values().stream().mapToDouble(Math::log).average().orElse(0));
+        double usual = Math.exp(
+                slowness.values().stream().mapToDouble(Math::log).average().orElse(0));
         slowness.replaceAll((_, value) -> Math.clamp(value / usual, 1 / MAX_SLOWNESS, MAX_SLOWNESS));
     }
 

@@ -28,7 +28,8 @@ public record CostProfile(long tick, List<Piece> pieces, long measuredNanos) {
     }
 
     /** Profiles a region of that map from its costs by slot. */
-    public static CostProfile of(long tick, RegionMap map, float[] costs, IntFunction<Cut> placeOfSlot, long measuredNanos) {
+    public static CostProfile of(
+            long tick, RegionMap map, float[] costs, IntFunction<Cut> placeOfSlot, long measuredNanos) {
         List<Piece> samples = sample(costs, placeOfSlot);
         double pieceCost = samples.stream().mapToDouble(Piece::cost).sum() / PIECES;
         List<Piece> pieces = new ArrayList<>();
@@ -42,7 +43,8 @@ public record CostProfile(long tick, List<Piece> pieces, long measuredNanos) {
                 pieces.add(pieces.removeLast().plus(sample));
             } else {
                 range = rangeNow;
-                boolean splitsKey = place.key() == previousKey || place.key() == map.start(range).key();
+                boolean splitsKey = place.key() == previousKey
+                        || place.key() == map.start(range).key();
                 pieces.add(new Piece(splitsKey ? place : new Cut(place.key(), 0), sample.cost, sample.paths));
             }
             previousKey = place.key();

@@ -1,18 +1,17 @@
 package io.tailwatch.engine.partition;
 
-import java.util.Collection;
-import java.util.stream.Stream;
 import io.tailwatch.engine.partition.CostProfile.Piece;
 import io.tailwatch.paths.Cut;
 import io.tailwatch.paths.RegionMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A map being edited: the curve as a row of pieces, each with an owner. Servers are known here by their index in the
@@ -43,7 +42,9 @@ final class MapBuilder {
         starts = pieces.keySet().toArray(Cut[]::new);
         double total = pieces.values().stream().mapToDouble(Piece::cost).sum();
         double unit = total > 0 ? total / servers.length : 1;
-        costs = pieces.values().stream().mapToDouble(piece -> piece.cost() / unit).toArray();
+        costs = pieces.values().stream()
+                .mapToDouble(piece -> piece.cost() / unit)
+                .toArray();
         paths = pieces.values().stream().mapToDouble(Piece::paths).toArray();
         Map<Integer, Integer> indexes = new HashMap<>();
         IntStream.range(0, servers.length).forEach(index -> indexes.put(servers[index], index));

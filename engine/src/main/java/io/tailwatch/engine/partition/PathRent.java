@@ -1,8 +1,7 @@
 package io.tailwatch.engine.partition;
 
-import java.util.List;
 import io.tailwatch.engine.partition.CostProfile.Piece;
-import java.util.Arrays;
+import java.util.List;
 
 /**
  * Regions are cut by cost, so one with few queries could be given more paths than its heap holds. A region that is

@@ -2,11 +2,9 @@ package io.tailwatch.engine.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tailwatch.model.wire.Json;
 import io.tailwatch.paths.Curve;
 import io.tailwatch.paths.Cut;
 import io.tailwatch.paths.RegionMap;
-import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.Window;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -181,7 +179,8 @@ class BalancerTest {
     void aJoinerStartsWithASmallShareAndGrowsIntoAFullOne() {
         for (int servers : new int[] {3, 5, 40}) {
             City city = new City(servers - 1, servers).settled();
-            city.adopt(city.balance(city.profiles(city.map), IntStream.range(0, servers).toArray()));
+            city.adopt(city.balance(
+                    city.profiles(city.map), IntStream.range(0, servers).toArray()));
             double share = 0;
             for (int step = 0; step < 8; step++) {
                 double grown = city.loads(city.map)[servers - 1] / city.mean();
@@ -213,7 +212,8 @@ class BalancerTest {
         City city = new City(3, 8);
         Arrays.fill(city.costs, 0);
         assertThat(city.balance(city.profiles(city.map), new int[] {0, 1, 2})).isEmpty();
-        assertThat(city.balance(Map.of(), new int[] {0, 1, 2, 3}).orElseThrow().servers()).hasSize(4);
+        assertThat(city.balance(Map.of(), new int[] {0, 1, 2, 3}).orElseThrow().servers())
+                .hasSize(4);
         assertThat(city.balance(Map.of(), new int[] {9}).orElseThrow().owners()).containsOnly(9);
     }
 
@@ -224,7 +224,8 @@ class BalancerTest {
         assertThat(profile.encode().length).isLessThan(2000);
         CostProfile decoded = CostProfile.decode(profile.encode());
         assertThat(decoded.pieces().stream().map(CostProfile.Piece::start))
-                .isEqualTo(profile.pieces().stream().map(CostProfile.Piece::start).toList());
+                .isEqualTo(
+                        profile.pieces().stream().map(CostProfile.Piece::start).toList());
         assertThat(decoded.measuredNanos()).isEqualTo(profile.measuredNanos());
         assertThat(decoded.predictedNanos() / city.mean()).isBetween(0.998, 1.002);
     }
@@ -299,9 +300,7 @@ class BalancerTest {
                 IntStream.range(0, slotCosts.length).forEach(slot -> slotCosts[slot] = costs[paths.get(slot)]);
                 double load = paths.stream().mapToDouble(i -> costs[i]).sum() * slowness[server];
                 long measured = (long) (3 * load * (1 + noise * random.nextGaussian()));
-                profiles.put(
-                        server,
-                        CostProfile.of(tick, under, slotCosts, slot -> places[paths.get(slot)], measured));
+                profiles.put(server, CostProfile.of(tick, under, slotCosts, slot -> places[paths.get(slot)], measured));
             }
             return profiles;
         }

@@ -1,9 +1,9 @@
 package io.tailwatch.region.tick;
 
-import io.tailwatch.paths.RegionView;
 import io.tailwatch.control.steering.Progress;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.paths.RegionView;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.transport.Liveness;
@@ -42,8 +42,9 @@ final class Barrier {
     /** Completes on the loop, when all of the map's regions are done with the task. Cancel it to stop asking. */
     CompletableFuture<Void> arrive(RegionView task) {
         int[] servers = task.map().servers();
-        ByteWriter out =
-                RegionVersion.of(task).write(new ByteWriter(32 + servers.length)).unsigned(servers.length);
+        ByteWriter out = RegionVersion.of(task)
+                .write(new ByteWriter(32 + servers.length))
+                .unsigned(servers.length);
         Arrays.stream(servers).forEach(out::unsigned);
         CompletableFuture<Void> released = new CompletableFuture<>();
         ask(servers[Math.floorMod(task.tick(), servers.length)], out.toArray(), released);

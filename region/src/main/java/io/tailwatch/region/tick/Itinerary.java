@@ -50,7 +50,8 @@ final class Itinerary {
     /** What to hold for the tick after the task's, before that closes. */
     RegionView handoverAfter(RegionView task) {
         long next = task.tick() + 1;
-        return new RegionView(task.tick(), parts.window().epochOf(next), taskAt(next).map());
+        return new RegionView(
+                task.tick(), parts.window().epochOf(next), taskAt(next).map());
     }
 
     private long skipFrom(long tick) {

@@ -1,8 +1,8 @@
 package io.tailwatch.region.tick;
 
-import io.tailwatch.paths.RegionView;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.paths.RegionView;
 import java.util.Comparator;
 
 /**

@@ -1,10 +1,10 @@
 package io.tailwatch.region.tick;
 
-import io.tailwatch.paths.RegionView;
 import io.tailwatch.control.QuerySet;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.paths.RegionView;
 import io.tailwatch.region.Agenda;
 import io.tailwatch.region.ProbeBatch;
 import io.tailwatch.region.Region;

@@ -1,7 +1,7 @@
 package io.tailwatch.region.tick;
 
-import io.tailwatch.paths.RegionView;
 import io.tailwatch.control.steering.Progress;
+import io.tailwatch.paths.RegionView;
 import org.jspecify.annotations.Nullable;
 
 /** How a region stands with the ticks, which it tells the other servers. For the loop. */

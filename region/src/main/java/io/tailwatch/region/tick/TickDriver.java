@@ -1,10 +1,10 @@
 package io.tailwatch.region.tick;
 
-import io.tailwatch.paths.RegionView;
 import io.tailwatch.control.QuerySet;
 import io.tailwatch.engine.partition.CostProfile;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.region.Region;
 import io.tailwatch.runtime.Loop;
@@ -248,7 +248,8 @@ public final class TickDriver implements AutoCloseable {
         }
         boolean nextIsWaiting = isNextWaiting(now);
         standing.finished(now, shortOfTime);
-        meter.searched(new TickMeter.Timeline(loadedMs, parts.clock().millisSinceClose(now.tick()), jobs.takeBusyNanos()));
+        meter.searched(
+                new TickMeter.Timeline(loadedMs, parts.clock().millisSinceClose(now.tick()), jobs.takeBusyNanos()));
         handoverMillis = parts.clock().manual()
                 ? 0
                 : Math.min(

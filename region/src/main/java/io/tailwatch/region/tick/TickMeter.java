@@ -71,7 +71,8 @@ final class TickMeter {
         lastTick = held.tick();
         time(held.map().number(), times.busyNanos());
         if (Cadence.reportsAfter(held.tick()) || skipped) {
-            reports.accept(region.profile(usualNanos(), parts.config().partition().equals("count")));
+            reports.accept(
+                    region.profile(usualNanos(), parts.config().partition().equals("count")));
         }
     }
 

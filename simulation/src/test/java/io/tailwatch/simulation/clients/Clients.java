@@ -46,6 +46,13 @@ public final class Clients {
         crew.lastTick = crew.tick() + 1;
     }
 
+    /** Reads those ticks of a feed again. */
+    public static void lookBack(Crew crew, long from, long until) {
+        new Subscriber(crew, Topic.ofFeed(BUSY), Habit.RESTLESS, from)
+                .until(until)
+                .start();
+    }
+
     public void giveUp() {
         for (Object what : crew.unfinished()) {
             crew.record(
