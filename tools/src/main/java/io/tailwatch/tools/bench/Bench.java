@@ -1,5 +1,6 @@
 package io.tailwatch.tools.bench;
 
+import java.util.HashSet;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.client.Receipt;
 import io.tailwatch.client.Subscription;
@@ -59,10 +60,15 @@ public final class Bench {
     private final Samples samples;
     private final Resender resender;
     private final Surge surge;
+    private final Set<Integer> hadRegions = new HashSet<>();
     private final Set<Integer> seenDown = new ConcurrentSkipListSet<>();
     private final long firstKnowableTick;
     private final TickCosts costs;
     private final ClusterClock clock;
+
+    /** Takes the events off the streams' threads, where looking at one would make the next ones late. */
+    private final ExecutorService bookkeeper = Executors.newSingleThreadExecutor();
+
     private @Nullable PartTraffic unsentTraffic;
 
     /**
@@ -133,6 +139,8 @@ public final class Bench {
             accompany(load, unstarted, threads);
             load.get();
             awaitLastResults(subscriptions);
+            subscriptions.forEach(Subscription::close);
+            bookkeeper.submit(() -> {}).get();
             resender.awaitAll(LAST_RESULTS_PATIENCE);
             costs.awaitTick(plan.lastTick(), Duration.ofSeconds(3));
             long[] due = ledger.close();
@@ -144,6 +152,7 @@ public final class Bench {
         } finally {
             subscriptions.forEach(Subscription::close);
             threads.shutdownNow();
+            bookkeeper.shutdownNow();
         }
     }
 
@@ -172,7 +181,13 @@ public final class Bench {
         }
     }
 
+    /** A short absence can fall between two statuses, but the map without that server lasts. */
     private void noteServersDown(JsonNode status) {
+        List<Integer> mapped = status.path("map").path("servers").valueStream().map(JsonNode::asInt).toList();
+        hadRegions.stream().filter(id -> !mapped.isEmpty() && !mapped.contains(id)).forEach(seenDown::add);
+        if (clock.millis() >= schedule.closeMillis(plan.firstTick())) {
+            hadRegions.addAll(mapped);
+        }
         for (JsonNode server : status.path("servers")) {
             if (!server.path("up").asBoolean()) {
                 seenDown.add(server.path("id").asInt());
@@ -197,6 +212,10 @@ public final class Bench {
     }
 
     private void received(FeedEvent event, long receivedMillis) {
+        bookkeeper.execute(() -> book(event, receivedMillis));
+    }
+
+    private void book(FeedEvent event, long receivedMillis) {
         ledger.received(event);
         samples.received(event);
         if (workload.surge() > 0) {

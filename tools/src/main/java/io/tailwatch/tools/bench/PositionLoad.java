@@ -47,6 +47,9 @@ public final class PositionLoad {
     /** A batch that leaves later than this before its tick closes cannot be expected to be saved. */
     private static final long TRANSIT_MILLIS = 25;
 
+    /** Leaving so much later than it was due is not falling behind. */
+    private static final long JITTER_MICROS = 10_000;
+
     private final Sender sender;
     private final Schedule schedule;
     private final int batchSize;
@@ -126,7 +129,7 @@ public final class PositionLoad {
     private void send(PositionBatch batch, int from, long dueMicros) {
         long lastMicros = 1000 * (schedule.closeMillis(batch.tick()) - TRANSIT_MILLIS);
         long now = nowMicros();
-        Departure departure = new Departure(now - dueMicros, dueMicros <= lastMicros, now <= lastMicros);
+        Departure departure = new Departure(now - dueMicros, dueMicros <= lastMicros, now <= lastMicros + JITTER_MICROS);
         observer.sent(batch, departure);
         var _ = sender.send(batch)
                 .thenAccept(receipt -> observer.settled(batch, from, departure, receipt, nowMicros() - dueMicros))

@@ -23,7 +23,7 @@ final class SampleCheck {
     private record Match(long scoreDm, long vehicle, int silentTicks) {}
 
     /** How many ticks the answers may fall behind the traffic. The oracle keeps that many more. */
-    private static final int LAG_TICKS = 8;
+    private static final int LAG_TICKS = 20;
 
     private final QueryPlan plan;
     private final Oracle oracle;

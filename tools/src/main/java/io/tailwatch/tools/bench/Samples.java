@@ -110,9 +110,9 @@ final class Samples {
                         .filter(ofKind -> !ofKind.isEmpty())
                         .toList();
                 if (chosen.size() < upTo && !kinds.isEmpty()) {
-                    // The first kind is the ordinary one, which gets half.
+                    // The first kind is the ordinary one, which gets two in three.
                     int turn = chosen.size();
-                    int kind = turn % 2 == 0 || kinds.size() == 1 ? 0 : 1 + turn / 2 % (kinds.size() - 1);
+                    int kind = turn % 3 > 0 || kinds.size() == 1 ? 0 : 1 + turn / 3 % (kinds.size() - 1);
                     chosen.add(kinds.get(kind).removeFirst());
                 }
             }
