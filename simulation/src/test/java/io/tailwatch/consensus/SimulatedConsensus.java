@@ -49,6 +49,11 @@ public final class SimulatedConsensus {
         return groups.get(group).leader();
     }
 
+    /** Whether the server is one of the control group's, and cannot vote until a leader has refilled its disk. */
+    public boolean lacksVote(int server) {
+        return groups.get(Groups.CONTROL).isEmptyAt(server);
+    }
+
     /** Empties a stopped server's disk, unless another's is still being refilled: that could lose what was saved. */
     public boolean wipe(int server) {
         boolean safe = groups.stream().allMatch(group -> group.survivesLossOf(server));

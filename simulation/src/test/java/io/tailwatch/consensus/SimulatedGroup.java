@@ -74,6 +74,10 @@ final class SimulatedGroup {
                 && voters.keySet().stream().anyMatch(other -> other != server && isWhole(other));
     }
 
+    boolean isEmptyAt(int server) {
+        return voters.containsKey(server) && voters.get(server).held == SimulatedReplica.EMPTY;
+    }
+
     void wipe(int server) {
         Optional.ofNullable(voters.get(server)).ifPresent(SimulatedReplica::wipe);
     }

@@ -117,6 +117,7 @@ public final class Injector {
             case EMPTY_DISK -> {
                 Runnable restart = stop(List.of(target), false);
                 target.wipeDiskIfSafe();
+                witness.awayUntilItVotes(host.id);
                 yield restart;
             }
             case FULL_DISK -> set(List.of(target), h -> h.diskFull = true, h -> h.diskFull = false);

@@ -48,6 +48,18 @@ final class Witness {
         return () -> crew.record(new Event.Outage(servers, from, crew.world.millis()));
     }
 
+    void awayUntilItVotes(int server) {
+        recordOnceItVotes(server, outage(List.of(server)));
+    }
+
+    private void recordOnceItVotes(int server, Runnable record) {
+        if (cluster.consensus.lacksVote(server)) {
+            crew.world.after(100, () -> recordOnceItVotes(server, record));
+        } else {
+            record.run();
+        }
+    }
+
     /** Round trips take time, so servers that are reached one after another may add up to a majority. */
     void look() {
         long now = crew.world.millis();

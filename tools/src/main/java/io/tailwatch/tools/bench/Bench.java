@@ -1,6 +1,5 @@
 package io.tailwatch.tools.bench;
 
-import java.util.HashSet;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.client.Receipt;
 import io.tailwatch.client.Subscription;
@@ -18,6 +17,7 @@ import io.tailwatch.tools.Progress;
 import io.tailwatch.tools.TickCosts;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -183,8 +183,14 @@ public final class Bench {
 
     /** A short absence can fall between two statuses, but the map without that server lasts. */
     private void noteServersDown(JsonNode status) {
-        List<Integer> mapped = status.path("map").path("servers").valueStream().map(JsonNode::asInt).toList();
-        hadRegions.stream().filter(id -> !mapped.isEmpty() && !mapped.contains(id)).forEach(seenDown::add);
+        List<Integer> mapped = status.path("map")
+                .path("servers")
+                .valueStream()
+                .map(JsonNode::asInt)
+                .toList();
+        hadRegions.stream()
+                .filter(id -> !mapped.isEmpty() && !mapped.contains(id))
+                .forEach(seenDown::add);
         if (clock.millis() >= schedule.closeMillis(plan.firstTick())) {
             hadRegions.addAll(mapped);
         }

@@ -129,7 +129,8 @@ public final class PositionLoad {
     private void send(PositionBatch batch, int from, long dueMicros) {
         long lastMicros = 1000 * (schedule.closeMillis(batch.tick()) - TRANSIT_MILLIS);
         long now = nowMicros();
-        Departure departure = new Departure(now - dueMicros, dueMicros <= lastMicros, now <= lastMicros + JITTER_MICROS);
+        Departure departure =
+                new Departure(now - dueMicros, dueMicros <= lastMicros, now <= lastMicros + JITTER_MICROS);
         observer.sent(batch, departure);
         var _ = sender.send(batch)
                 .thenAccept(receipt -> observer.settled(batch, from, departure, receipt, nowMicros() - dueMicros))

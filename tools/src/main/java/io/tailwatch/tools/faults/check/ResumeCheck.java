@@ -6,7 +6,6 @@ import io.tailwatch.model.Status;
 import io.tailwatch.tools.faults.check.Evidence.Connection;
 import io.tailwatch.tools.faults.check.Evidence.Delivery;
 import io.tailwatch.tools.faults.history.Event;
-import io.tailwatch.tools.faults.history.Health;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,29 +18,18 @@ final class ResumeCheck {
     /** A lost server's results are on two servers again after this. */
     private static final long REPAIR_MS = 8000;
 
-    /** A result's copy has arrived so long after its delivery. */
-    private static final long COPY_MS = 100;
-
     /** A server that is cut off may deliver for so long, and one that returns may need as long to take part. */
     private static final long NOTICE_MS = 2000;
 
     /** After its deadline, or the opening of its stream, an event has so long. It covers finding one server lost. */
     private static final long PAST_MS = 1000 + Findings.SLACK_MS;
 
-    /** @param wellMs when it first did its whole job again. A new process may take many seconds over that. */
-    private record Absence(int server, long fromMs, long toMs, long wellMs) {
-        boolean touches(long from, long to) {
-            return fromMs <= to && from <= toMs + NOTICE_MS;
-        }
-
-        Absence untilWell() {
-            return new Absence(server, fromMs, Math.max(toMs, wellMs - NOTICE_MS), wellMs);
-        }
-
+    /** @param toMs when it could be expected to take part again */
+    private record Absence(int server, long fromMs, long toMs) {
         boolean coincidesWith(Absence later) {
             return later.server != server
                     && fromMs <= later.fromMs
-                    && later.fromMs <= Math.max(fromMs + REPAIR_MS, toMs + NOTICE_MS);
+                    && later.fromMs <= Math.max(fromMs + REPAIR_MS, toMs);
         }
     }
 
@@ -65,12 +53,10 @@ final class ResumeCheck {
         }
     }
 
+    /** A new process may take many seconds to start, but is back once it has taken a request. */
     private void addAbsence(int server, long fromMs, long toMs) {
-        long limit = schedule.tickAt(toMs + Health.RECOVERY_LIMIT.toMillis());
-        long well = evidence.health
-                .firstWell(schedule.tickAt(toMs), limit, List.of(server))
-                .orElse(schedule.tickAt(toMs));
-        absences.add(new Absence(server, fromMs, toMs, schedule.closeMillis(well)));
+        long servedMs = evidence.firstServedMs(server, toMs).orElse(toMs);
+        absences.add(new Absence(server, fromMs, Math.max(toMs + NOTICE_MS, servedMs)));
     }
 
     void run() {
@@ -109,7 +95,7 @@ final class ResumeCheck {
             long computedMs = firstComputedMs.getOrDefault(answer(result), Long.MAX_VALUE);
             if (!schedule.manual() && computedMs > openedMs) {
                 findings.count("results incomplete on a reconnect, that nobody had had", 1);
-            } else if (!schedule.manual() && mayBeLost(connection.head().server(), computedMs, openedMs, delivery)) {
+            } else if (!schedule.manual() && twoAway(computedMs, delivery.atMs())) {
                 findings.count("results incomplete on a reconnect, after faults that may have cost both copies", 1);
             } else {
                 findings.breach(
@@ -124,11 +110,12 @@ final class ResumeCheck {
         }
     }
 
-    private boolean mayBeLost(int gateway, long computedMs, long openedMs, Delivery delivery) {
-        boolean beforeItsCopy = absences.stream()
-                .anyMatch(
-                        absence -> absence.fromMs >= computedMs - NOTICE_MS && absence.fromMs <= computedMs + COPY_MS);
-        return beforeItsCopy || isAway(gateway, openedMs, delivery.atMs()) || twoAway(computedMs, delivery.atMs());
+    private boolean twoAway(long fromMs, long toMs) {
+        List<Absence> near = absences.stream()
+                .filter(absence -> absence.fromMs <= toMs && fromMs <= absence.toMs)
+                .toList();
+        return !evidence.setup().faultsKnown()
+                || near.stream().anyMatch(first -> near.stream().anyMatch(first::coincidesWith));
     }
 
     private void checkPrompt(Connection connection, Delivery delivery) {
@@ -138,7 +125,8 @@ final class ResumeCheck {
         if (delivery.atMs() - stalledMs <= dueMs + PAST_MS) {
             return;
         }
-        if (mayLackControl(connection.head().server(), dueMs, delivery.atMs())) {
+        long freeFromMs = Math.max(dueMs, lastWithoutControlMs(connection.head().server(), delivery.atMs()));
+        if (!evidence.setup().faultsKnown() || delivery.atMs() - stalledMs <= freeFromMs + PAST_MS) {
             findings.count("events held up by a fault of their own server, or of several", 1);
         } else {
             findings.breach(
@@ -146,29 +134,19 @@ final class ResumeCheck {
         }
     }
 
-    private boolean isAway(int server, long fromMs, long toMs) {
-        return absences.stream().anyMatch(absence -> absence.server == server && absence.touches(fromMs, toMs));
-    }
-
-    /** Streams pause while their server cannot follow control. One with an empty disk votes only when all are back. */
-    private boolean mayLackControl(int gateway, long fromMs, long toMs) {
-        List<Absence> begun = absences.stream()
-                .filter(absence -> absence.fromMs <= toMs)
-                .map(Absence::untilWell)
-                .toList();
-        return !evidence.setup().faultsKnown()
-                || begun.stream()
-                        .filter(one -> one.touches(fromMs, toMs))
-                        .anyMatch(one -> one.server == gateway
-                                || begun.stream()
-                                        .anyMatch(other -> one.coincidesWith(other) || other.coincidesWith(one)));
-    }
-
-    private boolean twoAway(long fromMs, long toMs) {
-        List<Absence> near = absences.stream()
-                .filter(absence -> absence.touches(fromMs, toMs))
-                .toList();
-        return !evidence.setup().faultsKnown()
-                || near.stream().anyMatch(first -> near.stream().anyMatch(first::coincidesWith));
+    /** Streams pause while their server cannot follow control: while it is away itself, or two are away at once. */
+    private long lastWithoutControlMs(int gateway, long byMs) {
+        List<Absence> begun =
+                absences.stream().filter(absence -> absence.fromMs <= byMs).toList();
+        long lastMs = Long.MIN_VALUE;
+        for (Absence one : begun) {
+            boolean shared = begun.stream()
+                    .anyMatch(
+                            other -> other.server != one.server && other.fromMs <= one.toMs && one.toMs <= other.toMs);
+            if (one.server == gateway || shared) {
+                lastMs = Math.max(lastMs, one.toMs);
+            }
+        }
+        return lastMs;
     }
 }

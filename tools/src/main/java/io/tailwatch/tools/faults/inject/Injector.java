@@ -165,10 +165,12 @@ public final class Injector {
         bed.pause(laggard);
         Thread.sleep(PAUSE);
         bed.pause(leader);
+        long emptiedMs = System.currentTimeMillis();
         restartEmpty(replicas.get(2));
         bed.resume(laggard);
         Thread.sleep(HOLD.plus(PAUSE));
         bed.resume(leader);
+        withoutVote(replicas.get(2), emptiedMs);
     }
 
     /** Leaves a shard's newest entries on its dead leader alone, and no trace of that on the other disks. */
@@ -176,6 +178,7 @@ public final class Injector {
         int leader = replicas.get(0);
         List<Integer> laggard = replicas.subList(1, 2);
         int restored = replicas.get(2);
+        long cutMs = System.currentTimeMillis();
         bed.sandbox().drop(hosts(laggard), hosts(roles.allBut(laggard)), true);
         bed.pause(restored);
         var snapshot = new VolumeSnapshot(bed.server(restored).data());
@@ -183,14 +186,22 @@ public final class Injector {
         Thread.sleep(SNAPSHOT_AGE);
         bed.kill(List.of(leader, restored));
         snapshot.restore();
+        long restoredMs = System.currentTimeMillis();
         bed.start(restored);
         bed.sandbox().heal();
+        history.accept(new Event.Outage(laggard, cutMs, System.currentTimeMillis()));
         Thread.sleep(HOLD.plus(PAUSE));
         if (!operator.reports(restored, "nothing vouches")) {
             history.accept(new Event.Trouble(
                     System.currentTimeMillis(), "server " + restored + " does not say that its disk waits for proof"));
         }
         bed.start(leader);
+        withoutVote(restored, restoredMs);
+    }
+
+    /** A server that has lost data cannot vote until the missing one is back, which is now. */
+    private void withoutVote(int server, long fromMs) {
+        history.accept(new Event.Outage(List.of(server), fromMs, System.currentTimeMillis()));
     }
 
     /** The others must recover from a power cut by themselves. */

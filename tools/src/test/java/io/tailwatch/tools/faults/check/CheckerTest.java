@@ -297,7 +297,7 @@ class CheckerTest {
     }
 
     @Test
-    void twoFaultsExcuseAWaitingStreamOnlyIfTheyMetAndOneOfThemLasts() throws IOException {
+    void twoFaultsExcuseAWaitingStreamOnlyWhileBothLast() throws IOException {
         events.add(new Event.Opened(2, FEED, TICK, false, reply(START_MS + 40_000, 200, "")));
         events.add(received(2, START_MS + 42_000, answer(TICK, 2, 3).late()));
         events.add(new Event.Outage(List.of(0, 1, 2), 0, START_MS + 5000));
@@ -307,7 +307,26 @@ class CheckerTest {
         events.add(new Event.Outage(List.of(2), START_MS + 43_000, START_MS + 50_000));
         assertThat(broken()).as("afterwards").containsExactly(Rule.HELD_UP);
         events.add(new Event.Outage(List.of(2), START_MS + 21_000, START_MS + 22_000));
+        assertThat(broken()).as("one is long back").containsExactly(Rule.HELD_UP);
+        events.add(new Event.Outage(List.of(2), START_MS + 38_000, START_MS + 39_000));
         assertThat(broken()).isEmpty();
+    }
+
+    @Test
+    void aFaultExcusesAWaitingStreamOnlyForItsOwnLength() throws IOException {
+        events.add(new Event.Opened(2, FEED, TICK, false, reply(START_MS + 40_000, 200, "")));
+        events.add(received(2, START_MS + 50_000, answer(TICK, 2, 3).late()));
+        events.add(new Event.Paused(0, START_MS + 41_000, START_MS + 42_000));
+        assertThat(broken()).containsExactly(Rule.HELD_UP);
+    }
+
+    @Test
+    void oneFaultNeverExcusesALostResultWhateverItsServerAndMoment() throws IOException {
+        resumeIncomplete();
+        events.add(new Event.Outage(List.of(1), CLOCK.closeMillis(TICK) + 50, START_MS + 10_000));
+        assertThat(broken()).as("just as it was delivered").containsExactly(Rule.INCOMPLETE_RESUME);
+        events.set(events.size() - 1, new Event.Outage(List.of(0), START_MS + 59_900, START_MS + 70_000));
+        assertThat(broken()).as("of the stream's own server").containsExactly(Rule.INCOMPLETE_RESUME);
     }
 
     private void resumeIncomplete() {
