@@ -1,5 +1,7 @@
 package io.tailwatch.gateway.streams;
 
+import io.tailwatch.model.Schedule;
+import java.util.stream.IntStream;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Result;
 import io.tailwatch.region.results.TickResults;
@@ -56,7 +58,11 @@ final class DeliveryBatch {
         List<EncodedEvents> group = new ArrayList<>();
         long weight = 0;
         for (Order.Share share : ready) {
-            weight += pack(share, group);
+            group.add(new EncodedEvents(share.lines().stream().map(this::event).toList(), share.streams()));
+            for (Order.Line line : share.lines()) {
+                share.streams().forEach(stream -> stream.weight = line.weight());
+                weight += line.weight();
+            }
             if (weight >= Order.WRITE_WEIGHT) {
                 send(group);
                 group = new ArrayList<>();
@@ -70,43 +76,18 @@ final class DeliveryBatch {
     }
 
     private boolean isFinal(Order.Share share) {
-        for (int i = 0; i < share.lines().size(); i++) {
-            for (int place : share.lines().get(i).places()) {
-                if (!ticks.get(i).isFinal(place)) {
-                    return false;
-                }
-            }
-        }
-        return true;
+        return share.lines().stream().allMatch(line -> resultsOf(line).areFinal(line.places()));
     }
 
-    /** Adds the share's events to the group, once for each format, and returns their weight. */
-    private long pack(Order.Share share, List<EncodedEvents> group) {
-        List<Supplier<FeedEvent>> events = new ArrayList<>(share.lines().size());
-        long weight = 0;
-        for (Order.Line line : share.lines()) {
-            long tick = fromTick + events.size();
-            long deadline = parts.schedule().manual()
-                    ? FeedEvent.NO_DEADLINE
-                    : parts.schedule().deadlineMillis(tick);
-            Supplier<List<Result>> results = ticks.get(events.size()).results(line.places());
-            List<Long> started = line.started();
-            events.add(() -> new FeedEvent(tick, deadline, results.get(), started));
-            share.streams().forEach(stream -> stream.weight = line.weight());
-            weight += line.weight();
-        }
-        int first = group.size();
-        for (Subscriber stream : share.streams()) {
-            int at = first;
-            while (at < group.size() && group.get(at).format != stream.subscription.format()) {
-                at++;
-            }
-            if (at == group.size()) {
-                group.add(new EncodedEvents(events, stream.subscription.format()));
-            }
-            group.get(at).streams.add(stream);
-        }
-        return weight;
+    private EncodedEvents.Event event(Order.Line line) {
+        Schedule schedule = parts.schedule();
+        long deadline = schedule.manual() ? FeedEvent.NO_DEADLINE : schedule.deadlineMillis(line.tick());
+        List<byte[]> records = IntStream.of(line.places()).mapToObj(resultsOf(line)::record).toList();
+        return new EncodedEvents.Event(line.tick(), deadline, records, line.started());
+    }
+
+    private TickResults resultsOf(Order.Line line) {
+        return ticks.get((int) (line.tick() - fromTick));
     }
 
     private void send(List<EncodedEvents> group) {

@@ -2,14 +2,27 @@ package io.tailwatch.gateway.streams;
 
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Status;
+import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.model.wire.ResultCodec;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Consecutive events in one format, encoded once however many streams write them, and again if one becomes late. */
 final class EncodedEvents {
+    /** A {@link FeedEvent} whose results are {@link ResultCodec} records. */
+    record Event(long tick, long deadlineMillis, List<byte[]> records, List<Long> started) {
+        Event late() {
+            return new Event(tick, deadlineMillis, records.stream().map(ResultCodec::late).toList(), started);
+        }
+
+        FeedEvent decoded() {
+            var results = records.stream().map(record -> ResultCodec.read(tick, new ByteReader(record)));
+            return new FeedEvent(tick, deadlineMillis, results.toList(), started);
+        }
+    }
+
     /**
      * @param trueUntilMillis the first deadline among the events that are not marked late
      * @param results how many have each status
@@ -17,21 +30,22 @@ final class EncodedEvents {
      */
     record Encoding(byte[] bytes, long trueUntilMillis, int[] results, List<Long> deadlines) {}
 
-    private final List<Supplier<FeedEvent>> events;
-    final Format format;
-    private @Nullable Encoding encoding;
+    private final List<Event> events;
 
-    /** The streams that are to write it, and how many of them still hold it. On the loop only. */
-    final List<Subscriber> streams = new ArrayList<>(1);
+    /** Those that are to write it. They all have the same subject and format. */
+    final List<Subscriber> streams;
 
+    /** How many of them still hold it. On the loop only. */
     int holders;
 
     /** Set with the first encoding. */
     int size;
 
-    EncodedEvents(List<Supplier<FeedEvent>> events, Format format) {
+    private @Nullable Encoding encoding;
+
+    EncodedEvents(List<Event> events, List<Subscriber> streams) {
         this.events = events;
-        this.format = format;
+        this.streams = streams;
     }
 
     int ticks() {
@@ -40,45 +54,30 @@ final class EncodedEvents {
 
     /** On any thread. */
     synchronized Encoding at(long nowMillis) {
-        if (encoding == null) {
+        if (encoding == null || nowMillis > encoding.trueUntilMillis()) {
             encoding = encode(nowMillis);
-            size = encoding.bytes().length;
-        } else if (nowMillis > encoding.trueUntilMillis()) {
-            encoding = encode(nowMillis);
+            size = size == 0 ? encoding.bytes().length : size;
         }
         return encoding;
     }
 
     @SuppressWarnings("EnumOrdinal")
     private Encoding encode(long nowMillis) {
-        List<byte[]> pieces = new ArrayList<>();
+        ByteWriter out = ByteWriter.ofSize(0);
         List<Long> deadlines = new ArrayList<>(events.size());
         int[] results = new int[Status.values().length];
         long trueUntil = Long.MAX_VALUE;
-        for (Supplier<FeedEvent> supplier : events) {
-            FeedEvent onTime = supplier.get();
-            FeedEvent event = onTime.isLateAt(nowMillis) ? onTime.late() : onTime;
-            if (event.deadlineMillis() != FeedEvent.NO_DEADLINE
-                    && !event.results().isEmpty()) {
+        for (Event event : events) {
+            boolean timed = event.deadlineMillis() != FeedEvent.NO_DEADLINE && !event.records().isEmpty();
+            boolean late = timed && nowMillis > event.deadlineMillis();
+            if (timed) {
                 deadlines.add(event.deadlineMillis());
-                trueUntil = event.isLateAt(nowMillis) ? trueUntil : Math.min(trueUntil, event.deadlineMillis());
+                trueUntil = late ? trueUntil : Math.min(trueUntil, event.deadlineMillis());
             }
-            event.results().forEach(result -> results[result.status().ordinal()]++);
-            pieces.addAll(format.encode(event));
+            Event sent = late ? event.late() : event;
+            sent.records().forEach(record -> results[ResultCodec.statusOf(record).ordinal()]++);
+            streams.getFirst().subscription.format().encode(sent, out);
         }
-        return new Encoding(joined(pieces), trueUntil, results, deadlines);
-    }
-
-    private static byte[] joined(List<byte[]> pieces) {
-        if (pieces.size() == 1) {
-            return pieces.getFirst();
-        }
-        int size = 0;
-        for (byte[] piece : pieces) {
-            size += piece.length;
-        }
-        ByteWriter whole = ByteWriter.ofSize(size);
-        pieces.forEach(piece -> whole.raw(piece, 0, piece.length));
-        return whole.toArray();
+        return new Encoding(out.toArray(), trueUntil, results, deadlines);
     }
 }

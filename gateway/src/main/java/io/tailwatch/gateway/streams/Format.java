@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.streams;
 
+import io.tailwatch.model.wire.ByteWriter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tailwatch.model.FeedEvent;
@@ -24,21 +25,28 @@ public enum Format {
         };
     }
 
-    /** The event's bytes, in pieces. */
-    List<byte[]> encode(FeedEvent event) {
-        return switch (this) {
-            case QUERY_EVENTS -> serverSentEvent(event.tick(), ResultJson.writeQueryEvent(event));
-            case FEED_EVENTS -> serverSentEvent(event.tick(), ResultJson.writeFeedEvent(event));
-            case BINARY -> List.of(FeedCodec.frame(event));
-            case BINARY_V1 -> List.of(FeedCodec.frameV1(event));
+    /** Decodes the records only if the format is not theirs. */
+    void encode(EncodedEvents.Event event, ByteWriter out) {
+        byte[] data = switch (this) {
+            case QUERY_EVENTS -> ResultJson.writeQueryEvent(event.decoded());
+            case FEED_EVENTS -> ResultJson.writeFeedEvent(event.decoded());
+            case BINARY -> FeedCodec.frame(event.tick(), event.deadlineMillis(), event.records(), event.started());
+            case BINARY_V1 -> FeedCodec.frameV1(event.decoded());
         };
+        if (isBinary()) {
+            out.raw(data, 0, data.length);
+        } else {
+            byte[] head = ("id: " + event.tick() + "\ndata: ").getBytes(UTF_8);
+            out.reserve(head.length + data.length + EVENT_END.length);
+            out.raw(head, 0, head.length).raw(data, 0, data.length).raw(EVENT_END, 0, EVENT_END.length);
+        }
     }
 
     byte[] keepAlive() {
-        return this == BINARY || this == BINARY_V1 ? FeedCodec.keepAlive() : ": keep-alive\n\n".getBytes(UTF_8);
+        return isBinary() ? FeedCodec.keepAlive() : ": keep-alive\n\n".getBytes(UTF_8);
     }
 
-    private static List<byte[]> serverSentEvent(long tick, byte[] data) {
-        return List.of(("id: " + tick + "\ndata: ").getBytes(UTF_8), data, EVENT_END);
+    private boolean isBinary() {
+        return this == BINARY || this == BINARY_V1;
     }
 }

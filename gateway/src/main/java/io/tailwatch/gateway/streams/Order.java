@@ -31,10 +31,12 @@ record Order(int ticks, long[] queries, List<Share> shares) {
      * @param places in the order's list
      * @param started those whose first tick this is
      */
-    record Line(int[] places, List<Long> started, int weight) {}
+    record Line(long tick, int[] places, List<Long> started, int weight) {}
 
-    /** One subject's streams, and its events from the batch's first tick on. A query's may end early. */
+    /** The streams of one subject and format, and their events from the batch's first tick on. A query's may end early. */
     record Share(List<Subscriber> streams, List<Line> lines) {}
+
+    private record Kind(Subject subject, Format format) {}
 
     /** About the number of matches. */
     static int weight(Query query) {
@@ -43,32 +45,32 @@ record Order(int ticks, long[] queries, List<Share> shares) {
 
     /** Takes fewer ticks than are wanted if they prove heavy. It reads nothing of a stream that changes. */
     static Order of(QueryBook book, List<Subscriber> streams, long fromTick, int mostTicks) {
-        Map<Subject, List<Subscriber>> bySubject = LinkedHashMap.newLinkedHashMap(streams.size());
-        streams.forEach(stream -> bySubject
-                .computeIfAbsent(stream.subject, _ -> new ArrayList<>(1))
+        Map<Kind, List<Subscriber>> byKind = LinkedHashMap.newLinkedHashMap(streams.size());
+        streams.forEach(stream -> byKind
+                .computeIfAbsent(new Kind(stream.subject, stream.subscription.format()), _ -> new ArrayList<>(1))
                 .add(stream));
         List<List<StandingQuery>> events = new ArrayList<>();
         LongArrayList ids = new LongArrayList();
         int ticks = 0;
         for (; ticks < mostTicks && ids.size() < BATCH_WEIGHT / Query.DEFAULT_K; ticks++) {
-            for (Subject subject : bySubject.keySet()) {
-                List<StandingQuery> queries = subject.queries(book, fromTick + ticks);
+            for (Kind kind : byKind.keySet()) {
+                List<StandingQuery> queries = kind.subject().queries(book, fromTick + ticks);
                 events.add(queries);
                 queries.forEach(standing -> ids.add(standing.query().id()));
             }
         }
         long[] queries = risingAndDistinct(ids);
-        List<Share> shares = new ArrayList<>(bySubject.size());
-        for (Map.Entry<Subject, List<Subscriber>> subject : bySubject.entrySet()) {
+        List<Share> shares = new ArrayList<>(byKind.size());
+        for (Map.Entry<Kind, List<Subscriber>> kind : byKind.entrySet()) {
             List<Line> lines = new ArrayList<>(ticks);
             for (int i = 0; i < ticks; i++) {
-                List<StandingQuery> event = events.get(i * bySubject.size() + shares.size());
-                if (event.isEmpty() && subject.getKey() instanceof Subject.Single) {
+                List<StandingQuery> event = events.get(i * byKind.size() + shares.size());
+                if (event.isEmpty() && kind.getKey().subject() instanceof Subject.Single) {
                     break;
                 }
                 lines.add(line(event, fromTick + i, queries));
             }
-            shares.add(new Share(subject.getValue(), lines));
+            shares.add(new Share(kind.getValue(), lines));
         }
         return new Order(ticks, queries, shares);
     }
@@ -85,7 +87,7 @@ record Order(int ticks, long[] queries, List<Share> shares) {
                 started.add(standing.query().id());
             }
         }
-        return new Line(places, started, weight);
+        return new Line(tick, places, started, weight);
     }
 
     private static long[] risingAndDistinct(LongArrayList ids) {

@@ -137,9 +137,7 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
         for (long id : gathering.queries()) {
             for (StandingQuery life : book.lives(id)) {
                 if (life.covers(tick) && (schedule.manual() || tick >= computedThrough - Schedule.RESUMABLE_TICKS)) {
-                    ByteWriter record = new ByteWriter(0);
-                    ResultCodec.write(answers.answer(life.query(), tick), record);
-                    gathering.add(record.toArray());
+                    gathering.add(ResultCodec.record(answers.answer(life.query(), tick)));
                 }
             }
         }

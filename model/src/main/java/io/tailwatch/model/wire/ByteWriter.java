@@ -87,7 +87,8 @@ public final class ByteWriter {
         return (value << 1) ^ (value >> 63);
     }
 
-    private void reserve(int more) {
+    /** Makes room for so many more bytes at once. */
+    public void reserve(int more) {
         if (bytes.length - size < more) {
             bytes = Arrays.copyOf(bytes, Math.max(size + more, size * 2));
         }

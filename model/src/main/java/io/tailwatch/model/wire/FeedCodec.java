@@ -21,33 +21,40 @@ public final class FeedCodec {
 
     public static final int LENGTH_BYTES = 4;
 
-    private static final int USUAL_RESULT_BYTES = 128;
+    private static final int USUAL_RESULT_BYTES = 144;
 
     private FeedCodec() {}
 
     /** A whole frame, its length included. */
     public static byte[] frame(FeedEvent event) {
-        return frame(event, true);
+        List<byte[]> records = event.results().stream().map(ResultCodec::record).toList();
+        return frame(event.tick(), event.deadlineMillis(), records, event.started());
+    }
+
+    /** The same from records, which are copied as they are. */
+    public static byte[] frame(long tick, long deadlineMillis, List<byte[]> records, List<Long> started) {
+        ByteWriter out = begin(tick, deadlineMillis, records.size());
+        records.forEach(record -> out.raw(record, 0, record.length));
+        out.unsigned(started.size());
+        started.forEach(out::unsigned);
+        return end(out);
     }
 
     public static byte[] frameV1(FeedEvent event) {
-        return frame(event, false);
+        ByteWriter out = begin(event.tick(), event.deadlineMillis(), event.results().size());
+        event.results().forEach(result -> ResultCodec.write(result, false, out));
+        return end(out);
     }
 
-    private static byte[] frame(FeedEvent event, boolean latest) {
-        List<Result> results = event.results();
-        ByteWriter out = new ByteWriter(USUAL_RESULT_BYTES * (results.size() + 1))
+    private static ByteWriter begin(long tick, long deadlineMillis, int results) {
+        return new ByteWriter(USUAL_RESULT_BYTES * (results + 1))
                 .raw(keepAlive(), 0, LENGTH_BYTES)
-                .unsigned(event.tick())
-                .unsigned(event.deadlineMillis())
-                .unsigned(results.size());
-        for (Result result : results) {
-            ResultCodec.write(result, latest, out);
-        }
-        if (latest) {
-            out.unsigned(event.started().size());
-            event.started().forEach(out::unsigned);
-        }
+                .unsigned(tick)
+                .unsigned(deadlineMillis)
+                .unsigned(results);
+    }
+
+    private static byte[] end(ByteWriter out) {
         byte[] frame = out.toArray();
         ByteBuffer.wrap(frame).order(ByteOrder.LITTLE_ENDIAN).putInt(frame.length - LENGTH_BYTES);
         return frame;

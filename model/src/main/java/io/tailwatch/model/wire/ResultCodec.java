@@ -35,14 +35,37 @@ public final class ResultCodec {
         }
     }
 
+    public static byte[] record(Result result) {
+        ByteWriter out = new ByteWriter(0);
+        write(result, out);
+        return out.toArray();
+    }
+
     public static long queryOf(byte[] record) {
         return new ByteReader(record).unsigned();
     }
 
-    public static boolean isIncomplete(byte[] record) {
-        ByteReader in = new ByteReader(record);
-        in.unsigned();
-        return STATUSES[in.unsignedInt()] == Status.INCOMPLETE;
+    public static Status statusOf(byte[] record) {
+        return STATUSES[record[statusAt(record)]];
+    }
+
+    /** The record of {@link Result#late}. */
+    @SuppressWarnings("EnumOrdinal")
+    public static byte[] late(byte[] record) {
+        if (statusOf(record) == Status.INCOMPLETE) {
+            return record;
+        }
+        byte[] late = record.clone();
+        late[statusAt(record)] = (byte) Status.LATE.ordinal();
+        return late;
+    }
+
+    private static int statusAt(byte[] record) {
+        int at = 0;
+        while (record[at] < 0) {
+            at++;
+        }
+        return at + 1;
     }
 
     public static Result read(long tick, ByteReader in) {

@@ -1,5 +1,6 @@
 package io.tailwatch.region.results;
 
+import io.tailwatch.model.Status;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ResultCodec;
@@ -53,7 +54,7 @@ public final class TickResults {
         int place = Arrays.binarySearch(queries, ResultCodec.queryOf(record));
         if (!answered.get(place)) {
             records[place] = record;
-            givenUp.set(place, ResultCodec.isIncomplete(record));
+            givenUp.set(place, ResultCodec.statusOf(record) == Status.INCOMPLETE);
             answered.set(place, !givenUp.get(place));
         }
     }
@@ -82,37 +83,25 @@ public final class TickResults {
                 .toArray();
     }
 
-    /** Whether the query's result can no longer change. */
-    public boolean isFinal(int place) {
-        return ended || answered.get(place);
+    /** Whether none of these queries' results can change any more. */
+    public boolean areFinal(int[] places) {
+        for (int place : places) {
+            if (!ended && !answered.get(place)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /**
-     * These queries' results as they are now, to be decoded on any thread. Under one map and epoch every live path has exactly
-     * one owner. So if all of a map's regions have answered for all of their riders, a query without a result has no
-     * live rider.
+     * The query's record as it is now. Under one map and epoch every live path has exactly one owner. So if all of a
+     * map's regions have answered for all of their riders, a query without a result has no live rider.
      */
-    public Supplier<List<Result>> results(int[] places) {
-        byte[][] chosen = new byte[places.length][];
-        long[] ids = new long[places.length];
-        for (int i = 0; i < places.length; i++) {
-            chosen[i] = records[places[i]];
-            ids[i] = queries[places[i]];
+    public byte[] record(int place) {
+        if (records[place] != null) {
+            return records[place];
         }
-        return new Snapshot(tick, ids, chosen, everyRegionComplete);
-    }
-
-    private record Snapshot(long tick, long[] ids, byte[][] records, boolean ridersAbsent)
-            implements Supplier<List<Result>> {
-        @Override
-        public List<Result> get() {
-            Result[] results = new Result[ids.length];
-            for (int i = 0; i < ids.length; i++) {
-                results[i] = records[i] != null
-                        ? ResultCodec.read(tick, new ByteReader(records[i]))
-                        : ridersAbsent ? Result.noPath(ids[i], tick) : Result.incomplete(ids[i], tick);
-            }
-            return Arrays.asList(results);
-        }
+        long id = queries[place];
+        return ResultCodec.record(everyRegionComplete ? Result.noPath(id, tick) : Result.incomplete(id, tick));
     }
 }
