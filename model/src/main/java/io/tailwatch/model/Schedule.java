@@ -36,6 +36,11 @@ public record Schedule(boolean manual, long tickMillis, long closeDelayMillis) {
         return closeMillis(tick) + tickMillis;
     }
 
+    /** How long after its close a tick may be searched. The rest of the time to the deadline is for delivering it. */
+    public long searchMillis() {
+        return tickMillis * 3 / 4;
+    }
+
     /** When an event stops waiting for its slowest query. */
     public long cutoffMillis(long tick) {
         return deadlineMillis(tick) - tickMillis / 10;

@@ -1,15 +1,14 @@
 package io.tailwatch.gateway.streams;
 
-import io.tailwatch.model.Schedule;
-import java.util.stream.IntStream;
 import io.tailwatch.model.FeedEvent;
-import io.tailwatch.model.Result;
+import io.tailwatch.model.Schedule;
 import io.tailwatch.region.results.TickResults;
 import io.tailwatch.runtime.Priority;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -82,7 +81,8 @@ final class DeliveryBatch {
     private EncodedEvents.Event event(Order.Line line) {
         Schedule schedule = parts.schedule();
         long deadline = schedule.manual() ? FeedEvent.NO_DEADLINE : schedule.deadlineMillis(line.tick());
-        List<byte[]> records = IntStream.of(line.places()).mapToObj(resultsOf(line)::record).toList();
+        List<byte[]> records =
+                IntStream.of(line.places()).mapToObj(resultsOf(line)::record).toList();
         return new EncodedEvents.Event(line.tick(), deadline, records, line.started());
     }
 

@@ -14,7 +14,11 @@ final class EncodedEvents {
     /** A {@link FeedEvent} whose results are {@link ResultCodec} records. */
     record Event(long tick, long deadlineMillis, List<byte[]> records, List<Long> started) {
         Event late() {
-            return new Event(tick, deadlineMillis, records.stream().map(ResultCodec::late).toList(), started);
+            return new Event(
+                    tick,
+                    deadlineMillis,
+                    records.stream().map(ResultCodec::late).toList(),
+                    started);
         }
 
         FeedEvent decoded() {
@@ -68,14 +72,16 @@ final class EncodedEvents {
         int[] results = new int[Status.values().length];
         long trueUntil = Long.MAX_VALUE;
         for (Event event : events) {
-            boolean timed = event.deadlineMillis() != FeedEvent.NO_DEADLINE && !event.records().isEmpty();
+            boolean timed = event.deadlineMillis() != FeedEvent.NO_DEADLINE
+                    && !event.records().isEmpty();
             boolean late = timed && nowMillis > event.deadlineMillis();
             if (timed) {
                 deadlines.add(event.deadlineMillis());
                 trueUntil = late ? trueUntil : Math.min(trueUntil, event.deadlineMillis());
             }
             Event sent = late ? event.late() : event;
-            sent.records().forEach(record -> results[ResultCodec.statusOf(record).ordinal()]++);
+            sent.records()
+                    .forEach(record -> results[ResultCodec.statusOf(record).ordinal()]++);
             streams.getFirst().subscription.format().encode(sent, out);
         }
         return new Encoding(out.toArray(), trueUntil, results, deadlines);

@@ -1,12 +1,10 @@
 package io.tailwatch.gateway.streams;
 
-import io.tailwatch.model.wire.ByteWriter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tailwatch.model.FeedEvent;
+import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.model.wire.FeedCodec;
 import io.tailwatch.model.wire.ResultJson;
-import java.util.List;
 
 /** How events are framed on the wire. */
 public enum Format {

@@ -46,8 +46,8 @@ record Order(int ticks, long[] queries, List<Share> shares) {
     /** Takes fewer ticks than are wanted if they prove heavy. It reads nothing of a stream that changes. */
     static Order of(QueryBook book, List<Subscriber> streams, long fromTick, int mostTicks) {
         Map<Kind, List<Subscriber>> byKind = LinkedHashMap.newLinkedHashMap(streams.size());
-        streams.forEach(stream -> byKind
-                .computeIfAbsent(new Kind(stream.subject, stream.subscription.format()), _ -> new ArrayList<>(1))
+        streams.forEach(stream -> byKind.computeIfAbsent(
+                        new Kind(stream.subject, stream.subscription.format()), _ -> new ArrayList<>(1))
                 .add(stream));
         List<List<StandingQuery>> events = new ArrayList<>();
         LongArrayList ids = new LongArrayList();

@@ -8,7 +8,6 @@ import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.Status;
-import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.model.wire.ResultCodec;
 import io.tailwatch.paths.RegionMap;
 import io.tailwatch.region.results.ResultSource;

@@ -50,6 +50,7 @@ class DeliveryTest {
         Client feed = gateway.feed("a", START + 1);
         for (long tick = START + 1; tick <= START + 4; tick++) {
             gateway.tick(tick, 0, 1);
+            gateway.stores.get(2).expect(tick);
         }
         gateway.run(START + 5, START + 5);
         assertThat(elsewhere.statuses()).isEqualTo("eeeee");
@@ -59,6 +60,19 @@ class DeliveryTest {
             assertThat(feed.receivedMillis.get(i) - WALL.cutoffMillis(START + 1 + i))
                     .isBetween(-20L, 20L);
         }
+    }
+
+    @Test
+    void anEventWaitsOnlyForSearchesThatAreUnderWay() {
+        begin(1);
+        Client feed = gateway.feed("a", START + 1);
+        gateway.tick(START + 1, 0);
+        gateway.stores.get(1).expect(START + 1);
+        gateway.pass(WALL.searchMillis());
+        assertThat(feed.events).isEmpty();
+        gateway.publish(START + 1, 1);
+        gateway.pass(15);
+        assertThat(feed.statuses()).isEqualTo("eei");
     }
 
     @Test

@@ -41,7 +41,8 @@ public final class FeedCodec {
     }
 
     public static byte[] frameV1(FeedEvent event) {
-        ByteWriter out = begin(event.tick(), event.deadlineMillis(), event.results().size());
+        ByteWriter out =
+                begin(event.tick(), event.deadlineMillis(), event.results().size());
         event.results().forEach(result -> ResultCodec.write(result, false, out));
         return end(out);
     }

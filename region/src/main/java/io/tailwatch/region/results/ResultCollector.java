@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 /** Gathers results from every server that is up. In a healthy tick that takes one request and one reply for each. */
 public final class ResultCollector implements ResultSource {
     private static final long REVIEW_MILLIS = 30;
-
-    /** So long before the cutoff every server is asked for all that it has, copies included. */
-    private static final long LAST_CALL_MILLIS = 75;
 
     /** For the last server to answer. All that it has is on another too, unless a repair is under way. */
     private static final long GRACE_MILLIS = 250;
@@ -34,23 +30,13 @@ public final class ResultCollector implements ResultSource {
 
     private static final long REWIND_PAUSE_MILLIS = 250;
 
-    private static final int FAILED = -1;
-
     /** The exchange with one server. */
     private static final class Poll {
-        /** A request for news is open. */
-        boolean waiting;
-
+        boolean asked;
         int seenParts;
 
-        /** A request for all that it has is open, or has been answered. */
-        boolean called;
-
+        /** It has said all that it has, at a time when nothing more was to come. */
         boolean exhausted;
-
-        boolean isAwaited() {
-            return (waiting && seenParts == 0) || (called && !exhausted);
-        }
     }
 
     private final Loop loop;
@@ -83,58 +69,58 @@ public final class ResultCollector implements ResultSource {
         private final List<TickResults> ticks;
         private final TickResults first;
         private final Runnable onNews;
-        private final long cutoffMillis;
         private final boolean live;
         private final long startMillis = liveness.nowMillis();
         private final Map<Integer, Poll> polls = new TreeMap<>();
         private Loop.Timer nextReview = () -> {};
         private long restsUntilMillis = Long.MIN_VALUE;
         private boolean heardSinceReview = true;
-        private byte @Nullable [] wanted;
 
         ResultFetch(List<TickResults> ticks, Runnable onNews) {
             this.ticks = ticks;
             this.onNews = onNews;
             first = ticks.getFirst();
-            cutoffMillis = schedule.cutoffMillis(first.tick());
             live = !schedule.manual() && startMillis <= schedule.deadlineMillis(first.tick());
         }
 
         void review() {
-            long left = schedule.manual() ? MANUAL_WAIT_MILLIS : cutoffMillis - liveness.nowMillis();
-            long untilTurn = left > LAST_CALL_MILLIS ? left - LAST_CALL_MILLIS : left;
-            long pause = untilTurn > 0 ? Math.min(untilTurn, REVIEW_MILLIS) : REVIEW_MILLIS;
+            long now = liveness.nowMillis();
+            long next = now < searchEndMillis() ? searchEndMillis() : schedule.cutoffMillis(first.tick());
+            long pause = schedule.manual() || now >= next ? REVIEW_MILLIS : Math.min(next - now, REVIEW_MILLIS);
             nextReview = loop.after(Duration.ofMillis(pause), this::review);
             if (!heardSinceReview) {
                 suspectLast();
             }
             heardSinceReview = false;
-            askThoseDue(left);
+            askThoseDue();
             endIfDone();
         }
 
-        private void askThoseDue(long leftMillis) {
-            boolean published = schedule.manual() && ResultCollector.this.published.getAsLong() >= first.tick();
-            boolean lastCall = published || leftMillis <= LAST_CALL_MILLIS || first.isFull();
+        private long searchEndMillis() {
+            return schedule.closeMillis(first.tick()) + schedule.searchMillis();
+        }
+
+        private void askThoseDue() {
+            long now = liveness.nowMillis();
+            long waitMillis = schedule.manual()
+                    ? (published.getAsLong() < first.tick() ? MANUAL_WAIT_MILLIS : 0)
+                    : first.isFull() ? 0 : Math.max(0, searchEndMillis() - now);
             // Only a recovery adds to a tick that a region has finished.
-            boolean asksAgain =
-                    schedule.manual() || !liveness.members().stream().allMatch(this::isUp);
+            boolean asksAgain = waitMillis == 0
+                    || schedule.manual()
+                    || !liveness.members().stream().allMatch(this::isUp);
+            byte[] queries = null;
             for (Member member : liveness.members()) {
                 Poll poll = polls.computeIfAbsent(member.id(), _ -> new Poll());
-                if (!isUp(member) || liveness.nowMillis() < restsUntilMillis) {
-                    continue;
-                }
-                if (lastCall && !poll.called) {
-                    poll.called = true;
-                    ask(member.id(), 0, 0, parts -> poll.called = poll.exhausted = parts != FAILED);
-                }
-                if (leftMillis > 0 && !published && !poll.waiting && (poll.seenParts == 0 || asksAgain)) {
-                    poll.waiting = true;
-                    ask(member.id(), poll.seenParts, leftMillis, parts -> {
-                        poll.waiting = false;
-                        // A server that broke off may come back with an empty store.
-                        poll.seenParts = parts == FAILED ? 0 : parts;
-                    });
+                boolean due = !poll.asked && !poll.exhausted && (poll.seenParts == 0 || asksAgain);
+                if (due && isUp(member) && now >= restsUntilMillis) {
+                    queries = queries != null
+                            ? queries
+                            : ResultRequest.encodeQueries(ticks.size() == 1 ? first.openQueries() : first.queries());
+                    ask(
+                            member.id(),
+                            poll,
+                            new ResultRequest(first.tick(), ticks.size(), poll.seenParts, waitMillis, queries));
                 }
             }
         }
@@ -146,7 +132,7 @@ public final class ResultCollector implements ResultSource {
         /** All regions finish at about the same time, so the last few are overdue. */
         private void suspectLast() {
             List<Integer> silent = polls.entrySet().stream()
-                    .filter(poll -> poll.getValue().isAwaited())
+                    .filter(poll -> poll.getValue().asked && poll.getValue().seenParts == 0)
                     .map(Map.Entry::getKey)
                     .toList();
             if (silent.size() <= Math.ceilDiv(polls.size(), 4)) {
@@ -154,39 +140,35 @@ public final class ResultCollector implements ResultSource {
             }
         }
 
-        /** @param onReply is given the number of parts in the reply */
-        private void ask(int server, int seenParts, long waitMillis, IntConsumer onReply) {
-            if (wanted == null) {
-                wanted = ResultRequest.encodeQueries(ticks.size() == 1 ? first.openQueries() : first.queries());
-            }
-            byte[] request = new ResultRequest(first.tick(), ticks.size(), seenParts, waitMillis, wanted).encode();
-            Duration timeout = Duration.ofMillis(waitMillis + PATIENCE_MILLIS / 2);
-            loop.when(peers.callRepeatable(server, Topic.RESULTS, request, timeout), (reply, failure) -> {
-                if (failure != null || first.hasEnded()) {
-                    onReply.accept(FAILED);
-                    return;
-                }
-                int parts = 0;
-                for (ByteReader in = new ByteReader(reply); in.hasMore(); parts++) {
-                    ticks.get((int) (in.signed() - first.tick())).acceptPart(in);
-                }
-                onReply.accept(parts);
-                heard();
-            });
+        private void ask(int server, Poll poll, ResultRequest request) {
+            poll.asked = true;
+            Duration timeout = Duration.ofMillis(request.waitMillis() + PATIENCE_MILLIS / 2);
+            loop.when(
+                    peers.callRepeatable(server, Topic.RESULTS, request.encode(), timeout),
+                    (reply, _) -> accept(poll, request, reply));
         }
 
-        private void heard() {
-            wanted = null;
+        private void accept(Poll poll, ResultRequest request, byte @Nullable [] reply) {
+            poll.asked = false;
+            // A server that broke off may come back with an empty store.
+            poll.seenParts = 0;
+            if (reply == null || first.hasEnded()) {
+                return;
+            }
+            poll.exhausted = request.waitMillis() == 0;
+            for (ByteReader in = new ByteReader(reply); in.hasMore(); poll.seenParts++) {
+                ticks.get((int) (in.signed() - first.tick())).acceptPart(in);
+            }
             heardSinceReview = true;
             endIfDone();
-            if (live && first.isFull() && !first.hasEnded()) {
-                askThoseDue(0);
+            if (!first.hasEnded() && (first.isFull() || polls.values().stream().noneMatch(other -> other.asked))) {
+                askThoseDue();
             }
             onNews.run();
         }
 
         /**
-         * Nothing is called incomplete until most servers have answered the last call. A server that has just been cut
+         * Nothing is called incomplete until most servers have said that they have no more. A server that has just been cut
          * off still holds its lease, and must not say that of a result which the others have delivered.
          */
         private void endIfDone() {
@@ -204,16 +186,16 @@ public final class ResultCollector implements ResultSource {
             boolean nobodyHasMore = liveness.hasMajority() && unheard.stream().noneMatch(this::isUp);
             long patience = live ? schedule.tickMillis() / 4 : unheard.size() == 1 ? GRACE_MILLIS : PATIENCE_MILLIS;
             if (!schedule.manual()) {
+                boolean overdue = now >= schedule.cutoffMillis(first.tick()) && now - startMillis >= patience;
                 // A result that one search gave up may be in another, but a live event has no time to look further.
-                if ((live && first.isFull())
-                        || (now >= cutoffMillis && (nobodyHasMore || now - startMillis >= patience))) {
+                if (nobodyHasMore || overdue || (live && first.isFull())) {
                     end();
                 }
             } else if (nobodyHasMore && first.tick() < published.getAsLong() - Schedule.RECOMPUTABLE_TICKS) {
                 end();
             } else if (nobodyHasMore) {
                 rewind.accept(first.tick());
-                polls.values().forEach(poll -> poll.called = poll.exhausted = false);
+                polls.values().forEach(poll -> poll.exhausted = false);
                 restsUntilMillis = now + REWIND_PAUSE_MILLIS;
             }
         }

@@ -5,7 +5,7 @@ import io.tailwatch.model.wire.ByteWriter;
 import java.nio.ByteBuffer;
 
 /**
- * Asks a store for results. It answers once it has news, or after the wait with all that it has.
+ * Asks a store for results. It answers once it has news, or after the wait once it has no more to come.
  *
  * @param seenParts how many parts its last reply had
  * @param queries as {@link #encodeQueries} gives them, since one list goes to every store

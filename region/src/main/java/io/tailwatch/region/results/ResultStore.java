@@ -12,9 +12,10 @@ import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Topic;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -22,19 +23,33 @@ import java.util.concurrent.CompletableFuture;
 public final class ResultStore {
     private static final int KEPT_SILENCES = 4096;
 
-    /** How long a request for everything waits for a part whose copy is on its way. */
-    private static final long COPY_WAIT_MILLIS = 100;
+    /** How long after its wait a request is held for a search that is ending, or for a copy that is on its way. */
+    private static final Duration LONGEST_HOLD = Duration.ofMillis(140);
 
-    private record Waiter(ResultRequest request, CompletableFuture<byte[]> reply) {}
+    private static final long NO_TICK = Long.MIN_VALUE;
+
+    private static final class Waiter {
+        final ResultRequest request;
+        final CompletableFuture<byte[]> reply = new CompletableFuture<>();
+        Loop.Timer timer = () -> {};
+        boolean waited;
+
+        Waiter(ResultRequest request) {
+            this.request = request;
+            waited = request.waitMillis() == 0;
+        }
+    }
 
     private final int self;
     private final Loop loop;
     private final Archive archive;
     private final ResultCopies copies;
-    private final Map<Waiter, Loop.Timer> waiters = new LinkedHashMap<>();
+    private final Set<Waiter> waiters = new LinkedHashSet<>();
 
     /** From each silence's first tick to the one after its last. */
     private final TreeMap<Long, Long> silences = new TreeMap<>();
+
+    private long expectedTick = NO_TICK;
 
     public ResultStore(Platform platform, Peers peers, Liveness liveness, ResultSpace space) {
         self = peers.self();
@@ -42,10 +57,15 @@ public final class ResultStore {
         archive = new Archive(platform, loop, space);
         copies = new ResultCopies(loop, peers, liveness, archive, this::answerWaiters);
         peers.serve(Topic.RESULTS, (_, request) -> {
-            CompletableFuture<byte[]> reply = new CompletableFuture<>();
-            loop.execute(() -> serve(new Waiter(ResultRequest.decode(request), reply)));
-            return reply;
+            Waiter waiter = new Waiter(ResultRequest.decode(request));
+            loop.execute(() -> serve(waiter));
+            return waiter.reply;
         });
+    }
+
+    /** A search of the tick has begun, and {@link #add} will follow. Gateways wait for no other. */
+    public void expect(long tick) {
+        loop.execute(() -> expectedTick = tick);
     }
 
     /**
@@ -60,6 +80,7 @@ public final class ResultStore {
         PackedResults packed = PackedResults.of(results);
         loop.execute(() -> {
             Part part = new Part(loop.random().nextLong(), searched.tick(), self, coverage, packed);
+            expectedTick = expectedTick == part.tick ? NO_TICK : expectedTick;
             archive.add(part);
             copies.copyNew(part);
         });
@@ -85,42 +106,37 @@ public final class ResultStore {
     }
 
     private void serve(Waiter waiter) {
-        if (!answerIfReady(waiter)) {
-            long millis = waiter.request().waitMillis() == 0
-                    ? COPY_WAIT_MILLIS
-                    : waiter.request().waitMillis();
-            waiters.put(waiter, loop.after(Duration.ofMillis(millis), () -> {
-                waiters.remove(waiter);
+        if (answerIfReady(waiter)) {
+            return;
+        }
+        waiters.add(waiter);
+        waiter.timer = loop.after(waiter.waited ? LONGEST_HOLD : Duration.ofMillis(waiter.request.waitMillis()), () -> {
+            waiters.remove(waiter);
+            if (waiter.waited) {
                 answer(
                         waiter,
-                        partsFor(waiter.request()).stream()
+                        partsFor(waiter.request).stream()
                                 .filter(Part::wasCopied)
                                 .toList());
-            }));
-        }
-    }
-
-    private void answerWaiters() {
-        waiters.entrySet().removeIf(waiter -> {
-            boolean answered = answerIfReady(waiter.getKey());
-            if (answered) {
-                waiter.getValue().cancel();
+            } else {
+                waiter.waited = true;
+                serve(waiter);
             }
-            return answered;
         });
     }
 
-    /** A first request gets no copies, since in a healthy tick their origins send the same results. */
+    private void answerWaiters() {
+        waiters.removeIf(this::answerIfReady);
+    }
+
     private boolean answerIfReady(Waiter waiter) {
-        ResultRequest request = waiter.request();
+        ResultRequest request = waiter.request;
         List<Part> parts = partsFor(request);
-        boolean ready;
-        if (request.waitMillis() == 0) {
-            ready = parts.stream().allMatch(Part::wasCopied);
-        } else {
-            parts.removeIf(part -> !part.wasCopied() || (request.seenParts() == 0 && part.origin != self));
-            ready = parts.size() > request.seenParts();
-        }
+        boolean settled = expectedTick != request.fromTick() && parts.stream().allMatch(Part::wasCopied);
+        // A first request gets no copies, since in a healthy tick their origins send the same results.
+        boolean first = request.seenParts() == 0 && request.waitMillis() > 0;
+        parts.removeIf(part -> !part.wasCopied() || (first && part.origin != self));
+        boolean ready = waiter.waited ? settled : parts.size() > request.seenParts();
         if (ready) {
             answer(waiter, parts);
         }
@@ -141,9 +157,10 @@ public final class ResultStore {
 
     /** For each part: its tick, its origin, the wanted records each behind its length, a zero, and its coverage. */
     private void answer(Waiter waiter, List<Part> parts) {
+        waiter.timer.cancel();
         archive.read(parts, results -> {
-            long[] wanted = waiter.request().ids();
             ByteWriter out = new ByteWriter(4096);
+            long[] wanted = waiter.request.ids();
             for (int i = 0; i < parts.size(); i++) {
                 Part part = parts.get(i);
                 Coverage coverage = part.coverage;
@@ -154,7 +171,7 @@ public final class ResultStore {
                 }
                 coverage.write(out.unsigned(0));
             }
-            waiter.reply().complete(out.toArray());
+            waiter.reply.complete(out.toArray());
         });
     }
 }

@@ -1,15 +1,13 @@
 package io.tailwatch.region.results;
 
-import io.tailwatch.model.Status;
 import io.tailwatch.model.Result;
+import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ResultCodec;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** One tick's results for some queries, as the stores' replies come in. A query is known by its place in the list. */

@@ -101,6 +101,7 @@ final class SearchRound {
     private void began(TickSearch own) {
         if (!concluded) {
             search = own;
+            parts.results().expect(task.tick());
             sendProbes();
         }
     }

@@ -324,7 +324,7 @@ public final class TickDriver implements AutoCloseable {
     }
 
     private long stopMillis(RegionView now) {
-        return parts.clock().afterClose(now.tick(), parts.timing().searchMillis());
+        return parts.clock().afterClose(now.tick(), parts.config().schedule().searchMillis());
     }
 
     private boolean isNextWaiting(RegionView now) {

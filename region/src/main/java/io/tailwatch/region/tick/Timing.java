@@ -36,11 +36,6 @@ record Timing(long tickMillis) {
         return tickMillis / 4;
     }
 
-    /** What a tick's search may take. The rest of the time to the deadline is for delivering the results. */
-    long searchMillis() {
-        return tickMillis * 3 / 4;
-    }
-
     /** When an overloaded region leaves its costly riders before a handover or a long plan, which needs the rest. */
     long searchBeforeTurnMillis() {
         return tickMillis * 2 / 5;

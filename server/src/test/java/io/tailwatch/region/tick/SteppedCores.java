@@ -11,6 +11,8 @@ import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.Status;
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ResultCodec;
 import io.tailwatch.paths.Scratch;
 import io.tailwatch.region.results.ResultCollector;
 import io.tailwatch.region.results.ResultSpace;
@@ -125,8 +127,9 @@ final class SteppedCores {
 
     /** How many of the results are certain. Each of those must be the oracle's. */
     long countCertain(TickResults gathering) {
-        List<Result> results =
-                gathering.results(IntStream.range(0, QUERIES).toArray()).get();
+        List<Result> results = IntStream.range(0, QUERIES)
+                .mapToObj(place -> ResultCodec.read(gathering.tick(), new ByteReader(gathering.record(place))))
+                .toList();
         return IntStream.range(0, QUERIES)
                 .filter(place -> results.get(place).status() != Status.INCOMPLETE)
                 .peek(place -> assertThat(results.get(place))
