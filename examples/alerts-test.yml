@@ -201,8 +201,10 @@ tests:
     interval: 1m
     input_series:
       - {series: 'tailwatch_room_vehicles{instance="a"}', values: 900x5 0x3 900x5}
+      - {series: 'tailwatch_problems{instance="a"}', values: 0x5 1x1 0x7}
     alert_rule_test:
       - {alertname: TailwatchVehiclesRefused, eval_time: 5m}
+      - {alertname: TailwatchVehiclesRefused, eval_time: 9m}
       - alertname: TailwatchVehiclesRefused
         eval_time: 6m
         exp_alerts:

@@ -93,7 +93,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: 'Only {{ $value | humanizePercentage }} of the room for vehicles or queries is left: add servers'}
       - alert: TailwatchVehiclesRefused
-        expr: min(tailwatch_room_vehicles) == 0
+        expr: min(tailwatch_room_vehicles) == 0 and max(tailwatch_problems) > 0
         labels: {severity: page}
         annotations: {summary: 'Memory is full, so new vehicles get in only slowly, and those refused cannot be matched'}
       - alert: TailwatchUnbalanced

@@ -32,8 +32,10 @@ final class ShardAdmission {
     /** Positions in flight that may each bring a vehicle. */
     private long maybeNew;
 
-    /** How many vehicles the reserve allows by now. */
-    private long ceiling;
+    /** What has flowed from the reserve, and has not been taken. */
+    private double flowed;
+
+    private long flowedAtNanos;
 
     private long second;
     private long unexamined;
@@ -43,7 +45,7 @@ final class ShardAdmission {
     ShardAdmission(VehicleRoom room, long secondsKept, LongSupplier nanos) {
         this.room = room;
         this.secondsKept = secondsKept;
-        second = TimeUnit.NANOSECONDS.toSeconds(nanos.getAsLong());
+        flowedAtNanos = nanos.getAsLong();
         this.nanos = nanos;
     }
 
@@ -67,15 +69,19 @@ final class ShardAdmission {
         long vehicles = table.vehicleCount();
         long ration = LEAST_REPEATS + 2 * vehicles;
         int count = batch.count();
-        renewRations(vehicles);
-        long free = Math.max(room.perShard().getAsLong(), ceiling) - vehicles;
+        long limit = room.perShard().getAsLong();
+        renewRations(limit, vehicles);
         // Half of the room stays for what has been examined, so that a guess never keeps a vehicle out.
-        if (unexamined < ration && (sealed || 2 * (maybeNew + count) <= free)) {
+        if (unexamined < ration && (sealed || 2 * (maybeNew + count) <= limit - vehicles)) {
             unexamined += count;
             return withRoomFor(sealed ? 0 : count, save.apply(batch));
         }
         Save positions = Save.unpack(batch);
         Novelty[] novelties = sealed ? new Novelty[0] : table.novelties(batch.tick(), positions.vehicles());
+        long free = Math.max(0, limit - vehicles - maybeNew);
+        long newcomers =
+                Arrays.stream(novelties).filter(Novelty.NEW_VEHICLE::equals).count();
+        long freshAllowed = free + takeFromReserve(newcomers - free);
         long repeatsAllowed = Math.max(FEW_REPEATS, ration - repeats);
         byte[] codes = new byte[count];
         int[] kept = new int[count];
@@ -85,9 +91,10 @@ final class ShardAdmission {
         for (int i = 0; i < count; i++) {
             Novelty novelty = sealed ? Novelty.REPEAT : novelties[i];
             if (novelty == Novelty.NEW_VEHICLE
-                    && maybeNew + fresh >= free
+                    && fresh >= freshAllowed
                     && !room.isRider().test(positions.vehicles()[i])) {
                 codes[i] = Refusal.NO_MEMORY.code();
+                room.onRefusal().run();
             } else if (novelty == Novelty.REPEAT && repeated >= repeatsAllowed) {
                 codes[i] = Refusal.TOO_MANY_REPEATS.code();
             } else {
@@ -115,17 +122,24 @@ final class ShardAdmission {
         return Futures.after(verdict, (_, _) -> maybeNew -= vehicles);
     }
 
-    /** The reserve flows so slowly that the first to take from it have left the log before it is empty. */
-    private void renewRations(long vehicles) {
-        long now = TimeUnit.NANOSECONDS.toSeconds(nanos.getAsLong());
-        if (now != second) {
-            long limit = room.perShard().getAsLong();
-            long reserve = (long) (VehicleRoom.RESERVE * (double) limit);
-            long flow = Math.max(1, reserve / secondsKept);
-            long flowed = Math.clamp(ceiling - vehicles, 0, flow * SECONDS_SAVED_UP)
-                    + flow * Math.min(now - second, SECONDS_SAVED_UP);
-            ceiling = Math.min(limit + reserve, vehicles + Math.min(flowed, flow * SECONDS_SAVED_UP));
-            second = now;
+    /** A batch that wants more than there is gets half of it, so a flood always leaves some for those who want little. */
+    private long takeFromReserve(long wanted) {
+        long taken = wanted <= flowed ? Math.max(0, wanted) : (long) (flowed / 2);
+        flowed -= (double) taken;
+        return taken;
+    }
+
+    /** The reserve flows while the shard is full, so slowly that the first to take from it leave the log before it is empty. */
+    private void renewRations(long limit, long vehicles) {
+        long now = nanos.getAsLong();
+        double reserve = VehicleRoom.RESERVE * (double) limit;
+        double perSecond = Math.max(1, reserve / (double) secondsKept);
+        double most = Math.min(perSecond * SECONDS_SAVED_UP, reserve + (double) (limit - vehicles - maybeNew));
+        flowed += vehicles < limit ? 0 : perSecond * (double) (now - flowedAtNanos) / 1e9;
+        flowed = Math.max(0, Math.min(flowed, most));
+        flowedAtNanos = now;
+        if (TimeUnit.NANOSECONDS.toSeconds(now) != second) {
+            second = TimeUnit.NANOSECONDS.toSeconds(now);
             unexamined = 0;
             repeats = 0;
         }

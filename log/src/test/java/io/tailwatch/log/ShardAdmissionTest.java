@@ -42,6 +42,7 @@ class ShardAdmissionTest {
         List<Outcome> mixed = save(FLEET - 900, 1000);
         assertThat(mixed.subList(0, 900)).containsOnly(ACCEPTED);
         assertThat(mixed.subList(900, 1000)).containsOnly(UNAVAILABLE);
+        assertThat(cluster.refusedVehicles).isEqualTo(1100);
         assertThat(save(0, FLEET)).containsOnly(ACCEPTED);
 
         cluster.shardVehicles = 2 * FLEET;
@@ -60,6 +61,18 @@ class ShardAdmissionTest {
         assertThat(save(next, 20)).containsOnly(ACCEPTED);
         cluster.advance(20_000);
         assertThat(save(next + 20, 1000)).containsOnly(ACCEPTED);
+    }
+
+    @Test
+    void aRealFleetsNewcomersGetInAmidAFloodAtAnyMoment() {
+        cluster.shardVehicles = FLEET;
+        assertThat(save(0, FLEET)).containsOnly(ACCEPTED);
+        cluster.advance(1000);
+        for (int round = 1; round <= 40; round++) {
+            var _ = start(cluster.tick(), round * 100_000L, 5000);
+            cluster.advance(100);
+            assertThat(save(FLEET + round, 1)).as("round %d", round).containsOnly(ACCEPTED);
+        }
     }
 
     @Test

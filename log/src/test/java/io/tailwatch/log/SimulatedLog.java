@@ -58,6 +58,7 @@ final class SimulatedLog {
     boolean detours;
 
     final Set<Long> riders = new TreeSet<>();
+    long refusedVehicles;
     long shardVehicles = Integer.MAX_VALUE;
     int calls;
     int entries;
@@ -147,7 +148,7 @@ final class SimulatedLog {
                     this,
                     this,
                     new TickClock(config.schedule(), this),
-                    new VehicleRoom(() -> shardVehicles, riders::contains),
+                    new VehicleRoom(() -> shardVehicles, riders::contains, () -> refusedVehicles++),
                     new ShardedLog.Storage(
                             () -> new DiskWatch.Disk(LogCluster.DISK_BYTES, LogCluster.DISK_BYTES), _ -> Scratch.NONE));
             IntStream.range(0, config.shards())

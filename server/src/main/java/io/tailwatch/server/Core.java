@@ -82,7 +82,7 @@ public final class Core implements Admin, AutoCloseable {
         accounting = platform.newLoop("memory");
         TickClock clock = new TickClock(config.schedule(), liveness);
         view.onChange(() -> clock.advance(view.closed(), view.published()));
-        var room = new VehicleRoom(memory::shardVehicles, view::isRider);
+        var room = new VehicleRoom(memory::shardVehicles, view::isRider, memory::refusedAVehicle);
         log = new ShardedLog(config, roads, platform, peers, liveness, groups, clock, room, storage);
         log.onShortOfDisk(groups::setAvoided);
         steering = new Steering(new Steering.Parts(

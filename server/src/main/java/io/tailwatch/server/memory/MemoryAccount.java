@@ -16,7 +16,8 @@ import java.util.Set;
  * that is kept for it, so that a flood of one never shuts out the other. Any thread may read the limits.
  */
 public final class MemoryAccount {
-    private record Limits(long shardVehicles, long regionPaths, QueryLimit queries, Headroom headroom) {}
+    private record Limits(
+            long shardVehicles, long regionPaths, QueryLimit queries, Headroom headroom, boolean refusing) {}
 
     private static final String SUBJECT = "memory";
 
@@ -27,18 +28,23 @@ public final class MemoryAccount {
     private static final double KEPT_FOR_VEHICLES = 0.3;
     static final int USUAL_K = 10;
 
+    /** A refusal is a problem for so long, which is longer than the usual interval between scrapes. */
+    private static final long REFUSAL_MILLIS = 20_000;
+
     private final Liveness liveness;
     private final ClusterConfig config;
     private final int edges;
     private final long heapBytes;
     private volatile Limits limits;
+    private volatile boolean refused;
+    private long refusingUntilMillis;
 
     public MemoryAccount(Liveness liveness, ClusterConfig config, int edges, long heapBytes) {
         this.liveness = liveness;
         this.config = config;
         this.edges = edges;
         this.heapBytes = heapBytes;
-        limits = divide(0, QueryLoad.NONE, Set.of());
+        limits = divide(0, false, QueryLoad.NONE, Set.of());
     }
 
     /**
@@ -48,13 +54,24 @@ public final class MemoryAccount {
      * @param retiring servers whose heaps no longer count
      */
     public void update(long fullestShard, QueryLoad queries, Set<Integer> retiring) {
+        if (refused) {
+            refused = false;
+            refusingUntilMillis = liveness.nowMillis() + REFUSAL_MILLIS;
+        }
+        boolean refusing = liveness.nowMillis() < refusingUntilMillis;
         liveness.mention(
                 SUBJECT,
                 new ByteWriter(16)
                         .unsigned(heapBytes)
                         .unsigned(rounded(fullestShard))
+                        .unsigned(refusing ? 1 : 0)
                         .toArray());
-        limits = divide(fullestShard, queries, retiring);
+        limits = divide(fullestShard, refusing, queries, retiring);
+    }
+
+    /** From any thread. */
+    public void refusedAVehicle() {
+        refused = true;
     }
 
     /** Up, to seven bits, so that a steady fleet makes no news. */
@@ -63,9 +80,10 @@ public final class MemoryAccount {
         return Math.ceilDiv(count, step) * step;
     }
 
-    private Limits divide(long ownFullestShard, QueryLoad queries, Set<Integer> retiring) {
+    private Limits divide(long ownFullestShard, boolean refusingHere, QueryLoad queries, Set<Integer> retiring) {
         long heap = heapBytes;
         long fullestShard = ownFullestShard;
+        boolean refusing = refusingHere;
         int servers = 0;
         List<Member> members = liveness.members();
         for (Member member : members) {
@@ -79,6 +97,7 @@ public final class MemoryAccount {
                 heap = Math.min(heap, said.get().unsigned());
                 long theirs = said.get().unsigned();
                 fullestShard = Math.max(fullestShard, liveness.isUp(member.id()) ? theirs : 0);
+                refusing |= said.get().unsigned() > 0 && liveness.isUp(member.id());
             }
         }
         Footprint footprint = new Footprint(Math.max(1, servers), config.shards(), config.window(), edges);
@@ -101,7 +120,8 @@ public final class MemoryAccount {
                         Math.max(0, vehicleLimit - vehicles),
                         queries.standing(),
                         queryLimit.roomFor(USUAL_K, queries),
-                        heap));
+                        heap),
+                refusing);
     }
 
     /** The vehicles that one shard may hold. */
@@ -118,12 +138,12 @@ public final class MemoryAccount {
         return limits.queries();
     }
 
-    /** The same on every server, since all know the fullest shard. */
+    /** The same on every server. A flood's ids hold their room for minutes after it, but the reserve then admits all who come. */
     public List<String> problems() {
-        return headroom().roomForVehicles() > 0
-                ? List.of()
-                : List.of(
-                        "memory is full, so new vehicles get in only slowly, and those refused cannot be matched: add servers, or stop the source of new ids");
+        return limits.refusing()
+                ? List.of(
+                        "memory is full, so new vehicles get in only slowly, and those refused cannot be matched: add servers, or stop the source of new ids")
+                : List.of();
     }
 
     public Headroom headroom() {

@@ -7,6 +7,7 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.testkit.SimulatedTime;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.SteppedNetwork;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -17,7 +18,8 @@ class MemoryAccountTest {
     private static final long SMALL_MACHINE = (8L << 30) * 60 / 100;
     private static final QueryLoad CITY_QUERIES = new QueryLoad(50_000, 50_000, 500_000);
 
-    private final SteppedNetwork network = new SteppedNetwork(new SimulatedTime(1, Instant.EPOCH), 5);
+    private final SimulatedTime time = new SimulatedTime(1, Instant.EPOCH);
+    private final SteppedNetwork network = new SteppedNetwork(time, 5);
     private final ClusterConfig foundedByThree = new ClusterConfig(
             ClusterConfig.FORMAT, "c", network.members.subList(0, 3), SHARDS, 60, Schedule.WALL, "cost");
 
@@ -41,13 +43,6 @@ class MemoryAccountTest {
         Headroom crowded =
                 account(0, SMALL_MACHINE, mostVehicles, QueryLoad.NONE).headroom();
         assertThat(crowded.roomForVehicles()).isLessThan(SHARDS);
-        assertThat(account(0, SMALL_MACHINE, mostVehicles, QueryLoad.NONE).problems())
-                .singleElement()
-                .asString()
-                .contains("new vehicles get in only slowly");
-        assertThat(account(0, SMALL_MACHINE, mostVehicles * 95 / 100, QueryLoad.NONE)
-                        .problems())
-                .isEmpty();
         assertThat(crowded.roomForQueries()).isGreaterThan(20_000);
 
         long most = account(0, SMALL_MACHINE, 0, QueryLoad.NONE).headroom().roomForQueries();
@@ -55,6 +50,25 @@ class MemoryAccountTest {
                 .headroom();
         assertThat(asked.roomForQueries()).isZero();
         assertThat(asked.roomForVehicles()).isGreaterThan(mostVehicles / 4);
+    }
+
+    @Test
+    void aFullMemoryIsEveryServersProblemWhileOneRefusesVehicles() {
+        MemoryAccount leader = account(1, SMALL_MACHINE, 10_000_000, QueryLoad.NONE);
+        assertThat(account(0, SMALL_MACHINE, 0, QueryLoad.NONE).problems()).isEmpty();
+
+        leader.refusedAVehicle();
+        leader.update(1_000_000, QueryLoad.NONE, Set.of());
+        assertThat(account(0, SMALL_MACHINE, 0, QueryLoad.NONE).problems())
+                .isEqualTo(leader.problems())
+                .singleElement()
+                .asString()
+                .contains("new vehicles get in only slowly");
+
+        time.advance(Duration.ofSeconds(21));
+        leader.update(1_000_000, QueryLoad.NONE, Set.of());
+        assertThat(account(0, SMALL_MACHINE, 0, QueryLoad.NONE).problems()).isEmpty();
+        assertThat(leader.headroom().roomForVehicles()).isZero();
     }
 
     @Test
