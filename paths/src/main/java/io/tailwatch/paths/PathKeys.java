@@ -63,7 +63,7 @@ public final class PathKeys {
         return Curve.key(Curve.cell(Plane.x(centre), sideBits), Curve.cell(Plane.y(centre), sideBits));
     }
 
-    Plane plane() {
+    public Plane plane() {
         return plane;
     }
 

@@ -18,6 +18,7 @@ public final class DirectSearch {
             for (ProbeBatch batch : search.takeProbes()) {
                 var _ = regions.apply(batch.server())
                         .answer(batch.request(), agenda)
+                        .reply
                         .thenAccept(answer -> search.accept(batch, answer));
             }
             agenda.finish(workers);

@@ -120,7 +120,9 @@ final class LocalQueries implements PathSink {
                 .filter(home -> home.centreEpoch != held.epoch())
                 .toList();
         Chunks.forEach(workers, moved, home -> {
-            home.centre = keys.centre(engine.path(home.slot).points(), held.tick(), held.epoch());
+            long[] points = engine.path(home.slot).points();
+            home.inspect(points, keys.plane());
+            home.centre = keys.centre(points, held.tick(), held.epoch());
             home.key = keys.key(home.centre);
             home.centreEpoch = held.epoch();
         });

@@ -4,8 +4,11 @@ import io.tailwatch.engine.Engine;
 import io.tailwatch.engine.Matches;
 import io.tailwatch.engine.Watch;
 import io.tailwatch.model.Query;
+import io.tailwatch.roads.Point;
+import io.tailwatch.roads.distance.Plane;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongBinaryOperator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,16 +31,13 @@ final class LocalQuery {
     /** Until its first costly search has been measured. */
     private static final long LEAPT_NANOS = 250_000;
 
-    /**
-     * A k-th score is expected to go on rising as it did, plus a margin. That is a quarter of it, but at least the first
-     * of these, and at most the second and twice the recent changes in its rise.
-     */
+    /** A step that no vehicle makes in a tick. */
+    private static final int LEAP_DM = 15_000;
+
+    /** A guess allows for the matches' own moves: a quarter of the k-th score, but at least the first of these and at most the second. */
     private static final long LEAST_MARGIN_DM = 1000;
 
     private static final long MOST_MARGIN_DM = 30_000;
-
-    /** From this limit on, a guess that fails is raised in steps: with no limit, most regions would search. */
-    private static final long WIDE_DM = 600_000;
 
     /** A new query looks this far first, as does one whose guess was too low. A region with few paths near the rider would give it no useful limit. */
     private static final long FIRST_MEAN_DM = 8000;
@@ -59,19 +59,14 @@ final class LocalQuery {
     long extraNanos;
 
     private final long firstLimitDm;
-    private long kthDm = Watch.NO_LIMIT;
-    private long kthTick;
 
-    /** Whether its last search here found fewer than k, and so did not lower the limit. */
-    private boolean fellShort;
+    /** What its k-th score is expected to be at most, before the margin. No limit if the search here is enough to go by. */
+    private long expectedDm = Watch.NO_LIMIT;
 
-    private long riseDm;
-    private long swingDm;
+    /** The rider's oldest point in the tick of its last guess. */
+    private long oldest = Point.NONE;
 
-    /** The highest limit that has been tried since its last result, if the guess failed; else 0. */
-    private long raisedDm;
-
-    private long guessDm = Watch.NO_LIMIT;
+    private int failedGuesses;
     private Watches.@Nullable Entry entry;
 
     LocalQuery(Query query, int slot, long startedTick, int window) {
@@ -128,17 +123,56 @@ final class LocalQuery {
      * here is far too high a one. A rider that has just come here was probed for with about the right limit.
      */
     long guess(Watches watches, long tick) {
+        failedGuesses = 0;
         if (coldAt(tick)) {
             long probedDm = entry(watches, tick).probedDm;
-            guessDm = probedDm == Watch.NO_LIMIT ? firstLimitDm : probedDm + probedDm / 32;
-            kthDm = Watch.NO_LIMIT;
+            expectedDm = probedDm == Watch.NO_LIMIT ? firstLimitDm : probedDm;
+            return expectedDm;
         }
-        return guessDm;
+        return expectedDm == Watch.NO_LIMIT
+                ? expectedDm
+                : expectedDm + LEAST_MARGIN_DM + Math.min(expectedDm / 4, MOST_MARGIN_DM);
     }
 
-    /** Whether its probes should leave before its search here, which is slow or is unlikely to lower their limit. */
+    /**
+     * Takes the rider's window, once a tick. Each score gains a term for the newest point and loses one for the point that has
+     * left. For a match that stays where it is, those differ by at most the distance between the two.
+     */
+    void follow(long[] points, LongBinaryOperator distance) {
+        if (oldest != Point.NONE && expectedDm != Watch.NO_LIMIT) {
+            expectedDm += distance.applyAsLong(oldest, points[points.length - 1]);
+        }
+        oldest = points[0];
+    }
+
+    /** Whether its probes should leave before its search here, which is slow and is unlikely to lower their limit. */
     boolean probesAheadAt(long tick) {
-        return !coldAt(tick) && guessDm != Watch.NO_LIMIT && (fellShort || extraNanos > 0);
+        return !coldAt(tick) && expectedDm != Watch.NO_LIMIT && extraNanos > 0;
+    }
+
+    /** Ranks a new query as costly if its rider leaps, so that a flood of those holds up no ordinary one. */
+    void inspect(long[] points, Plane plane) {
+        long last = plane.locate(points[0]);
+        for (int i = 1; i < points.length && entry == null && extraNanos == 0; i++) {
+            long place = plane.locate(points[i]);
+            int stepDm = Math.max(Math.abs(Plane.x(place) - Plane.x(last)), Math.abs(Plane.y(place) - Plane.y(last)));
+            extraNanos = stepDm > LEAP_DM ? LEAPT_NANOS : 0;
+            last = place;
+        }
+    }
+
+    /** One that is known to be costly, and has gone cold for lack of time, would only keep the region from the next tick. */
+    boolean needsWarmUp(long tick) {
+        return entry == null || (coldAt(tick) && extraNanos == 0);
+    }
+
+    /** Searches here between two ticks, to have state and a limit for the next. */
+    void warmUp(Watches watches, long tick) {
+        Matches found = search(watches, tick, guess(watches, tick));
+        if (found.size() < query.k() && extraNanos > 0 && expectedDm == firstLimitDm) {
+            found = search(watches, tick, Watch.NO_LIMIT);
+        }
+        expectedDm = found.bar(query.k(), expectedDm);
     }
 
     /** Whether the rider has turned costly in this tick, which puts its query behind the others. After {@link Engine#expect}. */
@@ -150,48 +184,30 @@ final class LocalQuery {
         return false;
     }
 
-    /**
-     * There was no time for it. It may have become cheaper, and would never find out from behind the costliest. Its next guess goes on from
-     * where this search got to, or it would need the same rounds again, and miss again.
-     */
+    /** There was no time for it. It may have become cheaper, and would never find out from behind the costliest. */
     void missed() {
         extraNanos = Math.ceilDiv(extraNanos, 2);
-        long limitDm = Math.max(guessDm, raisedDm);
-        guessDm = limitDm == Watch.NO_LIMIT ? limitDm : limitDm + Math.max(0, riseDm);
     }
 
-    /** The limit to try after one that fewer than k were under. */
+    /**
+     * The limit to try after one that fewer than k were under. With none, most regions would search, so a wide one is first raised a
+     * little. If time runs out, the next tick goes on from there.
+     */
     long raise(long failedDm) {
-        if (failedDm < firstLimitDm) {
-            return firstLimitDm;
-        }
-        long stepDm = 3 * (failedDm - guessDm) + guessDm / 16;
-        raisedDm = failedDm >= WIDE_DM && failedDm != firstLimitDm && stepDm < 2 * guessDm
-                ? failedDm + stepDm
-                : Watch.NO_LIMIT;
-        return raisedDm;
+        boolean wide = failedDm > firstLimitDm && failedGuesses++ == 0;
+        expectedDm = failedDm < firstLimitDm ? firstLimitDm : wide ? failedDm + failedDm / 8 : Watch.NO_LIMIT;
+        return expectedDm;
     }
 
     /** Takes the tick's k-th score, or no limit if it has none. */
-    void found(long tick, long scoreDm, boolean shared) {
-        if (tick != kthTick) {
-            boolean follows = tick == kthTick + 1 && kthDm != Watch.NO_LIMIT && scoreDm != Watch.NO_LIMIT;
-            long rise = follows ? scoreDm - kthDm : 0;
-            swingDm = follows ? Math.max(swingDm / 2, Math.abs(rise - riseDm)) : scoreDm / 64;
-            riseDm = rise;
-        }
-        kthDm = scoreDm;
-        kthTick = tick;
-        raisedDm = 0;
-        long marginDm = LEAST_MARGIN_DM + Math.min(scoreDm / 4, MOST_MARGIN_DM + 2 * swingDm);
-        guessDm = shared && scoreDm != Watch.NO_LIMIT ? scoreDm + Math.max(0, riseDm) + marginDm : Watch.NO_LIMIT;
+    void found(long scoreDm, boolean shared) {
+        expectedDm = shared ? scoreDm : Watch.NO_LIMIT;
     }
 
     Matches search(Watches watches, long tick, long limitDm) {
         Watch watch = entry(watches, tick).at(tick);
         Matches matches = watch.search(slot, limitDm);
         extraNanos = watch.extraNanos();
-        fellShort = matches.size() < query.k();
         return matches;
     }
 

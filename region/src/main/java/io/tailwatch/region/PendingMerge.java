@@ -4,8 +4,9 @@ import io.tailwatch.engine.Matches;
 import io.tailwatch.engine.Watch;
 
 /** A query that waits for several regions' matches within a limit, and the best so far. Thread-safe. */
-final class PendingMerge {
+public final class PendingMerge {
     final int index;
+    final int rank;
     final int[] servers;
     final byte[] probe;
     final long limitDm;
@@ -15,8 +16,9 @@ final class PendingMerge {
     private int awaited;
 
     /** It waits for those servers, and for the search at home. */
-    PendingMerge(int index, Probe probe, int[] servers) {
+    PendingMerge(int index, int rank, Probe probe, int[] servers) {
         this.index = index;
+        this.rank = rank;
         this.servers = servers;
         this.probe = probe.encode();
         k = probe.k();

@@ -4,60 +4,63 @@ import io.tailwatch.engine.Matches;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /** The answer to another region's {@link ProbeBatch}, as several threads put it together. */
-final class ProbeAnswer {
+public final class ProbeAnswer {
+    /** For each probe that was answered: its place in the batch, what it took beyond an ordinary one, and its matches. */
+    public final CompletableFuture<byte[]> reply = new CompletableFuture<>();
+
     private final Watches watches;
     private final long tick;
-    private final int rank;
     private final List<byte[]> probes = new ArrayList<>();
-    private final CompletableFuture<byte[]> whole = new CompletableFuture<>();
-    private final byte[][] parts;
-    private int missing;
+    private final ByteWriter found = new ByteWriter(256);
+    private int answered;
 
-    ProbeAnswer(Watches watches, long tick, byte[] request) {
+    ProbeAnswer(Watches watches, long tick, byte[] request, Agenda agenda) {
         this.watches = watches;
         this.tick = tick;
-        ByteReader in = new ByteReader(request);
-        rank = in.unsignedInt();
-        while (in.hasMore()) {
+        List<Integer> ranks = new ArrayList<>();
+        for (ByteReader in = new ByteReader(request); in.hasMore(); ) {
+            ranks.add(in.unsignedInt());
             probes.add(in.block());
         }
-        missing = Math.ceilDiv(probes.size(), Agenda.runLength(rank));
-        parts = new byte[missing][];
+        for (int end = 0; end < probes.size(); ) {
+            int from = end;
+            int rank = ranks.get(from);
+            while (end < Math.min(probes.size(), from + Agenda.runLength(rank)) && ranks.get(end) == rank) {
+                end++;
+            }
+            int to = end;
+            agenda.addAnswer(rank, () -> search(from, to));
+        }
     }
 
-    CompletableFuture<byte[]> schedule(Agenda agenda) {
-        IntStream.range(0, parts.length).forEach(part -> agenda.addAnswer(rank, () -> keep(part, search(part))));
-        return whole;
+    /** Replies with what there is so far. */
+    public synchronized void cutShort() {
+        reply.complete(found.toArray());
     }
 
-    private byte[] search(int part) {
-        int run = Agenda.runLength(rank);
-        ByteWriter out = new ByteWriter(16 * run);
-        for (byte[] encoded : probes.subList(part * run, Math.min(probes.size(), (part + 1) * run))) {
-            Probe probe = Probe.decode(encoded);
+    private void search(int from, int to) {
+        ByteWriter out = new ByteWriter(8 * (to - from));
+        for (int place = from; place < to && !reply.isDone(); place++) {
+            Probe probe = Probe.decode(probes.get(place));
             Watches.Entry entry = watches.of(probe.query(), probe.k(), probe.leftOut(), tick);
             synchronized (entry) {
                 entry.probedDm = probe.limitDm();
                 Matches matches = entry.at(tick).search(probe.riderPoints(), probe.limitDm());
-                matches.write(out.unsigned(entry.watch().extraNanos()));
+                matches.write(out.unsigned(place).unsigned(entry.watch().extraNanos()));
             }
         }
-        return out.toArray();
+        keep(out, to - from);
     }
 
-    private synchronized void keep(int part, byte[] matches) {
-        parts[part] = matches;
-        if (--missing == 0) {
-            ByteWriter out = ByteWriter.ofSize(
-                    Arrays.stream(parts).mapToInt(each -> each.length).sum());
-            Arrays.stream(parts).forEach(each -> out.raw(each, 0, each.length));
-            whole.complete(out.toArray());
+    private synchronized void keep(ByteWriter matches, int count) {
+        found.raw(matches.array(), 0, matches.size());
+        answered += count;
+        if (answered == probes.size()) {
+            cutShort();
         }
     }
 }

@@ -1,41 +1,14 @@
 package io.tailwatch.region;
 
 import io.tailwatch.model.wire.ByteWriter;
-import java.util.ArrayList;
 import java.util.List;
 
-/** Probes for another region. Give its {@link Region#answer} back to {@link TickSearch#accept}. */
-public final class ProbeBatch {
-    private final int server;
-    private final int rank;
-    private final ByteWriter request = new ByteWriter(1024);
-    final List<PendingMerge> merges = new ArrayList<>();
-
-    ProbeBatch(int server, int rank) {
-        this.server = server;
-        this.rank = rank;
-        request.unsigned(rank);
-    }
-
-    void add(PendingMerge pending) {
-        merges.add(pending);
-        request.block(pending.probe);
-    }
-
-    public int size() {
-        return merges.size();
-    }
-
-    public int server() {
-        return server;
-    }
-
-    /** 0 if its queries are ordinary, and higher the more they cost. */
-    public int rank() {
-        return rank;
-    }
-
+/** Probes for another region, cheapest first. Give its {@link ProbeAnswer#reply} back to {@link TickSearch#accept}. */
+public record ProbeBatch(int server, List<PendingMerge> merges) {
     public byte[] request() {
-        return request.toArray();
+        ByteWriter out = new ByteWriter(
+                merges.stream().mapToInt(pending -> pending.probe.length + 4).sum());
+        merges.forEach(pending -> out.unsigned(pending.rank).block(pending.probe));
+        return out.toArray();
     }
 }

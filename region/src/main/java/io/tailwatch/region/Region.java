@@ -14,11 +14,12 @@ import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.VehiclePath;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
+import io.tailwatch.roads.distance.Distances;
 import io.tailwatch.roads.distance.Plane;
 import io.tailwatch.roads.distance.RoadIndex;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ public final class Region {
     private final Window window;
     private final Plane plane;
     private final int server;
+    private final Distances distances;
     private final Engine engine;
     private final PathKeys keys;
     private final PathRoster roster;
@@ -45,6 +47,7 @@ public final class Region {
         this.window = window;
         this.server = server;
         plane = roads.plane();
+        distances = roads.newDistances();
         engine = new PredictingEngine(roads, window);
         keys = new PathKeys(window, plane);
         roster = new PathRoster(window, shards, server, readerId);
@@ -100,16 +103,22 @@ public final class Region {
     /** Puts the queries at home on the agenda, but for those whose results for this tick are known from an earlier search. */
     public TickSearch search(QuerySet queries, List<Result> known, Agenda agenda, Workers workers) {
         RegionView now = Objects.requireNonNull(held);
-        TickSearch.Scope here =
-                new TickSearch.Scope(engine, watches, Objects.requireNonNull(cover), server, now.tick());
+        TickSearch.Scope here = new TickSearch.Scope(
+                engine, watches, this::distance, Objects.requireNonNull(cover), server, now.tick());
         TickSearch search = new TickSearch(here, agenda, homes.update(queries, now, workers));
         search.begin(known, workers);
         return search;
     }
 
+    private long distance(long point, long other) {
+        synchronized (distances) {
+            return distances.between(point, other);
+        }
+    }
+
     /** Puts a {@link ProbeBatch#request} on the agenda. Its region must hold the same tick under the same map. */
-    public CompletableFuture<byte[]> answer(byte[] request, Agenda agenda) {
-        return new ProbeAnswer(watches, Objects.requireNonNull(held).tick(), request).schedule(agenda);
+    public ProbeAnswer answer(byte[] request, Agenda agenda) {
+        return new ProbeAnswer(watches, Objects.requireNonNull(held).tick(), request, agenda);
     }
 
     /** Plans the next tick, and starts the queries that will be new here, so that neither happens after it closes. */
@@ -118,11 +127,13 @@ public final class Region {
         watches.sweep(now.tick());
         List<LocalQuery> atHome = homes.update(nextQueries, now, workers);
         engine.plan(workers, hurry);
-        List<LocalQuery> cold =
-                atHome.stream().filter(home -> home.coldAt(now.tick())).toList();
+        List<LocalQuery> cold = atHome.stream()
+                .filter(home -> home.needsWarmUp(now.tick()))
+                .sorted(Comparator.comparingInt(home -> home.rankAt(now.tick())))
+                .toList();
         Chunks.forEach(workers, cold, home -> {
-            if (home.extraNanos == 0 && !hurry.getAsBoolean()) {
-                home.search(watches, now.tick(), home.guess(watches, now.tick()));
+            if (!hurry.getAsBoolean()) {
+                home.warmUp(watches, now.tick());
             }
         });
     }

@@ -10,6 +10,7 @@ import io.tailwatch.paths.Cover;
 import io.tailwatch.paths.Workers;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,8 +19,10 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.LongBinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,9 +35,10 @@ public final class TickSearch {
     private static final int LEAST_STEPS = 32;
 
     /** The region's parts, which hold one tick. */
-    record Scope(Engine engine, Watches watches, Cover cover, int server, long tick) {}
+    record Scope(Engine engine, Watches watches, LongBinaryOperator distance, Cover cover, int server, long tick) {}
 
-    private record Destination(int server, int rank) {}
+    /** A message costs as much as twenty probes, so a region gets few. But ordinary queries never wait for costly ones. */
+    private record Destination(int server, boolean costly) {}
 
     private final Scope here;
     private final Agenda agenda;
@@ -62,6 +66,7 @@ public final class TickSearch {
             if (result != null) {
                 results.set(index, result);
             } else if (local.probesAheadAt(here.tick)) {
+                local.follow(here.engine.path(local.slot).points(), here.distance);
                 ahead[index] = probe(index, local.guess(here.watches, here.tick));
             }
         });
@@ -80,20 +85,25 @@ public final class TickSearch {
     /** The probes that steps have made since the last call. Give each one's answer to {@link #accept}. */
     public List<ProbeBatch> takeProbes() {
         Map<Destination, ProbeBatch> batches = new LinkedHashMap<>();
-        for (PendingMerge pending = unsent.poll(); pending != null; pending = unsent.poll()) {
-            for (int server : pending.servers) {
-                batches.computeIfAbsent(
-                                new Destination(server, ranks[pending.index]), to -> new ProbeBatch(to.server, to.rank))
-                        .add(pending);
-            }
-        }
+        Stream.generate(unsent::poll)
+                .takeWhile(Objects::nonNull)
+                .sorted(Comparator.comparingInt(pending -> pending.rank))
+                .forEach(pending -> {
+                    for (int server : pending.servers) {
+                        Destination to = new Destination(server, pending.rank >= LocalQuery.FIRST_COSTLY_RANK);
+                        batches.computeIfAbsent(to, _ -> new ProbeBatch(server, new ArrayList<>()))
+                                .merges()
+                                .add(pending);
+                    }
+                });
         return List.copyOf(batches.values());
     }
 
-    public void accept(ProbeBatch batch, byte[] answer) {
+    /** The queries that the reply leaves out get no result. */
+    public void accept(ProbeBatch batch, byte[] reply) {
         agenda.addMerge(step(() -> {
-            ByteReader in = new ByteReader(answer);
-            for (PendingMerge pending : batch.merges) {
+            for (ByteReader in = new ByteReader(reply); in.hasMore(); ) {
+                PendingMerge pending = batch.merges().get(in.unsignedInt());
                 long extraNanos = in.unsigned();
                 merge(pending, Matches.read(in), extraNanos);
             }
@@ -162,6 +172,9 @@ public final class TickSearch {
     private void search(int index, @Nullable PendingMerge ahead) {
         LocalQuery local = queries.get(index);
         if (ahead == null) {
+            if (local.extraNanos > 0) {
+                local.follow(here.engine.path(local.slot).points(), here.distance);
+            }
             search(index, local.guess(here.watches, here.tick));
         } else {
             merge(ahead, local.search(here.watches, here.tick, ahead.limitDm), 0);
@@ -197,6 +210,7 @@ public final class TickSearch {
                 here.engine.path(local.slot).points());
         PendingMerge pending = new PendingMerge(
                 index,
+                ranks[index],
                 probe,
                 Arrays.stream(reached).filter(other -> other != here.server).toArray());
         unsent.add(pending);
@@ -219,7 +233,7 @@ public final class TickSearch {
 
     private void finish(int index, Matches best, boolean shared) {
         LocalQuery local = queries.get(index);
-        local.found(here.tick, best.bar(local.query.k(), Watch.NO_LIMIT), shared);
+        local.found(best.bar(local.query.k(), Watch.NO_LIMIT), shared);
         int silentTicks = here.engine.silentTicks(local.slot);
         results.setRelease(
                 index,

@@ -54,6 +54,10 @@ final class SteppedCluster {
         }
     }
 
+    Region region(int server) {
+        return regions.get(server);
+    }
+
     void kill(int server) {
         regions.remove(server);
     }
@@ -85,6 +89,7 @@ final class SteppedCluster {
                     probes++;
                     var _ = regions.get(batch.server())
                             .answer(batch.request(), agenda)
+                            .reply
                             .thenAccept(answer -> search.accept(batch, answer));
                 }
                 inTime = !agenda.nextIsCostly() || timeLeft.getAsBoolean();

@@ -101,9 +101,10 @@ final class ByPlace implements Design {
             for (TickSearch search : searches) {
                 for (ProbeBatch batch : search.takeProbes()) {
                     byte[] request = batch.request();
-                    tally.costlyProbes.add(batch.rank() > 0 ? batch.size() : 0);
+                    tally.probes.add(batch.merges().size());
                     var _ = regions[batch.server()]
                             .answer(request, answers[batch.server()])
+                            .reply
                             .thenAccept(reply -> {
                                 tally.queryBytes.add((long) request.length + reply.length);
                                 search.accept(batch, reply);

@@ -17,9 +17,7 @@ interface Design {
 
         final LongAdder queryBytes = new LongAdder();
 
-        /** For riders that the forest searches for, or that have just started. */
-        final LongAdder costlyProbes = new LongAdder();
-
+        final LongAdder probes = new LongAdder();
         final LongAdder probeNanos = new LongAdder();
         final LongAdder resultDigest = new LongAdder();
         long pathBytes;

@@ -1,45 +1,40 @@
 package io.tailwatch.region.tick;
 
 import io.tailwatch.model.wire.ByteReader;
-import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.region.ProbeAnswer;
 import io.tailwatch.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The probes that other regions have sent. Each waits until the region has its asker's version, or is past it. */
 final class ProbeQueue {
-    static final int ANSWERED = 0;
-    static final int TOO_LATE = 1;
-    static final int ASK_AGAIN = 2;
+    private static final byte[] NO_ANSWERS = {};
 
-    private record Probes(RegionVersion version, byte[] request, long sinceNanos, CompletableFuture<byte[]> reply) {}
+    private record Probes(RegionVersion version, byte[] request, CompletableFuture<byte[]> reply) {}
 
     private final List<Probes> waiting = new ArrayList<>();
-    private final List<Probes> begun = new ArrayList<>();
+    private final List<ProbeAnswer> begun = new ArrayList<>();
     private RegionVersion version = RegionVersion.FIRST;
-    private @Nullable Function<byte[], CompletableFuture<byte[]>> answerer;
+    private @Nullable Function<byte[], ProbeAnswer> answerer;
 
-    static byte[] verdict(int code) {
-        return new ByteWriter(1).unsigned(code).toArray();
+    void add(ByteReader in, CompletableFuture<byte[]> reply) {
+        waiting.add(new Probes(RegionVersion.read(in), in.block(), reply));
     }
 
-    void add(ByteReader in, long nowNanos, CompletableFuture<byte[]> reply) {
-        waiting.add(new Probes(RegionVersion.read(in), in.block(), nowNanos, reply));
-    }
-
-    void open(RegionVersion held, Function<byte[], CompletableFuture<byte[]>> answers) {
+    void open(RegionVersion held, Function<byte[], ProbeAnswer> answers) {
         version = held;
         answerer = answers;
     }
 
-    /** Answers nothing for now, and will never answer for a version before this one. */
+    /** Gives out the answers so far, answers nothing for now, and will never answer for a version before this one. */
     void closeUntil(RegionVersion earliest) {
         version = earliest;
         answerer = null;
-        begun.forEach(probes -> probes.reply.complete(verdict(TOO_LATE)));
+        begun.forEach(ProbeAnswer::cutShort);
         begun.clear();
     }
 
@@ -50,25 +45,19 @@ final class ProbeQueue {
         }
     }
 
-    /** Begins the probes that are due. Turns away those that never will be, and those that have waited long. */
-    void review(long nowNanos) {
+    /** Begins the probes that are due, and turns away those that never will be. When a tick's time is up, it closes. */
+    void review(LongPredicate isOver) {
+        if (answerer != null && isOver.test(version.tick())) {
+            close();
+        }
         waiting.removeIf(probes -> {
             if (answerer != null && probes.version.equals(version)) {
-                begun.add(probes);
-                Futures.ifSucceeds(
-                        answerer.apply(probes.request),
-                        matches -> probes.reply.complete(new ByteWriter(matches.length + 8)
-                                .unsigned(ANSWERED)
-                                .block(matches)
-                                .toArray()));
-            } else if (probes.version.compareTo(version) < 0) {
-                probes.reply.complete(verdict(TOO_LATE));
-            } else if (nowNanos - probes.sinceNanos > Timing.HOLD.toNanos()) {
-                probes.reply.complete(verdict(ASK_AGAIN));
-            } else {
-                return false;
+                begun.add(answerer.apply(probes.request));
+                Futures.ifSucceeds(begun.getLast().reply, probes.reply::complete);
+                return true;
             }
-            return true;
+            boolean late = probes.version.compareTo(version) < 0 || isOver.test(probes.version.tick());
+            return late && probes.reply.complete(NO_ANSWERS);
         });
     }
 }

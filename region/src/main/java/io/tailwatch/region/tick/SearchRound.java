@@ -2,10 +2,10 @@ package io.tailwatch.region.tick;
 
 import io.tailwatch.control.QuerySet;
 import io.tailwatch.model.Result;
-import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.RegionView;
 import io.tailwatch.region.Agenda;
+import io.tailwatch.region.ProbeAnswer;
 import io.tailwatch.region.ProbeBatch;
 import io.tailwatch.region.Region;
 import io.tailwatch.region.TickSearch;
@@ -14,7 +14,6 @@ import io.tailwatch.transport.Topic;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +28,6 @@ final class SearchRound {
     private final Agenda agenda = new Agenda();
     private final List<ProbeBatch> awaited = new ArrayList<>();
     private @Nullable TickSearch search;
-    private Loop.@Nullable Timer overdue;
     private boolean begun;
     private boolean gathering;
     private boolean concluded;
@@ -43,7 +41,7 @@ final class SearchRound {
         this.region = region;
     }
 
-    CompletableFuture<byte[]> answer(byte[] probes) {
+    ProbeAnswer answer(byte[] probes) {
         return region.answer(probes, agenda);
     }
 
@@ -61,6 +59,9 @@ final class SearchRound {
                         return true;
                     },
                     _ -> gatherProbes());
+        }
+        if (jobs.idle() && !concluded) {
+            awaited.forEach(batch -> parts.peers().suspect(batch.server()));
         }
     }
 
@@ -95,7 +96,6 @@ final class SearchRound {
                     then);
         }
         concluded = true;
-        watch();
     }
 
     private void began(TickSearch own) {
@@ -125,7 +125,6 @@ final class SearchRound {
             List<ProbeBatch> batches = search.takeProbes();
             awaited.addAll(batches);
             batches.forEach(this::send);
-            watch();
         }
     }
 
@@ -138,37 +137,14 @@ final class SearchRound {
                 .write(new ByteWriter(probes.length + 32))
                 .block(probes)
                 .toArray();
-        loop.when(
-                parts.peers().callRepeatable(batch.server(), Topic.PROBE, request, Timing.CALL),
-                (reply, failure) -> hear(
-                        batch, new ByteReader(failure == null ? reply : ProbeQueue.verdict(ProbeQueue.ASK_AGAIN))));
-    }
-
-    private void hear(ProbeBatch batch, ByteReader reply) {
-        int verdict = reply.unsignedInt();
-        if (verdict == ProbeQueue.ASK_AGAIN) {
-            loop.after(Timing.RECHECK, () -> send(batch));
-            return;
-        }
-        awaited.remove(batch);
-        if (verdict == ProbeQueue.ANSWERED) {
-            Objects.requireNonNull(search).accept(batch, reply.block());
-        }
-        watch();
-        onNews.run();
-    }
-
-    /** Has the ways to the awaited regions checked when nothing has happened for a while. */
-    private void watch() {
-        if (overdue != null) {
-            overdue.cancel();
-        }
-        overdue = concluded || awaited.isEmpty()
-                ? null
-                : loop.every(Timing.OVERDUE, () -> {
-                    if (jobs.idle()) {
-                        awaited.forEach(batch -> parts.peers().suspect(batch.server()));
-                    }
-                });
+        loop.when(parts.peers().callRepeatable(batch.server(), Topic.PROBE, request, Timing.CALL), (reply, failure) -> {
+            if (failure != null) {
+                loop.after(Timing.RECHECK, () -> send(batch));
+                return;
+            }
+            awaited.remove(batch);
+            Objects.requireNonNull(search).accept(batch, reply);
+            onNews.run();
+        });
     }
 }

@@ -72,7 +72,7 @@ public final class TickDriver implements AutoCloseable {
                 .serve(
                         Topic.PROBE,
                         (_, request) -> onLoop(reply -> {
-                            probes.add(new ByteReader(request), parts.platform().nanos(), reply);
+                            probes.add(new ByteReader(request), reply);
                             step();
                         }));
         parts.peers()
@@ -125,7 +125,7 @@ public final class TickDriver implements AutoCloseable {
         for (Phase next = advance(); next != phase; next = advance()) {
             enter(next);
         }
-        probes.review(parts.platform().nanos());
+        probes.review(this::answersAreOver);
         if (round != null && task != null) {
             round.dispatch(found.tick == task.tick() ? found.results : List.of());
         }
@@ -221,8 +221,8 @@ public final class TickDriver implements AutoCloseable {
             return phase;
         }
         shortOfTime = own.isShortOfTime();
-        overruns = stops && !own.ended() ? overruns + 1 : 0;
-        own.conclude(!own.ended(), results -> found = new Found(now.tick(), results));
+        overruns = answersAreOver(now.tick()) ? overruns + 1 : 0;
+        own.conclude(!own.ended() || answersAreOver(now.tick()), results -> found = new Found(now.tick(), results));
         return finish(now);
     }
 
@@ -325,6 +325,14 @@ public final class TickDriver implements AutoCloseable {
 
     private long stopMillis(RegionView now) {
         return parts.clock().afterClose(now.tick(), parts.config().schedule().searchMillis());
+    }
+
+    private boolean answersAreOver(long tick) {
+        return hasCome(parts.clock()
+                .afterClose(
+                        tick,
+                        parts.config().schedule().searchMillis()
+                                - parts.timing().mergeMillis()));
     }
 
     private boolean isNextWaiting(RegionView now) {

@@ -4,13 +4,10 @@ import java.time.Duration;
 
 /** Every duration of the tick driver. */
 record Timing(long tickMillis) {
-    /** A healthy region answers a cheap probe well within this, so the way to it is checked for a stall. */
-    static final Duration OVERDUE = Duration.ofMillis(15);
-
     /** Between looks at what sends no event, such as heartbeats' news, and between tries of a call that failed. */
     static final Duration RECHECK = Duration.ofMillis(50);
 
-    /** How long a probe, or an arrival at the barrier, is held for its caller. The caller then asks again. */
+    /** How long an arrival at the barrier is held for its caller. The caller then asks again. */
     static final Duration HOLD = Duration.ofSeconds(5);
 
     /** Only for a reply that is lost with its connection still open. An answer itself has no time limit. */
@@ -34,6 +31,11 @@ record Timing(long tickMillis) {
     /** A handover waits for the delivery no longer than this after the close, or the turn would not fit before the next. */
     long latestHandoverMillis() {
         return tickMillis / 4;
+    }
+
+    /** A region gives out the answers that it has this long before the searches stop, so that they are merged in time. */
+    long mergeMillis() {
+        return tickMillis / 25;
     }
 
     /** When an overloaded region leaves its costly riders before a handover or a long plan, which needs the rest. */
