@@ -22,11 +22,12 @@ final class Endpoint {
     final Turnstile connections;
     final Turnstile openings;
     final AtomicBoolean beingProbed = new AtomicBoolean();
+    /** Whether it has been asked for a sign of life since it last answered. */
+    final AtomicBoolean beingAsked = new AtomicBoolean();
+
     private volatile long answeredNanos = System.nanoTime();
     private volatile boolean suspect;
 
-    /** It is suspect, but has shown since that its process answers. */
-    volatile boolean seenAlive;
 
     Endpoint(URI url, int servers) {
         connections = new Turnstile(Math.max(LEAST_IN_FLIGHT, Math.min(MAX_IN_FLIGHT_TO_ALL / servers, MAX_IN_FLIGHT)));
@@ -37,10 +38,10 @@ final class Endpoint {
     void answered() {
         answeredNanos = System.nanoTime();
         suspect = false;
+        beingAsked.set(false);
     }
 
     void suspect() {
-        seenAlive = false;
         suspect = true;
     }
 

@@ -15,12 +15,14 @@ import java.util.concurrent.atomic.AtomicLong;
  * to wait share a request. So the further a client falls behind, the less each position costs it and the servers.
  */
 final class Outbox {
-    /** Twice what the city keeps busy. With more, a slow moment costs TLS handshakes that make the next one slower. */
-    static final int LANES = 256;
+    static final int LANES = 512;
+
+    /** What the city keeps busy. Each further lane may cost a TLS handshake, which makes a slow moment slower. */
+    private static final int USUAL_LANES = 128;
 
     /**
-     * A bundle waits this long for company once half of the lanes are taken. All replies wait for an election, and the
-     * lanes must last until it is over: a position that has reached a server by the close is in time.
+     * A bundle waits this long for company once the usual lanes are taken. All replies wait for an election, and the
+     * city's bundles then take two seconds to fill the rest: a position that has reached a server by the close is in time.
      */
     private static final Duration LINGER = Duration.ofMillis(20);
 
@@ -106,7 +108,7 @@ final class Outbox {
             Backoff backoff = new Backoff(router.options.giveUpAfter());
             boolean hasLane;
             try {
-                if (lanes.free() <= LANES / 2) {
+                if (lanes.free() <= LANES - USUAL_LANES) {
                     Thread.sleep(LINGER.toMillis());
                 }
                 hasLane = lanes.enter(bundle.tick(), backoff.left());

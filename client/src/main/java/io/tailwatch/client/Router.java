@@ -15,7 +15,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
 
 /**
  * Chooses servers, and takes a request to another when one fails it.
@@ -34,6 +33,9 @@ final class Router implements AutoCloseable {
     /** When every server is slow, each is silent between its replies, and copies would double the load. */
     private static final int USUAL_REPLIES_OF_SILENCE = 2;
 
+    /** A server gives up on a shard without a leader before this. */
+    private static final Duration LONGEST_ELECTION = Duration.ofSeconds(2);
+
     private static final int REPLIES_REMEMBERED = 32;
     private static final Duration SLOWEST_USUAL_REPLY = Duration.ofSeconds(2);
 
@@ -45,6 +47,7 @@ final class Router implements AutoCloseable {
     private final AtomicInteger turn = new AtomicInteger();
     private final AtomicLong usualReplyNanos = new AtomicLong();
     private final ExecutorService threads = NewerJava.threadPerTask();
+    private volatile long lastReplyNanos = System.nanoTime();
 
     Router(ClientOptions options) {
         this.options = options;
@@ -77,22 +80,15 @@ final class Router implements AutoCloseable {
 
     /** The next server in turn that is neither suspect nor among these. */
     Optional<Endpoint> healthy(Collection<Endpoint> except) {
-        return next(endpoint -> !endpoint.isSuspect() && !except.contains(endpoint));
-    }
-
-    /** A healthy server if there is one, otherwise one that is alive, otherwise any. */
-    Endpoint best() {
-        return healthy(List.of()).or(() -> next(endpoint -> endpoint.seenAlive)).orElseGet(() -> inTurn(endpoints));
-    }
-
-    /** Where to copy a request that a suspect server holds. */
-    private Optional<Endpoint> betterThan(Endpoint suspect, List<Endpoint> tried) {
-        return healthy(tried).or(() -> next(other -> !suspect.seenAlive && other.seenAlive && !tried.contains(other)));
-    }
-
-    private Optional<Endpoint> next(Predicate<Endpoint> suits) {
-        List<Endpoint> choices = endpoints.stream().filter(suits).toList();
+        List<Endpoint> choices = endpoints.stream()
+                .filter(endpoint -> !endpoint.isSuspect() && !except.contains(endpoint))
+                .toList();
         return choices.isEmpty() ? Optional.empty() : Optional.of(inTurn(choices));
+    }
+
+    /** A healthy server if there is one, otherwise any. */
+    Endpoint best() {
+        return healthy(List.of()).orElseGet(() -> inTurn(endpoints));
     }
 
     private Endpoint inTurn(List<Endpoint> choices) {
@@ -107,13 +103,26 @@ final class Router implements AutoCloseable {
         }
     }
 
-    /** While a lost server's successor is elected every server is silent, and only asking tells which is lost. */
-    private void suspectOfSilence(Endpoint endpoint) {
-        if (!endpoint.isSuspect()) {
+    /**
+     * While a lost server's successor is elected every server is silent, and only asking tells which is lost. Suspecting
+     * the others too would crowd all requests, and copies of them, onto the last few.
+     */
+    private void judgeSilence(Endpoint endpoint, long triedNanos) {
+        long limit = Math.max(options.patience().toNanos(), USUAL_REPLIES_OF_SILENCE * usualReplyNanos.get());
+        long silent = endpoint.silentNanos(triedNanos);
+        long now = System.nanoTime();
+        boolean mayBeElecting = now - lastReplyNanos >= limit / 2 && now - triedNanos < LONGEST_ELECTION.toNanos();
+        if (silent < limit * 3 / 4 || endpoint.isSuspect()) {
+            return;
+        }
+        if (mayBeElecting && endpoint.beingAsked.compareAndSet(false, true)) {
+            Future<?> unused = start(() -> {
+                if (http.send(endpoint.url, Call.of("GET", "/healthz"), PROBE_TIMEOUT).isSuccess()) {
+                    endpoint.answered();
+                }
+            });
+        } else if (silent >= limit) {
             suspect(endpoint);
-            Future<?> unused =
-                    start(() -> endpoint.seenAlive = http.send(endpoint.url, Call.of("GET", "/healthz"), PROBE_TIMEOUT)
-                            .isSuccess());
         }
     }
 
@@ -190,11 +199,8 @@ final class Router implements AutoCloseable {
                     return tried.size() > 1 ? reply.hidingOutcome() : reply;
                 }
                 Endpoint latest = tried.get(tried.size() - 1);
-                if (latest.silentNanos(triedNanos)
-                        >= Math.max(patienceNanos, USUAL_REPLIES_OF_SILENCE * usualReplyNanos.get())) {
-                    suspectOfSilence(latest);
-                }
-                next = latest.isSuspect() ? betterThan(latest, tried) : Optional.empty();
+                judgeSilence(latest, triedNanos);
+                next = latest.isSuspect() ? healthy(tried) : Optional.empty();
             }
         } finally {
             wanted.set(false);
@@ -226,6 +232,7 @@ final class Router implements AutoCloseable {
     }
 
     private void noteReply(long nanos) {
+        lastReplyNanos = System.nanoTime();
         usualReplyNanos.updateAndGet(usual -> usual + (nanos - usual) / REPLIES_REMEMBERED);
     }
 

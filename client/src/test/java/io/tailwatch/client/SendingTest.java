@@ -122,6 +122,30 @@ class SendingTest {
         }
     }
 
+    /** Copies would take the connections that new positions need to reach a server before their close. */
+    @Test
+    void serversThatAllWaitForAnElectionAreSentNoCopies() throws IOException {
+        FakeServer.Script electing = (_, exchange) -> {
+            Thread.sleep(Duration.ofMillis(1500));
+            reply(exchange, 200, ALL_ACCEPTED);
+        };
+        try (FakeServer one = new FakeServer(electing).alive();
+                FakeServer other = new FakeServer(electing).alive();
+                TailwatchClient client = new TailwatchClient(options(one, other).withPatience(Duration.ofMillis(800)))) {
+            assertThat(client.send(FOUR).join().count(Outcome.ACCEPTED)).isEqualTo(4);
+            assertThat(one.requests() + other.requests()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void leavesAServerThatIsAliveButAnswersNoRequest() throws IOException {
+        try (FakeServer stuck = FakeServer.paused().alive();
+                FakeServer healthy = new FakeServer((_, exchange) -> reply(exchange, 200, ALL_ACCEPTED))) {
+            assertThat(send(options(stuck, healthy).withGiveUpAfter(Duration.ZERO)))
+                    .containsOnly(Outcome.ACCEPTED);
+        }
+    }
+
     /** Each is silent for longer than the client's patience, as long as one reply takes. */
     @Test
     void serversThatAreAllSlowAreSentNoCopies() throws IOException {
@@ -258,7 +282,7 @@ class SendingTest {
                 TailwatchClient client = new TailwatchClient(options(server))) {
             assertThat(client.send(FOUR).join().outcome(0)).isEqualTo(Outcome.LATE);
             PositionBatch old = new PositionBatch(6, new long[size], new int[size], new int[size]);
-            List<CompletableFuture<Receipt>> backlog = IntStream.range(0, 2 * Outbox.LANES)
+            List<CompletableFuture<Receipt>> backlog = IntStream.range(0, Outbox.LANES + 64)
                     .mapToObj(_ -> client.send(old))
                     .toList();
             for (int tick = 8; tick < 20; tick++) {
