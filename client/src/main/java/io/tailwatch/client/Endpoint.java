@@ -28,7 +28,6 @@ final class Endpoint {
     private volatile long answeredNanos = System.nanoTime();
     private volatile boolean suspect;
 
-
     Endpoint(URI url, int servers) {
         connections = new Turnstile(Math.max(LEAST_IN_FLIGHT, Math.min(MAX_IN_FLIGHT_TO_ALL / servers, MAX_IN_FLIGHT)));
         openings = new Turnstile(Math.max(MAX_OPENING_TO_ALL / servers, LEAST_OPENING));

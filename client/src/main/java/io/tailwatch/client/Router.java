@@ -117,7 +117,8 @@ final class Router implements AutoCloseable {
         }
         if (mayBeElecting && endpoint.beingAsked.compareAndSet(false, true)) {
             Future<?> unused = start(() -> {
-                if (http.send(endpoint.url, Call.of("GET", "/healthz"), PROBE_TIMEOUT).isSuccess()) {
+                if (http.send(endpoint.url, Call.of("GET", "/healthz"), PROBE_TIMEOUT)
+                        .isSuccess()) {
                     endpoint.answered();
                 }
             });

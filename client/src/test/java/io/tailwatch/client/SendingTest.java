@@ -131,7 +131,8 @@ class SendingTest {
         };
         try (FakeServer one = new FakeServer(electing).alive();
                 FakeServer other = new FakeServer(electing).alive();
-                TailwatchClient client = new TailwatchClient(options(one, other).withPatience(Duration.ofMillis(800)))) {
+                TailwatchClient client =
+                        new TailwatchClient(options(one, other).withPatience(Duration.ofMillis(800)))) {
             assertThat(client.send(FOUR).join().count(Outcome.ACCEPTED)).isEqualTo(4);
             assertThat(one.requests() + other.requests()).isEqualTo(1);
         }

@@ -43,26 +43,35 @@ final class BitColumn {
         out.unsigned(min).unsigned(width).unsigned(length).raw(scratch, 0, length);
     }
 
-    static void read(ByteReader in, long[] values, int count) {
+    static void read(ByteReader in, long[] values, int to, int count) {
         long min = in.unsigned();
         int width = in.unsignedInt();
         int length = in.unsignedInt();
         int from = in.skip(length);
         byte[] bytes = in.array();
         long mask = (1L << width) - 1;
-        int i = 0;
+        int i = to;
         int bit = 0;
         // Whatever follows the column in the array may be loaded too, as the mask drops it.
         if (width <= ONE_LOAD_BITS && from + length + Long.BYTES <= bytes.length) {
-            for (; i < count; i++, bit += width) {
+            for (; i < to + count; i++, bit += width) {
                 values[i] = min + (((long) LONGS.get(bytes, from + (bit >>> 3)) >>> (bit & 7)) & mask);
             }
         }
-        for (; i < count; i++, bit += width) {
+        for (; i < to + count; i++, bit += width) {
             int at = from + (bit >>> 3);
             // Two shifts, since Java takes a shift by 64 as one by 0.
             long high = (word(bytes, at + Long.BYTES) << 1) << ~(bit & 7);
             values[i] = min + (((word(bytes, at) >>> (bit & 7)) | high) & mask);
+        }
+    }
+
+    /** Turns gaps into the values that they lead to. */
+    static void addUp(long start, long[] values, int from, int count) {
+        long value = start;
+        for (int i = from; i < from + count; i++) {
+            value += values[i];
+            values[i] = value;
         }
     }
 

@@ -7,41 +7,43 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * One entry of a shard's Raft log. Every entry seals before it stores, so no batch can get in ahead of a seal that was
- * due when it was proposed, whichever other entries are lost.
+ * One entry of a shard's Raft log. Every entry carries the newest seal, so no later batch can get in ahead of that,
+ * whichever other entries are lost.
  *
+ * @param sealsLast whether it stores first, which saves the last positions of a tick an entry of their own
  * @param published the newest tick whose results the leader knows to be computed, or -1
  */
-record Entry(long sealThrough, long published, List<PackedPositions> batches) {
-    /** Of entries and of checkpoints. Format 1 is the same without {@link NumberedPositions}. */
-    static final int FORMAT = 2;
+record Entry(long sealThrough, boolean sealsLast, long published, List<PackedPositions> batches) {
+    /** Of entries and of checkpoints. Format 2 always seals first, and 1 also has no {@link NumberedPositions}. */
+    static final int FORMAT = 3;
 
     /** Reads to the array's end. The batches are views of it. */
     static Entry read(ByteReader in) {
-        checkFormat(in);
+        boolean sealsLast = checkFormat(in) >= 3 && in.unsigned() == 1;
         long sealThrough = in.signed();
         long published = in.signed();
         var batches = new ArrayList<PackedPositions>();
         while (in.hasMore()) {
             batches.add(PackedPositions.read(in));
         }
-        return new Entry(sealThrough, published, batches);
+        return new Entry(sealThrough, sealsLast, published, batches);
     }
 
-    static void checkFormat(ByteReader in) {
+    static long checkFormat(ByteReader in) {
         long format = in.unsigned();
         if (format < 1 || format > FORMAT) {
             throw new BadInputException(
                     "The position log has format " + format + "; this release reads 1 to " + FORMAT);
         }
+        return format;
     }
 
     byte[] write() {
-        var out = ByteWriter.ofSize(ByteWriter.unsignedBytes(FORMAT)
+        var out = ByteWriter.ofSize(2
                 + ByteWriter.signedBytes(sealThrough)
                 + ByteWriter.signedBytes(published)
                 + batches.stream().mapToInt(PackedPositions::bytes).sum());
-        out.unsigned(FORMAT).signed(sealThrough).signed(published);
+        out.unsigned(FORMAT).unsigned(sealsLast ? 1 : 0).signed(sealThrough).signed(published);
         batches.forEach(batch -> batch.write(out));
         return out.toArray();
     }

@@ -1,24 +1,23 @@
 package io.tailwatch.log;
 
-import io.tailwatch.log.Splitter.Split;
 import io.tailwatch.model.Outcome;
+import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Peers;
-import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
-/**
- * A gateway's side of saving. It holds requests until their round ends, splits them by shard, and sends each shard's
- * leader one message. Its state is on one loop.
- */
+/** A gateway's side of saving. It holds requests until their round ends, and sends each shard's leader one message. */
 final class Forwarder {
-    /** Splitting this many keeps the loop for about 10 ms, so they go without waiting for more. */
-    private static final int MOST_HELD = 500_000;
+    private record Held(Save save, CompletableFuture<Outcomes> outcomes) {}
+
+    /** Small requests go first, so they get whatever a leader has to ration. */
+    private static final Comparator<Held> ORDER = Comparator.comparing(
+            Held::save, Comparator.comparingLong(Save::tick).thenComparingInt(Save::count));
 
     private final Liveness liveness;
     private final TickClock clock;
@@ -27,9 +26,10 @@ final class Forwarder {
     private final Splitter splitter;
     private final List<LeaderCalls> leaders;
 
-    // Requests share their messages' fate, so those for closed ticks travel apart.
-    private final Lane timely = new Lane(true);
-    private final Lane late = new Lane(false);
+    // Requests share their messages' fate, so those for closed ticks travel apart. So do those that a seal waits for.
+    private final Lane timely;
+    private final Lane closing;
+    private final Lane late;
 
     Forwarder(Shards shards, TickClock clock, Peers peers, Loop loop, LongSupplier nanos) {
         this.clock = clock;
@@ -40,6 +40,9 @@ final class Forwarder {
         leaders = IntStream.range(0, shards.count())
                 .mapToObj(shard -> new LeaderCalls(shard, shards, clock, peers, loop, nanos))
                 .toList();
+        timely = new Lane(true);
+        closing = new Lane(true);
+        late = new Lane(false);
     }
 
     /** From any thread. */
@@ -50,53 +53,34 @@ final class Forwarder {
         if (!liveness.hasMajority()) {
             return CompletableFuture.completedFuture(Outcomes.NOT_PROPOSED);
         }
-        long sendBy = rounds.sendByMillis(save.tick(), liveness.nowMillis());
-        Lane lane = save.tick() > clock.closed() ? timely : late;
-        return loop.call(() -> lane.hold(save, sendBy));
+        long now = liveness.nowMillis();
+        long sendBy = rounds.sendByMillis(save.tick(), now);
+        Lane lane = save.tick() <= clock.closed() ? late : sendBy < rounds.endMillis(now) ? closing : timely;
+        var held = new Held(save, new CompletableFuture<>());
+        lane.held.add(held, sendBy, now);
+        return held.outcomes;
     }
 
     private final class Lane {
+        private final Gathering<Held> held = new Gathering<>(loop, this::send);
         private final boolean isTimely;
-        private List<Save> held = new ArrayList<>();
-        private CompletableFuture<List<Outcomes>> outcomes = new CompletableFuture<>();
-        private int positions;
-        private long alarmAt = Long.MAX_VALUE;
-        private Loop.Timer alarm = () -> {};
 
         Lane(boolean isTimely) {
             this.isTimely = isTimely;
         }
 
-        CompletableFuture<Outcomes> hold(Save save, long sendByMillis) {
-            int index = held.size();
-            held.add(save);
-            positions += save.count();
-            CompletableFuture<Outcomes> own = outcomes.thenApply(all -> all.get(index));
-            if (positions >= MOST_HELD) {
-                send();
-            } else if (sendByMillis < alarmAt) {
-                alarm.cancel();
-                alarmAt = sendByMillis;
-                // The bound is for a step of the clock. What is queued on the loop joins a round that is overdue.
-                long wait = Math.clamp(sendByMillis - liveness.nowMillis(), 0, Rounds.LONGEST.toMillis());
-                alarm = loop.after(Duration.ofMillis(wait), this::send);
-            }
-            return own;
-        }
-
         private void send() {
-            Split split = splitter.split(held);
-            CompletableFuture<List<Outcomes>> ofRound = outcomes;
-            held = new ArrayList<>();
-            outcomes = new CompletableFuture<>();
-            positions = 0;
-            alarm.cancel();
-            alarmAt = Long.MAX_VALUE;
-            var delivered = CompletableFuture.allOf(IntStream.range(0, leaders.size())
-                    .filter(shard -> !split.partsOf(shard).isEmpty())
-                    .mapToObj(shard -> leaders.get(shard).deliver(split.partsOf(shard), isTimely))
-                    .toArray(CompletableFuture<?>[]::new));
-            loop.then(delivered, _ -> ofRound.complete(split.outcomes()));
+            List<Held> round = held.take().stream().sorted(ORDER).toList();
+            List<Save> saves = round.stream().map(Held::save).toList();
+            List<List<PackedPositions>> batches = splitter.split(saves);
+            var delivered = Futures.all(IntStream.range(0, leaders.size())
+                    .mapToObj(shard -> leaders.get(shard).deliver(batches.get(shard), isTimely))
+                    .toList());
+            loop.then(delivered, ofBatches -> {
+                List<Outcomes> outcomes = splitter.join(saves, batches, ofBatches);
+                IntStream.range(0, round.size())
+                        .forEach(i -> round.get(i).outcomes.complete(outcomes.get(i)));
+            });
         }
     }
 }

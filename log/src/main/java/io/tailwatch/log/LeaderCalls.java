@@ -1,6 +1,6 @@
 package io.tailwatch.log;
 
-import io.tailwatch.log.Splitter.Part;
+import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.transport.Failures;
 import io.tailwatch.transport.NotSentException;
@@ -11,15 +11,17 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 
 /**
  * A gateway's calls to whoever leads one shard. They are repeated through an election, but every request has positions
- * for every shard, so nothing waits for one that is down. On its loop only.
+ * for every shard, so nothing waits for one that is down. Thread-safe, so that a reply wakes no loop.
  */
 final class LeaderCalls {
     /** A reply this long overdue has the way to its server checked. */
-    private static final Duration OVERDUE = Duration.ofMillis(40);
+    private static final Duration OVERDUE = Duration.ofMillis(50);
 
     /** For a leader that is up, with a slow disk. */
     private static final Duration TIMEOUT = Rounds.PATIENCE.multipliedBy(2);
@@ -46,41 +48,23 @@ final class LeaderCalls {
         this.nanos = nanos;
     }
 
-    /** Ends when the parts hold all that can be learnt of them for now. */
-    CompletableFuture<Void> deliver(List<Part> parts, boolean timely) {
-        var done = new CompletableFuture<Void>();
-        deliver(parts, timely, nanos.getAsLong(), 0, done);
-        return done;
+    /** Gives all that can be learnt of each batch for now. */
+    CompletableFuture<List<Outcomes>> deliver(List<PackedPositions> batches, boolean timely) {
+        if (batches.isEmpty()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        var delivery = new Delivery(batches, timely);
+        delivery.attempt(IntStream.range(0, batches.size()).boxed().toList(), 0);
+        return delivery.done;
     }
 
-    private void deliver(List<Part> parts, boolean timely, long startedAt, int tries, CompletableFuture<Void> done) {
-        var request = new SaveRequest(
-                shard,
-                clock.toldClosed(),
-                timely,
-                parts.stream().map(part -> part.batch).toList());
-        loop.then(new Attempt(request, likelyLeader(tries)).start(), outcomes -> {
-            var again = new ArrayList<Part>();
-            for (int i = 0; i < parts.size(); i++) {
-                parts.get(i).known = parts.get(i).known.then(outcomes.get(i));
-                if (outcomes.get(i).isWorthRetrying()) {
-                    again.add(parts.get(i));
-                }
-            }
-            long now = nanos.getAsLong();
-            // A gateway that has had nothing for the shard in a while knows nothing of it.
-            failingSince = failing && startedAt - attemptedAt < Rounds.PATIENCE.toNanos() ? failingSince : now;
-            attemptedAt = now;
-            failing = !again.isEmpty();
-            if (!failing
-                    || !shards.canCommit(shard)
-                    || Math.max(now - startedAt, now - failingSince) >= Rounds.PATIENCE.toNanos()) {
-                done.complete(null);
-            } else {
-                Duration pause = outcomes.stream().anyMatch(Outcomes::isBusy) ? Rounds.LONGEST : Rounds.POLL;
-                loop.after(pause, () -> deliver(again, timely, startedAt, tries + 1, done));
-            }
-        });
+    private synchronized boolean shouldRepeat(boolean unsettled, long startedAt) {
+        long now = nanos.getAsLong();
+        // A gateway that has had nothing for the shard in a while knows nothing of it.
+        failingSince = failing && startedAt - attemptedAt < Rounds.PATIENCE.toNanos() ? failingSince : now;
+        attemptedAt = now;
+        failing = unsettled;
+        return unsettled && Math.max(now - startedAt, now - failingSince) < Rounds.PATIENCE.toNanos();
     }
 
     /** During an election the replicas are tried in turn, which finds the winner sooner than its announcement comes. */
@@ -91,53 +75,71 @@ final class LeaderCalls {
     }
 
     /** One call, which ends in outcomes whatever happens. */
-    private final class Attempt {
-        private final int leader;
-        private final SaveRequest request;
-        private final CompletableFuture<List<Outcomes>> outcomes = new CompletableFuture<>();
-        private Loop.Timer nextCheck = () -> {};
-        private volatile boolean copied;
-
-        Attempt(SaveRequest request, int leader) {
-            this.leader = leader;
-            this.request = request;
+    private CompletableFuture<List<Outcomes>> call(int leader, SaveRequest request) {
+        if (leader == Shards.NOBODY || !shards.canCommit(shard)) {
+            return CompletableFuture.completedFuture(request.all(Outcomes.NOT_PROPOSED));
         }
+        var copied = new AtomicBoolean();
+        CompletableFuture<List<Outcomes>> reply = CompletableFuture.completedFuture(request.write())
+                .thenCompose(bytes ->
+                        peers.callRepeatable(leader, Topic.SAVE_POSITIONS, bytes, TIMEOUT, () -> copied.set(true)))
+                .thenApply(Outcomes::readAll)
+                .exceptionally(failure -> request.all(
+                        Failures.cause(failure) instanceof NotSentException ? Outcomes.NOT_PROPOSED : Outcomes.HIDDEN));
+        checkAfter(OVERDUE, leader, request, reply);
+        // A copy that went by a detour is one more attempt, whose outcome is not known.
+        return reply.thenApply(
+                own -> copied.get() ? own.stream().map(Outcomes.HIDDEN::then).toList() : own);
+    }
 
-        CompletableFuture<List<Outcomes>> start() {
-            if (leader == Shards.NOBODY || !shards.canCommit(shard)) {
-                return CompletableFuture.completedFuture(all(Outcomes.NOT_PROPOSED));
-            }
-            nextCheck = loop.after(OVERDUE, this::check);
-            CompletableFuture<List<Outcomes>> reply = CompletableFuture.completedFuture(request.write())
-                    .thenCompose(bytes ->
-                            peers.callRepeatable(leader, Topic.SAVE_POSITIONS, bytes, TIMEOUT, () -> copied = true))
-                    .thenApply(Outcomes::readAll)
-                    .exceptionally(failure -> all(
-                            Failures.cause(failure) instanceof NotSentException
-                                    ? Outcomes.NOT_PROPOSED
-                                    : Outcomes.HIDDEN));
-            loop.then(reply, this::end);
-            return outcomes;
-        }
-
-        /** A paused or cut-off server breaks no connection, so its silence is the only sign. */
-        private void check() {
-            nextCheck = loop.after(Rounds.POLL, this::check);
+    /** A paused or cut-off server breaks no connection, so its silence is the only sign. */
+    private void checkAfter(Duration pause, int leader, SaveRequest request, CompletableFuture<List<Outcomes>> reply) {
+        Loop.Timer check = loop.after(pause, () -> {
             if (shards.liveness().isUp(leader) && shards.canCommit(shard)) {
                 peers.suspect(leader);
+                checkAfter(Rounds.POLL, leader, request, reply);
             } else {
-                end(all(Outcomes.HIDDEN));
+                reply.complete(request.all(Outcomes.HIDDEN));
             }
+        });
+        Futures.when(reply, (_, _) -> check.cancel());
+    }
+
+    /** Batches on their way, and what the attempts so far have shown of them. */
+    private final class Delivery {
+        private final List<PackedPositions> batches;
+        private final boolean timely;
+        private final List<Outcomes> known;
+        private final long startedAt = nanos.getAsLong();
+        private final CompletableFuture<List<Outcomes>> done = new CompletableFuture<>();
+
+        Delivery(List<PackedPositions> batches, boolean timely) {
+            this.batches = batches;
+            this.timely = timely;
+            known = new ArrayList<>(Collections.nCopies(batches.size(), Outcomes.NOT_PROPOSED));
         }
 
-        /** A copy that went by a detour is one more attempt, whose outcome is not known. */
-        private void end(List<Outcomes> reply) {
-            nextCheck.cancel();
-            outcomes.complete(copied ? reply.stream().map(Outcomes.HIDDEN::then).toList() : reply);
-        }
-
-        private List<Outcomes> all(Outcomes each) {
-            return Collections.nCopies(request.batches().size(), each);
+        void attempt(List<Integer> indexes, int tries) {
+            var request = new SaveRequest(
+                    shard,
+                    clock.toldClosed(),
+                    timely,
+                    indexes.stream().map(batches::get).toList());
+            Futures.ifSucceeds(call(likelyLeader(tries), request), outcomes -> {
+                var again = new ArrayList<Integer>();
+                for (int i = 0; i < indexes.size(); i++) {
+                    known.set(indexes.get(i), known.get(indexes.get(i)).then(outcomes.get(i)));
+                    if (outcomes.get(i).isWorthRetrying()) {
+                        again.add(indexes.get(i));
+                    }
+                }
+                if (shouldRepeat(!again.isEmpty(), startedAt) && shards.canCommit(shard)) {
+                    Duration pause = outcomes.stream().anyMatch(Outcomes::isBusy) ? Rounds.LONGEST : Rounds.POLL;
+                    loop.after(pause, () -> attempt(again, tries + 1));
+                } else {
+                    done.complete(known);
+                }
+            });
         }
     }
 }

@@ -4,47 +4,72 @@ import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.NumberedVehicles;
 import io.tailwatch.paths.PositionTable;
+import io.tailwatch.paths.RadixSort;
+import java.util.Arrays;
+import java.util.List;
 
 /**
- * The form of {@link PackedPositions} that a leader puts in the log. An id is two thirds of a position's bytes, and
- * looking it up is most of a replica's work, so the leader alone does that, and writes {@link NumberedVehicles}.
+ * One tick's batches as the single one that a leader puts in the log. An id is two thirds of a position's bytes, and
+ * looking it up is most of a replica's work, so the leader alone does that, and writes {@link NumberedVehicles}. In order,
+ * the numbers take a byte each.
  *
  * <pre>
- * 2, where the plain form has 0 or 1
+ * 3, where the plain form has 0 or 1
  * the numbers given, and their digest
- * a column of numbers
+ * a column of the gaps between numbers; form 2 had the numbers, in any order
  * a count of ids, and their column unless it is 0
  * the columns of edges and offsets, as in the plain form
  * </pre>
+ *
+ * @param origins for each of its positions, where that was in the batches laid end to end
  */
-final class NumberedPositions {
-    private static final byte FORM = 2;
+@SuppressWarnings("ArrayRecordComponent")
+record NumberedPositions(PackedPositions batch, int[] origins) {
+    private static final byte UNSORTED = 2;
+    private static final byte SORTED = 3;
 
-    private NumberedPositions() {}
-
-    /** The same positions in this form, or as they are if the table gives no numbers for their tick. */
-    static PackedPositions shorten(PackedPositions plain, PositionTable table) {
-        Workspace space = Workspace.ofThisThread(plain.count());
-        int pointsFrom = plain.unpackVehicles(space.vehicles).skip(0);
-        NumberedVehicles vehicles = table.number(plain.tick(), space.vehicles, plain.count(), space.values);
-        if (vehicles == null) {
-            return plain;
+    /** The batch is plain if the table gives no numbers for the tick. The sort is stable, so the first position still wins. */
+    static NumberedPositions of(List<PackedPositions> batches, PositionTable table) {
+        long tick = batches.getFirst().tick();
+        int count = PackedPositions.countOf(batches);
+        Workspace space = Workspace.ofThisThread(count);
+        int[] origins = new int[count];
+        Arrays.setAll(origins, i -> i);
+        int at = 0;
+        for (PackedPositions batch : batches) {
+            batch.unpack(space.vehicles, space.points, at);
+            at += batch.count();
         }
-        int pointBytes = plain.from() + plain.length() - pointsFrom;
-        var out = new ByteWriter(64 + 3 * plain.count() + Long.BYTES * vehicles.idCount() + pointBytes);
-        out.unsigned(FORM).unsigned(vehicles.given()).unsigned(vehicles.digest());
-        BitColumn.write(out, vehicles.numbers(), plain.count(), space.bytes);
+        long[] numbers = new long[count];
+        NumberedVehicles vehicles = table.number(tick, space.vehicles, count, numbers);
+        if (vehicles == null) {
+            return new NumberedPositions(PackedPositions.pack(tick, space.vehicles, space.points, count), origins);
+        }
+        RadixSort.sort(numbers, origins);
+        for (int i = 0; i < count; i++) {
+            space.values[i] = numbers[i] - (i == 0 ? 0 : numbers[i - 1]);
+            space.numbers[i] = space.points[origins[i]];
+        }
+        var out = new ByteWriter(64 + 6 * count + Long.BYTES * vehicles.idCount());
+        out.unsigned(SORTED).unsigned(vehicles.given()).unsigned(vehicles.digest());
+        BitColumn.write(out, space.values, count, space.bytes);
         out.unsigned(vehicles.idCount());
         if (vehicles.idCount() > 0) {
             BitColumn.write(out, vehicles.ids(), vehicles.idCount(), space.bytes);
         }
-        out.raw(plain.source(), pointsFrom, pointBytes);
-        return new PackedPositions(plain.tick(), plain.count(), out.array(), 0, out.size());
+        PackedPositions.packPoints(out, space.numbers, count);
+        return new NumberedPositions(new PackedPositions(tick, count, out.array(), 0, out.size()), origins);
     }
 
-    /** Stores a batch of either form. */
+    /** The outcomes of the positions in their first order, given those of the batch. */
+    Outcomes unsorted(Outcomes logged) {
+        return logged.codes().length == 1 ? logged : logged.spread(origins, new byte[origins.length]);
+    }
+
+    /** Stores a batch of any form. */
     static Outcomes store(PackedPositions batch, PositionTable table) {
-        if (batch.source()[batch.from()] != FORM) {
+        byte form = batch.source()[batch.from()];
+        if (form < UNSORTED) {
             return batch.storeIn(table);
         }
         int count = batch.count();
@@ -52,12 +77,15 @@ final class NumberedPositions {
         var in = new ByteReader(batch.source(), batch.from() + 1);
         int given = in.unsignedInt();
         long digest = in.unsigned();
-        BitColumn.read(in, space.numbers, count);
+        BitColumn.read(in, space.numbers, 0, count);
+        if (form == SORTED) {
+            BitColumn.addUp(0, space.numbers, 0, count);
+        }
         int idCount = in.unsignedInt();
         if (idCount > 0) {
-            BitColumn.read(in, space.vehicles, idCount);
+            BitColumn.read(in, space.vehicles, 0, idCount);
         }
-        batch.unpackPoints(in, space.points);
+        batch.unpackPoints(in, space.points, 0);
         var vehicles = new NumberedVehicles(space.numbers, count, space.vehicles, idCount, given, digest);
         table.store(batch.tick(), vehicles, space.points, space.bytes);
         return Outcomes.decided(space.bytes, count);

@@ -78,10 +78,24 @@ record Outcomes(byte[] codes) {
     }
 
     /** Writes the codes of a selection of positions to where those came from. */
-    void spread(int[] indexes, byte[] into) {
+    Outcomes spread(int[] indexes, byte[] into) {
         for (int i = 0; i < indexes.length; i++) {
             into[indexes[i]] = outcome(i);
         }
+        return decided(into, into.length);
+    }
+
+    /** A new array with a code for each position. */
+    byte[] forEachOf(int count) {
+        byte[] each = Arrays.copyOf(codes, count);
+        if (codes.length == 1) {
+            Arrays.fill(each, codes[0]);
+        }
+        return each;
+    }
+
+    Outcomes slice(int from, int count) {
+        return codes.length == 1 ? this : decided(Arrays.copyOfRange(codes, from, from + count), count);
     }
 
     boolean isAllAccepted() {

@@ -5,6 +5,7 @@ import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.PositionTable;
 import io.tailwatch.roads.Point;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Positions of one tick as they travel and as the log stores them. It is a view of {@code length} bytes of the message
@@ -32,6 +33,13 @@ record PackedPositions(long tick, int count, byte[] source, int from, int length
             out.unsigned(vehicles[0]);
         }
         BitColumn.write(out, rising ? values : vehicles, count, space.bytes);
+        packPoints(out, points, count);
+        return new PackedPositions(tick, count, out.array(), 0, out.size());
+    }
+
+    static void packPoints(ByteWriter out, long[] points, int count) {
+        Workspace space = Workspace.ofThisThread(count);
+        long[] values = space.values;
         for (int i = 0; i < count; i++) {
             values[i] = Point.edge(points[i]);
         }
@@ -40,7 +48,10 @@ record PackedPositions(long tick, int count, byte[] source, int from, int length
             values[i] = Point.offset(points[i]);
         }
         BitColumn.write(out, values, count, space.bytes);
-        return new PackedPositions(tick, count, out.array(), 0, out.size());
+    }
+
+    static int countOf(List<PackedPositions> batches) {
+        return batches.stream().mapToInt(PackedPositions::count).sum();
     }
 
     static PackedPositions read(ByteReader in) {
@@ -70,34 +81,29 @@ record PackedPositions(long tick, int count, byte[] source, int from, int length
     /** Stores the positions in the table and gives their outcomes. */
     Outcomes storeIn(PositionTable table) {
         Workspace space = Workspace.ofThisThread(count);
-        unpack(space.vehicles, space.points);
+        unpack(space.vehicles, space.points, 0);
         table.store(tick, space.vehicles, space.points, count, space.bytes);
         return Outcomes.decided(space.bytes, count);
     }
 
-    void unpack(long[] vehicles, long[] points) {
-        unpackPoints(unpackVehicles(vehicles), points);
-    }
-
-    /** Returns the reader, at the points. */
-    ByteReader unpackVehicles(long[] vehicles) {
+    /** Fills the arrays from index {@code to} on. */
+    void unpack(long[] vehicles, long[] points, int to) {
         var in = new ByteReader(source, from);
         boolean rising = in.unsigned() == 1;
-        long vehicle = rising ? in.unsigned() : 0;
-        BitColumn.read(in, vehicles, count);
-        for (int i = 0; rising && i < count; i++) {
-            vehicle += vehicles[i];
-            vehicles[i] = vehicle;
+        long first = rising ? in.unsigned() : 0;
+        BitColumn.read(in, vehicles, to, count);
+        if (rising) {
+            BitColumn.addUp(first, vehicles, to, count);
         }
-        return in;
+        unpackPoints(in, points, to);
     }
 
-    void unpackPoints(ByteReader in, long[] points) {
+    void unpackPoints(ByteReader in, long[] points, int to) {
         long[] edges = Workspace.ofThisThread(count).values;
-        BitColumn.read(in, edges, count);
-        BitColumn.read(in, points, count);
+        BitColumn.read(in, edges, 0, count);
+        BitColumn.read(in, points, to, count);
         for (int i = 0; i < count; i++) {
-            points[i] |= edges[i] << Integer.SIZE;
+            points[to + i] |= edges[i] << Integer.SIZE;
         }
     }
 }

@@ -2,9 +2,7 @@ package io.tailwatch.log;
 
 import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
-import io.tailwatch.transport.Liveness;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -16,16 +14,14 @@ final class Proposer {
     private static final Duration IDLE_POLL = Duration.ofMillis(250);
 
     private final List<ShardLeader> shards;
-    private final Liveness liveness;
     private final TickClock clock;
     private final Loop loop;
 
     private Loop.Timer nextLook = () -> {};
     private volatile boolean stopped;
 
-    Proposer(List<ShardLeader> shards, Liveness liveness, TickClock clock, Loop loop) {
+    Proposer(List<ShardLeader> shards, TickClock clock, Loop loop) {
         this.shards = shards;
-        this.liveness = liveness;
         this.clock = clock;
         this.loop = loop;
     }
@@ -43,23 +39,17 @@ final class Proposer {
     CompletableFuture<byte[]> serve(byte[] message) {
         SaveRequest request = SaveRequest.read(message);
         clock.hearOfClose(request.toldClosed());
-        // The time is read first: if the majority holds after that, the reading was the majority's.
-        long closed = clock.closed();
-        if (!liveness.hasMajority()) {
-            return CompletableFuture.completedFuture(
-                    Outcomes.writeAll(Collections.nCopies(request.batches().size(), Outcomes.NOT_PROPOSED)));
-        }
         ShardLeader shard = shards.get(request.shard());
-        return loop.call(() -> Futures.all(request.batches().stream()
-                        .map(batch -> shard.offer(batch, request.timely(), closed))
-                        .toList()))
+        return Futures.all(request.batches().stream()
+                        .map(batch -> shard.offer(batch, request.timely()))
+                        .toList())
                 .thenApply(Outcomes::writeAll);
     }
 
     /** Commits an entry, after which this replica holds every position acknowledged before the call. From any thread. */
     CompletableFuture<byte[]> barrier(int shard, long toldClosed) {
         clock.hearOfClose(toldClosed);
-        return loop.call(() -> shards.get(shard).barrier(clock.closed()));
+        return loop.call(shards.get(shard)::barrier);
     }
 
     /** Runs at each close, and then often until every replica here is sealed, as it may come to lead meanwhile. */
@@ -68,12 +58,13 @@ final class Proposer {
             return;
         }
         long closed = clock.closed();
-        boolean waiting = shards.stream().anyMatch(shard -> shard.awaitsSeal(closed));
+        boolean waiting = false;
+        for (ShardLeader shard : shards) {
+            waiting |= shard.tendSeal(closed);
+        }
         long pause = (waiting ? Rounds.POLL : IDLE_POLL).toMillis();
         nextLook.cancel();
         nextLook = loop.after(
                 Duration.ofMillis(Math.clamp(clock.millisUntilCloseOf(closed + 1), 0, pause)), this::watchCloses);
-        // Queued behind the messages that came before the close.
-        loop.execute(() -> shards.forEach(shard -> shard.sealIfOwed(closed)));
     }
 }

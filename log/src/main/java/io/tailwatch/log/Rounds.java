@@ -25,15 +25,31 @@ record Rounds(Schedule schedule) {
     /** Time to split positions and get them to their leaders. */
     private static final long LAST_CALL_MILLIS = 25;
 
+    /** A close falls midway between two ends, where no entry is in the way of its seal. */
+    long endMillis(long millis) {
+        return millis
+                + lengthMillis()
+                - Math.floorMod(millis - schedule.closeDelayMillis() - lengthMillis() / 2, lengthMillis());
+    }
+
     /** When a position that comes at this time leaves its gateway. What is late already is in no hurry. */
     long sendByMillis(long tick, long millis) {
-        // A close falls midway between two ends, where no entry is in the way of its seal.
-        long offset = schedule.closeDelayMillis() + lengthMillis() / 2;
-        long end = millis + lengthMillis() - Math.floorMod(millis - offset, lengthMillis());
-        if (schedule.manual() || millis >= schedule.closeMillis(tick)) {
-            return end;
-        }
-        return Math.clamp(schedule.closeMillis(tick) - LAST_CALL_MILLIS, millis, end);
+        return isClosing(tick, millis, lengthMillis() + LAST_CALL_MILLIS)
+                ? Math.clamp(schedule.closeMillis(tick) - LAST_CALL_MILLIS, millis, endMillis(millis))
+                : endMillis(millis);
+    }
+
+    /** When one that reaches its leader at this time goes into an entry. What answers the last call goes with the seal. */
+    long proposeByMillis(long tick, long millis) {
+        return isClosing(tick, millis, LAST_CALL_MILLIS)
+                ? schedule.closeMillis(tick)
+                : millis + gathering().toMillis();
+    }
+
+    private boolean isClosing(long tick, long millis, long withinMillis) {
+        return !schedule.manual()
+                && millis < schedule.closeMillis(tick)
+                && schedule.closeMillis(tick) - millis <= withinMillis;
     }
 
     /** What was sent at the end of one round reaches a leader within this time. */

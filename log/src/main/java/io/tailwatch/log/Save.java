@@ -2,43 +2,12 @@ package io.tailwatch.log;
 
 import io.tailwatch.log.Outcomes.Refusal;
 import io.tailwatch.model.Outcome;
-import java.util.Arrays;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.stream.IntStream;
 
-/** The valid positions of one call of {@link PositionLog#save}. There is at least one. */
+/** Positions of one tick, as {@link PositionLog#save} takes them. */
 record Save(long tick, long[] vehicles, long[] points) {
-    /** Has the valid positions of a call decided, and gives the call's outcomes. */
-    static CompletableFuture<byte[]> outcomes(
-            long tick, long[] vehicles, long[] points, Function<Save, CompletableFuture<Outcomes>> decide) {
-        int count = vehicles.length;
-        if (count > PackedPositions.MAX_COUNT) {
-            throw new IllegalArgumentException(count + " positions in one request");
-        }
-        long signs = 0;
-        for (int i = 0; i < count; i++) {
-            signs |= vehicles[i] | points[i];
-        }
-        if (count > 0 && signs >= 0) {
-            return decide.apply(new Save(tick, vehicles, points)).thenApply(verdict -> outcomes(verdict, count));
-        }
-        int[] valid = IntStream.range(0, count)
-                .filter(i -> (vehicles[i] | points[i]) >= 0)
-                .toArray();
-        byte[] all = filled(count, Outcome.INVALID.code());
-        if (valid.length == 0) {
-            return CompletableFuture.completedFuture(all);
-        }
-        return decide.apply(new Save(tick, vehicles, points).select(valid)).thenApply(verdict -> {
-            new Outcomes(outcomes(verdict, valid.length)).spread(valid, all);
-            return all;
-        });
-    }
-
     static Save unpack(PackedPositions batch) {
         var save = new Save(batch.tick(), new long[batch.count()], new long[batch.count()]);
-        batch.unpack(save.vehicles, save.points);
+        batch.unpack(save.vehicles, save.points, 0);
         return save;
     }
 
@@ -59,25 +28,28 @@ record Save(long tick, long[] vehicles, long[] points) {
         return selected;
     }
 
-    /** A request fails as a whole only if all of it was refused, and so nothing of it is saved. */
-    private static byte[] outcomes(Outcomes verdict, int count) {
-        byte[] outcomes = verdict.codes().clone();
-        int refused = 0;
-        for (int i = 0; i < outcomes.length; i++) {
-            if (Refusal.is(outcomes[i])) {
-                outcomes[i] = Outcome.UNAVAILABLE.code();
-                refused++;
-            }
-        }
-        if (refused == outcomes.length) {
-            throw new PositionLog.OverloadedException(Refusal.ofCode(verdict.outcome(0)).cause);
-        }
-        return outcomes.length == count ? outcomes : filled(count, outcomes[0]);
+    boolean isValid(int index) {
+        return (vehicles[index] | points[index]) >= 0;
     }
 
-    private static byte[] filled(int count, byte code) {
-        byte[] codes = new byte[count];
-        Arrays.fill(codes, code);
+    /** A request fails as a whole only if all that is valid was refused, and so nothing of it is saved. */
+    byte[] answer(Outcomes decided) {
+        byte[] codes = decided.forEachOf(count());
+        Refusal refusal = null;
+        boolean allRefused = true;
+        for (int i = 0; i < codes.length; i++) {
+            if (!isValid(i)) {
+                codes[i] = Outcome.INVALID.code();
+            } else if (Refusal.is(codes[i])) {
+                refusal = Refusal.ofCode(codes[i]);
+                codes[i] = Outcome.UNAVAILABLE.code();
+            } else {
+                allRefused = false;
+            }
+        }
+        if (allRefused && refusal != null) {
+            throw new PositionLog.OverloadedException(refusal.cause);
+        }
         return codes;
     }
 }

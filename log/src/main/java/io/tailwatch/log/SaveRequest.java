@@ -3,6 +3,7 @@ package io.tailwatch.log;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -19,6 +20,10 @@ record SaveRequest(int shard, long toldClosed, boolean timely, List<PackedPositi
             request.batches.add(PackedPositions.read(in));
         }
         return request;
+    }
+
+    List<Outcomes> all(Outcomes each) {
+        return Collections.nCopies(batches.size(), each);
     }
 
     byte[] write() {

@@ -2,6 +2,7 @@ package io.tailwatch.log;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.log.Outcomes.Refusal;
+import io.tailwatch.paths.PositionTable;
 import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.transport.Failures;
@@ -12,10 +13,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * What this server has under way for one shard while it leads it. On its loop only.
+ * What this server has under way for one shard while it leads it. On its loop only, but for {@link #offer}.
  *
  * <p>Positions for an open tick go into an entry. Those for a closed tick never do: they are looked up once the seal is
  * applied, on another thread and from a budget of their own. So however many are sent again after a fault, they take
@@ -35,13 +35,8 @@ final class ShardLeader {
             LongSupplier nanos,
             Executor lookups) {}
 
-    /** An entry that is being filled. */
-    private static final class PendingEntry {
-        final List<PackedPositions> batches = new ArrayList<>();
-        final CompletableFuture<List<Outcomes>> outcomes = new CompletableFuture<>();
-        Loop.Timer gathered = () -> {};
-        int bytes;
-    }
+    /** @param timely whether it reached its gateway before its tick closed */
+    private record Offer(PackedPositions batch, boolean timely, CompletableFuture<Outcomes> outcomes) {}
 
     /** Bytes in flight. Past the limit, senders keep the rest and try again. */
     private static final class Budget {
@@ -50,26 +45,19 @@ final class ShardLeader {
 
         private long bytes;
 
-        CompletableFuture<Outcomes> spend(int more, Supplier<CompletableFuture<Outcomes>> work) {
+        void spend(Offer offer, Supplier<CompletableFuture<Outcomes>> work) {
             if (bytes >= MOST_BYTES) {
-                return CompletableFuture.completedFuture(Outcomes.all(Refusal.BUSY.code()));
+                offer.outcomes.complete(Outcomes.all(Refusal.BUSY.code()));
+                return;
             }
-            CompletableFuture<Outcomes> outcomes = work.get();
-            bytes += more;
-            return outcomes.handle((decided, failure) -> {
-                bytes -= more;
-                if (failure == null) {
-                    return decided;
-                }
-                return Failures.cause(failure) instanceof Groups.NotProposedException
-                        ? Outcomes.NOT_PROPOSED
-                        : Outcomes.HIDDEN;
+            bytes += offer.batch.bytes();
+            Futures.when(work.get(), (decided, failure) -> {
+                bytes -= offer.batch.bytes();
+                boolean refused = failure != null && Failures.cause(failure) instanceof Groups.NotProposedException;
+                offer.outcomes.complete(failure == null ? decided : refused ? Outcomes.NOT_PROPOSED : Outcomes.HIDDEN);
             });
         }
     }
-
-    /** With the largest batch on top, an entry stays well below the most that a group takes. */
-    private static final int FULL_ENTRY_BYTES = 1 << 20;
 
     /** Publishing alone is worth an entry once it lets this many ticks go. */
     private static final long RELEASE_TICKS = 8;
@@ -78,9 +66,10 @@ final class ShardLeader {
     private final Parts parts;
     private final ShardAdmission admission;
     private final Rounds rounds;
+    private final Gathering<Offer> offers;
     private final Budget entries = new Budget();
     private final Budget lookups = new Budget();
-    private @Nullable PendingEntry pending;
+    private PendingEntry pending = new PendingEntry();
 
     private boolean leading;
     private long noticedClose = -1;
@@ -97,124 +86,126 @@ final class ShardLeader {
         this.admission = admission;
         sealFromNanos = parts.nanos().getAsLong();
         rounds = new Rounds(parts.clock().schedule());
+        offers = new Gathering<>(parts.loop(), this::decide);
     }
 
-    boolean awaitsSeal(long closed) {
-        ShardMachine machine = parts.replicas().get(shard);
-        return machine != null && machine.table().sealed() < closed;
+    /** From any thread. */
+    CompletableFuture<Outcomes> offer(PackedPositions batch, boolean timely) {
+        if (!leads()) {
+            return CompletableFuture.completedFuture(Outcomes.NOT_PROPOSED);
+        }
+        var offer = new Offer(batch, timely, new CompletableFuture<>());
+        long now = parts.shards().liveness().nowMillis();
+        offers.add(offer, rounds.proposeByMillis(batch.tick(), now), now);
+        return offer.outcomes;
     }
 
-    /** What came before the close goes first. A seal gets an entry of its own, which commits soonest. */
-    void sealIfOwed(long closed) {
-        if (closed > noticedClose
-                && parts.clock().millisSinceClose(closed) > rounds.gathering().toMillis()) {
-            putOffSeal(rounds.gathering());
+    /** Proposes a seal if one is owed, and says whether the replica here still lacks it. */
+    boolean tendSeal(long closed) {
+        if (owesSeal(closed)) {
+            decide();
         }
-        noticedClose = Math.max(noticedClose, closed);
-        if (mayPropose()
-                && parts.nanos().getAsLong() - sealFromNanos >= 0
-                && ((awaitsSeal(closed) && sealed < closed)
-                        || parts.clock().published() - RELEASE_TICKS >= published)) {
-            proposeEntry();
-            var _ = commit(closed, List.of());
-        }
+        return awaitsSeal(closed);
     }
 
     /** Once this entry is applied, the replica holds every position that was acknowledged before the call. */
-    CompletableFuture<byte[]> barrier(long closed) {
-        sealIfOwed(closed);
-        return commit(sealed, List.of());
+    CompletableFuture<byte[]> barrier() {
+        decide();
+        return commit(new Entry(sealed, false, parts.clock().published(), List.of()));
     }
 
-    /**
-     * @param timely whether it reached its gateway before its tick closed
-     * @param closed the newest tick that was closed when it came here. Batches are offered in that order.
-     */
-    CompletableFuture<Outcomes> offer(PackedPositions batch, boolean timely, long closed) {
+    /** Makes an entry of what has been offered, with the seal if that is owed. */
+    private void decide() {
+        // The time is read first: if the majority holds after that, the reading was the majority's.
+        long closed = parts.clock().closed();
+        boolean sealing = owesSeal(closed);
+        List<Offer> offered = offers.take();
         ShardMachine machine = parts.replicas().get(shard);
-        if (machine == null || !mayPropose()) {
-            return CompletableFuture.completedFuture(Outcomes.NOT_PROPOSED);
+        if (machine == null || !leading) {
+            offered.forEach(offer -> offer.outcomes.complete(Outcomes.NOT_PROPOSED));
+            return;
         }
-        sealIfOwed(closed);
-        if (batch.tick() <= Math.max(sealed, machine.table().sealed()) || (!timely && batch.tick() <= closed)) {
-            return lookups.spend(
-                    batch.bytes(), () -> admission.admitClosed(batch, machine.table(), few -> lookUp(few, machine)));
+        PositionTable table = machine.table();
+        var tooLate = new ArrayList<Offer>();
+        for (Offer offer : offered) {
+            long tick = offer.batch.tick();
+            if (tick <= Math.max(sealed, table.sealed()) || (!offer.timely && tick <= closed)) {
+                tooLate.add(offer);
+            } else if (parts.disks().isShort(shard)) {
+                offer.outcomes.complete(Outcomes.all(Refusal.NO_DISK.code()));
+            } else {
+                entries.spend(offer, () -> admission.admit(offer.batch, table, admitted -> add(admitted, table)));
+            }
         }
-        if (parts.disks().isShort(shard)) {
-            return CompletableFuture.completedFuture(Outcomes.all(Refusal.NO_DISK.code()));
+        if (sealing || !pending.isEmpty()) {
+            propose(sealing ? closed : sealed, table);
         }
-        return entries.spend(
-                batch.bytes(),
-                () -> admission.admit(batch, machine.table(), admitted -> addToEntry(machine.shorten(admitted))));
+        for (Offer offer : tooLate) {
+            lookups.spend(offer, () -> admission.admitClosed(offer.batch, table, few -> lookUp(few, table)));
+        }
     }
 
-    private void proposeEntry() {
-        PendingEntry entry = pending;
-        pending = null;
-        if (entry != null) {
-            entry.gathered.cancel();
-            Futures.when(commit(sealed, entry.batches), (outcomes, failure) -> {
-                if (failure == null) {
-                    entry.outcomes.complete(Outcomes.readAll(outcomes));
-                } else {
-                    entry.outcomes.completeExceptionally(failure);
-                }
-            });
-            entry.batches.clear();
+    private CompletableFuture<Outcomes> add(PackedPositions batch, PositionTable table) {
+        if (!pending.hasRoomFor(batch)) {
+            propose(sealed, table);
         }
+        return pending.add(batch);
+    }
+
+    private void propose(long sealThrough, PositionTable table) {
+        pending.commit(sealThrough, parts.clock().published(), table, this::commit);
+        pending = new PendingEntry();
     }
 
     /** Completes on the loop. */
-    private CompletableFuture<byte[]> commit(long closed, List<PackedPositions> batches) {
-        long sealedBefore = sealed;
+    private CompletableFuture<byte[]> commit(Entry entry) {
+        if (!leading) {
+            return CompletableFuture.failedFuture(new Groups.NotProposedException("not the leader, or no majority"));
+        }
         CompletableFuture<byte[]> reply = Futures.after(
-                propose(new Entry(closed, parts.clock().published(), batches)), parts.loop(), (_, failure) -> {
+                parts.shards().groups().propose(Shards.group(shard), entry.write()), parts.loop(), (_, failure) -> {
                     if (failure != null) {
                         sealed = -1;
                         published = -1;
                     }
                 });
-        if (sealed > sealedBefore) {
+        if (entry.sealThrough() > sealed) {
+            sealed = entry.sealThrough();
             newestSeal = reply.exceptionally(_ -> null);
         }
+        published = entry.published();
         return reply;
     }
 
-    private CompletableFuture<byte[]> propose(Entry entry) {
-        if (!mayPropose()) {
-            return CompletableFuture.failedFuture(new Groups.NotProposedException("not the leader, or no majority"));
-        }
-        sealed = Math.max(sealed, entry.sealThrough());
-        published = entry.published();
-        return parts.shards().groups().propose(Shards.group(shard), entry.write());
-    }
-
-    private CompletableFuture<Outcomes> addToEntry(PackedPositions batch) {
-        if (pending != null && pending.bytes >= FULL_ENTRY_BYTES) {
-            proposeEntry();
-        }
-        if (pending == null) {
-            pending = new PendingEntry();
-            pending.gathered = parts.loop().after(rounds.gathering(), this::proposeEntry);
-        }
-        PendingEntry entry = pending;
-        int index = entry.batches.size();
-        entry.batches.add(batch);
-        entry.bytes += batch.bytes();
-        return entry.outcomes.thenApply(all -> all.get(index));
-    }
-
     /** A sealed tick never changes, so storing in it only finds the outcomes. */
-    private CompletableFuture<Outcomes> lookUp(PackedPositions batch, ShardMachine machine) {
+    private CompletableFuture<Outcomes> lookUp(PackedPositions batch, PositionTable table) {
         CompletableFuture<?> seal = awaitsSeal(batch.tick()) ? newestSeal : CompletableFuture.completedFuture(null);
         return Futures.after(
                 seal.thenApplyAsync(
-                        _ -> batch.tick() <= machine.table().sealed()
-                                ? batch.storeIn(machine.table())
-                                : Outcomes.NOT_PROPOSED,
+                        _ -> batch.tick() <= table.sealed() ? batch.storeIn(table) : Outcomes.NOT_PROPOSED,
                         parts.lookups()),
                 parts.loop(),
                 (_, _) -> {});
+    }
+
+    private boolean awaitsSeal(long closed) {
+        ShardMachine machine = parts.replicas().get(shard);
+        return machine != null && machine.table().sealed() < closed;
+    }
+
+    /** Also notes whether this server leads. */
+    private boolean owesSeal(long closed) {
+        if (!leading) {
+            putOffSeal(rounds.grace());
+        } else if (closed > noticedClose
+                && parts.clock().millisSinceClose(closed) > rounds.gathering().toMillis()) {
+            putOffSeal(rounds.gathering());
+        }
+        noticedClose = Math.max(noticedClose, closed);
+        leading = leads();
+        return leading
+                && parts.nanos().getAsLong() - sealFromNanos >= 0
+                && ((awaitsSeal(closed) && sealed < closed) || parts.clock().published() - RELEASE_TICKS >= published);
     }
 
     private void putOffSeal(Duration wait) {
@@ -222,12 +213,8 @@ final class ShardLeader {
         sealFromNanos = until - sealFromNanos > 0 ? until : sealFromNanos;
     }
 
-    private boolean mayPropose() {
-        if (!leading) {
-            putOffSeal(rounds.grace());
-        }
-        leading = parts.shards().liveness().hasMajority()
+    private boolean leads() {
+        return parts.shards().liveness().hasMajority()
                 && parts.shards().groups().leads(Shards.group(shard));
-        return leading;
     }
 }

@@ -100,23 +100,14 @@ final class ShardMachine implements Machine {
         return table.vehicleCount();
     }
 
-    /** A batch as this replica, which leads, should log it. */
-    PackedPositions shorten(PackedPositions batch) {
-        return NumberedPositions.shorten(batch, table);
-    }
-
     @Override
     public byte[] apply(long index, ByteBuffer bytes) {
         // An entry after the seal, when the tick's reads no longer need the cores.
         table.offload();
         Entry entry = read(bytes);
         var before = new Mark(applied, table.sealed());
-        if (entry.sealThrough() > before.sealed()) {
-            table.seal(entry.sealThrough());
-            onSeal.run();
-            if (sealsSinceRead.incrementAndGet() > IDLE_SEALS) {
-                serving.set(null);
-            }
+        if (!entry.sealsLast()) {
+            seal(entry.sealThrough());
         }
         if (index > retentionIndex) {
             retentionIndex = index;
@@ -132,8 +123,19 @@ final class ShardMachine implements Machine {
             }
             verdicts.add(NumberedPositions.store(batch, table));
         }
+        seal(entry.sealThrough());
         applied = index;
         return Outcomes.writeAll(verdicts);
+    }
+
+    private void seal(long tick) {
+        if (tick > table.sealed()) {
+            table.seal(tick);
+            onSeal.run();
+            if (sealsSinceRead.incrementAndGet() > IDLE_SEALS) {
+                serving.set(null);
+            }
+        }
     }
 
     @Override

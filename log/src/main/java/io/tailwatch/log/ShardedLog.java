@@ -90,7 +90,7 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
                 .mapToObj(shard -> new ShardLeader(
                         shard, parts, new ShardAdmission(room, Retention.secondsKept(config), platform::nanos)))
                 .toList();
-        proposer = new Proposer(leaders, liveness, clock, loop);
+        proposer = new Proposer(leaders, clock, loop);
         reads = new LogReads(shards, clock, replicas, proposer::barrier, peers, platform, loop, config.window());
     }
 
@@ -117,15 +117,15 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
 
     @Override
     public CompletableFuture<byte[]> save(long tick, long[] vehicles, long[] points) {
-        return Save.outcomes(
-                tick, vehicles, points, save -> forwarder.save(save).thenCompose(this::offTheLoop));
-    }
-
-    /** The caller lists each position that is not accepted, and a flood of such lists must not hold up saving. */
-    private CompletableFuture<Outcomes> offTheLoop(Outcomes verdict) {
-        return verdict.isAllAccepted()
-                ? CompletableFuture.completedFuture(verdict)
-                : CompletableFuture.supplyAsync(() -> verdict, refusals);
+        var save = new Save(tick, vehicles, points);
+        if (save.count() > PackedPositions.MAX_COUNT) {
+            throw new IllegalArgumentException(save.count() + " positions in one request");
+        }
+        // The caller lists each position that is not accepted, and a flood of such lists must not hold up saving.
+        return forwarder
+                .save(save)
+                .thenCompose(outcomes -> CompletableFuture.supplyAsync(
+                        () -> save.answer(outcomes), outcomes.isAllAccepted() ? Runnable::run : refusals));
     }
 
     @Override

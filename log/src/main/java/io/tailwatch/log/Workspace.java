@@ -5,7 +5,7 @@ package io.tailwatch.log;
  * third of all that a server allocated.
  */
 final class Workspace {
-    /** The largest batch takes 2 MB, and only a few threads for each replica see any. */
+    /** The largest batch takes 6 MB, and only a few threads for each replica see any. */
     private static final ThreadLocal<Workspace> KEPT = ThreadLocal.withInitial(() -> new Workspace(0));
 
     final long[] vehicles;
@@ -24,7 +24,7 @@ final class Workspace {
 
     static Workspace ofThisThread(int positions) {
         if (KEPT.get().values.length < positions) {
-            KEPT.set(new Workspace(Math.max(positions, Math.min(2 * positions, PackedPositions.MAX_COUNT))));
+            KEPT.set(new Workspace(positions + positions / 8));
         }
         return KEPT.get();
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.roads.Point;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -31,7 +32,7 @@ class PackedPositionsTest {
             }
             long[] vehiclesBack = new long[count];
             long[] pointsBack = new long[count];
-            pack(vehicles, points).unpack(vehiclesBack, pointsBack);
+            pack(vehicles, points).unpack(vehiclesBack, pointsBack, 0);
             assertThat(vehiclesBack).isEqualTo(vehicles);
             assertThat(pointsBack).isEqualTo(points);
         }
@@ -60,13 +61,16 @@ class PackedPositionsTest {
         for (int batch = 0; batch < vehicles.length; batch++) {
             long[] vehiclesBack = new long[3];
             long[] pointsBack = new long[3];
-            read.get(batch).unpack(vehiclesBack, pointsBack);
+            read.get(batch).unpack(vehiclesBack, pointsBack, 0);
             assertThat(vehiclesBack).isEqualTo(vehicles[batch]);
             assertThat(pointsBack).isEqualTo(points);
             packed.add(PackedPositions.pack(1_800_000_001L + batch, vehicles[batch], points, 3));
         }
-        stored[0] = Entry.FORMAT;
-        assertThat(new Entry(1_800_000_000L, -1, packed).write()).isEqualTo(stored);
+        assertThat(new Entry(1_800_000_000L, false, -1, packed).write())
+                .isEqualTo(ByteBuffer.allocate(stored.length + 1)
+                        .put(new byte[] {Entry.FORMAT, 0})
+                        .put(stored, 1, stored.length - 1)
+                        .array());
     }
 
     static PackedPositions pack(long[] vehicles, long[] points) {

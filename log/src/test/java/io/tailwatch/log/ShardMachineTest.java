@@ -35,7 +35,7 @@ class ShardMachineTest {
     private static final long START = 1_800_000_000;
     private static final long HERE = Point.of(1, 0);
 
-    private record Proposal(Entry plain, List<PackedPositions> shortened) {}
+    private record Proposal(Entry plain, List<NumberedPositions> shortened) {}
 
     private final List<Entry> log = new ArrayList<>();
 
@@ -57,13 +57,24 @@ class ShardMachineTest {
                 Entry plain = randomEntry(random, config, sealed);
                 ShardMachine leader = random.nextBoolean() ? original : restored;
                 proposed.add(new Proposal(
-                        plain, plain.batches().stream().map(leader::shorten).toList()));
+                        plain,
+                        plain.batches().stream()
+                                .map(batch -> NumberedPositions.of(List.of(batch), leader.table()))
+                                .toList()));
                 Proposal next = proposed.remove(random.nextInt(proposed.size()));
                 if (step < 3) {
                     proposed.addAll(List.of(next, next));
                 }
-                byte[] reply = append(original, new Entry(sealed, plain.published(), next.shortened()));
-                checkAgainstPlain(reference, log.getLast(), next.plain(), reply);
+                byte[] reply = append(
+                        original,
+                        new Entry(
+                                sealed,
+                                random.nextBoolean(),
+                                plain.published(),
+                                next.shortened().stream()
+                                        .map(NumberedPositions::batch)
+                                        .toList()));
+                checkAgainstPlain(reference, log.getLast(), next, reply);
                 assertThat(apply(restored, log.size() - 1)).isEqualTo(reply);
                 assertThat(restored.table().retainedFrom())
                         .isEqualTo(original.table().retainedFrom());
@@ -85,23 +96,23 @@ class ShardMachineTest {
     }
 
     @Test
-    void numbersNearlyHalveTheLogOfAFleetWithSparseIds() {
+    void numbersMoreThanHalveTheLogOfAFleetWithSparseIds() {
         var random = new SplittableRandom(1);
         ShardMachine machine = machine(config(Schedule.WALL));
         long[] vehicles = random.longs(3000, 0, Long.MAX_VALUE).toArray();
         long plainBytes = 0;
         for (long tick = START; tick < START + 32; tick++) {
-            append(machine, new Entry(tick - 1, tick - 1, List.of()));
+            append(machine, new Entry(tick - 1, false, tick - 1, List.of()));
             LongArrays.shuffle(vehicles, new Random(tick));
             long[] points = random.ints(3000, 0, 1_000_000)
                     .mapToLong(edge -> Point.of(edge, random.nextInt(4000)))
                     .toArray();
             var plain = PackedPositions.pack(tick, vehicles, points, vehicles.length);
             plainBytes += plain.bytes();
-            append(machine, new Entry(tick - 1, tick - 1, List.of(machine.shorten(plain))));
+            append(machine, new Entry(tick - 1, false, tick - 1, List.of(shorten(machine, plain))));
             assertThat(saved(machine, vehicles[0])).endsWith(tick + ":" + points[0] + ",");
         }
-        assertThat(log.stream().mapToLong(entry -> entry.write().length).sum()).isLessThan(plainBytes * 11 / 20);
+        assertThat(log.stream().mapToLong(entry -> entry.write().length).sum()).isLessThan(plainBytes * 9 / 20);
     }
 
     @Test
@@ -109,12 +120,10 @@ class ShardMachineTest {
         List<ShardMachine> machines = List.of(machine(config(Schedule.MANUAL)), machine(config(Schedule.MANUAL)));
         for (int vehicle = 0; vehicle < 2; vehicle++) {
             var first = PackedPositions.pack(0, new long[] {vehicle}, new long[] {HERE}, 1);
-            append(
-                    machines.get(vehicle),
-                    new Entry(-1, -1, List.of(machines.get(vehicle).shorten(first))));
+            append(machines.get(vehicle), new Entry(-1, false, -1, List.of(shorten(machines.get(vehicle), first))));
         }
-        var next = machines.getFirst().shorten(PackedPositions.pack(1, new long[] {0}, new long[] {HERE}, 1));
-        assertThatThrownBy(() -> append(machines.getLast(), new Entry(-1, -1, List.of(next))))
+        var next = shorten(machines.getFirst(), PackedPositions.pack(1, new long[] {0}, new long[] {HERE}, 1));
+        assertThatThrownBy(() -> append(machines.getLast(), new Entry(-1, false, -1, List.of(next))))
                 .hasMessageContaining("differently");
     }
 
@@ -146,8 +155,8 @@ class ShardMachineTest {
         var random = new SplittableRandom(1);
         for (int step = 0; step < 150; step++) {
             long sealed = machine.table().sealed() + 1;
-            var batch = machine.shorten(PackedPositions.pack(sealed + 1, vehicles, Town.points(random, 12), 12));
-            entries.put(entries.lastKey() + 1, new Entry(sealed, sealed, List.of(batch)).write());
+            var batch = shorten(machine, PackedPositions.pack(sealed + 1, vehicles, Town.points(random, 12), 12));
+            entries.put(entries.lastKey() + 1, new Entry(sealed, false, sealed, List.of(batch)).write());
             machine.apply(entries.lastKey(), ByteBuffer.wrap(entries.lastEntry().getValue()));
             ShardMachine restarted = replay(config, machine.checkpoint().orElseThrow(), entries);
             for (long vehicle : vehicles) {
@@ -156,6 +165,10 @@ class ShardMachineTest {
                         .contains((sealed + 1) + ":");
             }
         }
+    }
+
+    private static PackedPositions shorten(ShardMachine leader, PackedPositions batch) {
+        return NumberedPositions.of(List.of(batch), leader.table()).batch();
     }
 
     private static ShardMachine replay(
@@ -189,7 +202,7 @@ class ShardMachineTest {
     void remembersOutcomesForAMinuteAfterAnOutage() {
         ShardMachine machine = machine(config(Schedule.WALL));
         save(machine, START - 1, START);
-        append(machine, new Entry(START + 2 * WINDOW - 1, START + 2 * WINDOW - 1, List.of()));
+        append(machine, new Entry(START + 2 * WINDOW - 1, false, START + 2 * WINDOW - 1, List.of()));
         long back = START + 86_400;
         for (int second = 0; second <= 60; second++) {
             assertThat(save(machine, back + second, START)).isEqualTo(Outcome.ACCEPTED);
@@ -204,9 +217,9 @@ class ShardMachineTest {
     void keepsUnpublishedTicksOnTheManualClock() {
         ShardMachine machine = machine(config(Schedule.MANUAL));
         save(machine, -1, 5);
-        append(machine, new Entry(10_000, 4, List.of()));
+        append(machine, new Entry(10_000, false, 4, List.of()));
         assertThat(machine.table().retainedFrom()).isZero();
-        append(machine, new Entry(10_000, 10_000, List.of()));
+        append(machine, new Entry(10_000, false, 10_000, List.of()));
         assertThat(machine.table().retainedFrom()).isGreaterThan(9_870);
     }
 
@@ -224,8 +237,9 @@ class ShardMachineTest {
     }
 
     /** A log without numbers gives the same outcomes, except that a numbered batch says nothing once it is late. */
-    private void checkAgainstPlain(ShardMachine reference, Entry logged, Entry plain, byte[] reply) {
-        var entry = new Entry(logged.sealThrough(), logged.published(), plain.batches());
+    private void checkAgainstPlain(ShardMachine reference, Entry logged, Proposal proposal, byte[] reply) {
+        Entry plain = proposal.plain();
+        var entry = new Entry(logged.sealThrough(), logged.sealsLast(), logged.published(), plain.batches());
         List<Outcomes> expected =
                 Outcomes.readAll(reference.apply(index(log.size() - 1), ByteBuffer.wrap(entry.write())));
         List<Outcomes> actual = Outcomes.readAll(reply);
@@ -233,7 +247,10 @@ class ShardMachineTest {
             boolean overtaken = plain.batches().get(batch).tick() <= logged.sealThrough()
                     && actual.get(batch).outcome(0) == Outcome.UNAVAILABLE.code();
             for (int i = 0; i < 4 && !overtaken; i++) {
-                assertThat(actual.get(batch).outcome(i))
+                assertThat(proposal.shortened()
+                                .get(batch)
+                                .unsorted(actual.get(batch))
+                                .outcome(i))
                         .isEqualTo(expected.get(batch).outcome(i));
             }
         }
@@ -274,7 +291,7 @@ class ShardMachineTest {
                     points,
                     4));
         }
-        return new Entry(sealed, manual ? Math.max(-1, sealed - random.nextInt(20)) : sealed, batches);
+        return new Entry(sealed, false, manual ? Math.max(-1, sealed - random.nextInt(20)) : sealed, batches);
     }
 
     private static Optional<String> read(ShardMachine machine, ClusterConfig config, long tick) {
@@ -289,7 +306,7 @@ class ShardMachineTest {
 
     private Outcome save(ShardMachine machine, long sealed, long tick) {
         var batch = PackedPositions.pack(tick, new long[] {1}, new long[] {HERE}, 1);
-        byte[] reply = append(machine, new Entry(sealed, sealed, List.of(batch)));
+        byte[] reply = append(machine, new Entry(sealed, false, sealed, List.of(batch)));
         return Outcome.ofCode(Outcomes.readAll(reply).getFirst().outcome(0));
     }
 

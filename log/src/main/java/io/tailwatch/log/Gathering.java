@@ -1,0 +1,38 @@
+package io.tailwatch.log;
+
+import io.tailwatch.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Collects items from any thread. Its loop is woken once for them all, when the most urgent is due. */
+final class Gathering<T> {
+    private final Loop loop;
+    private final Runnable whenDue;
+    private List<T> items = new ArrayList<>();
+    private long alarmAt = Long.MAX_VALUE;
+    private Loop.Timer alarm = () -> {};
+
+    /** @param whenDue must {@link #take} them */
+    Gathering(Loop loop, Runnable whenDue) {
+        this.loop = loop;
+        this.whenDue = whenDue;
+    }
+
+    synchronized void add(T item, long dueMillis, long nowMillis) {
+        items.add(item);
+        if (dueMillis < alarmAt) {
+            alarm.cancel();
+            alarmAt = dueMillis;
+            alarm = loop.after(Duration.ofMillis(Math.max(0, dueMillis - nowMillis)), whenDue);
+        }
+    }
+
+    synchronized List<T> take() {
+        List<T> taken = items;
+        items = new ArrayList<>();
+        alarm.cancel();
+        alarmAt = Long.MAX_VALUE;
+        return taken;
+    }
+}
