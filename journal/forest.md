@@ -38,7 +38,7 @@ The everyday mix, with 250 country roads of up to 300 km. The first row had road
 | A lasting small tree for each load, so its leads are kept too | 0.21 | 0.18 | | 2,680 |
 | Skip lanes where they rule out under a third; sum distances by runs | 0.18 | 0.14 | | 2,250 |
 
-Two designs that lose are in `MatchingBenchmark --designs`. `FOREST` predicts nothing, and `SEARCHING` keeps nothing between ticks but
+Two designs that lose are in `MatchingBenchmark --designs` at `959febb`. `FOREST` predicts nothing, and `SEARCHING` keeps nothing between ticks but
 the last answer.
 
 | Everyday traffic, 400,000 vehicles, no country roads, side by side | All matching | A split rider |

@@ -65,7 +65,7 @@ Storage by place was measured at its best: sorted at the first load, for free, a
 scattered (78 against 50), and the gain left was 7%. Keeping that order means moving a gigabyte of paths again and
 again, so we did not.
 
-The fresh search is `SearchingEngine`. It shares the storage, the sketches and the once-an-epoch grid, starts from the
+The fresh search is `SearchingEngine`, last in `959febb`. It shares the storage, the sketches and the once-an-epoch grid, starts from the
 last k-th score with a 2% margin, and keeps its working state in the thread. Prediction costs 0.34 of it.
 
 ## Cold queries

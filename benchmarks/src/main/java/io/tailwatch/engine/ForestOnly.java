@@ -8,6 +8,6 @@ public final class ForestOnly {
     private ForestOnly() {}
 
     public static Engine engine(RoadIndex roads, Window window) {
-        return new PredictingEngine(roads, window, -1);
+        return new PredictingEngine(roads, window, -1, Long.MAX_VALUE);
     }
 }

@@ -1,40 +1,39 @@
 package io.tailwatch.engine;
 
-import static io.tailwatch.roads.distance.Landmarks.LANES;
+import static io.tailwatch.engine.Rows.DEEP;
+import static io.tailwatch.engine.Rows.FIRST_PAIR;
+import static io.tailwatch.engine.Rows.SIZES;
+import static io.tailwatch.engine.Rows.SLACK;
+import static io.tailwatch.engine.Rows.TICKS;
 
 import io.tailwatch.paths.Workers;
 import java.util.Arrays;
 
 /**
- * Items in nested groups, with a box round the lanes of each group's items in each of a few blocks. Level 0 has the
- * items, and entry i of any higher level has entries {@code FAN_OUT * i} and up of the level below as its children. Their
- * boxes lie side by side, so that one vector compares them all.
+ * {@link Rows} in nested groups. Level 0 has the rows, and entry i of any higher level has entries {@code FAN_OUT * i} and up
+ * of the level below as its children. Their fields lie side by side, so that one vector compares them all.
+ *
+ * <p>A higher entry has one pair of stays, which holds for every row under it: a box round their first stays and one round
+ * all their others, the least sizes, the ticks that all have, and the most slack.
  */
 final class BoxTree {
-    static final int FAN_OUT = LaneGaps.WIDTH;
-
-    /** One block of one entry's children: their lows, or their highs. */
-    static final int PANEL = LANES * FAN_OUT;
-
+    static final int FAN_OUT = 16;
     private static final int NODES_PER_TASK = 256;
 
-    private final int blocks;
+    private final Rows rows;
     private int[] items = {};
 
-    /** By level; then by parent, block, lane and child. An item is a point, so level 0 has one array for both. */
-    private short[][] lows = {};
+    /** By level; then by parent, field and child. Highs are used for lanes alone, and at level 0 are the lows. */
+    private int[][] lows = {};
 
-    private short[][] highs = {};
+    private int[][] highs = {};
 
-    BoxTree(int blocks) {
-        this.blocks = blocks;
+    BoxTree(Rows rows) {
+        this.rows = rows;
     }
 
-    /**
-     * @param order the items, in a {@link CompactOrder}
-     * @param lanes by item, block and lane
-     */
-    void plant(int[] order, short[] lanes, Workers workers) {
+    /** Takes the rows as they are now, in a {@link CompactOrder}. */
+    void plant(int[] order, Workers workers) {
         items = order;
         int height = items.length == 0 ? 0 : 1;
         while (count(height) > 1) {
@@ -43,67 +42,110 @@ final class BoxTree {
         lows = Arrays.copyOf(lows, height);
         highs = Arrays.copyOf(highs, height);
         for (int level = 0; level < height; level++) {
-            int size = count(level + 1) * blocks * PANEL;
+            int size = start(level, count(level + 1));
             if (lows[level] == null || lows[level].length < size) {
-                lows[level] = new short[size + size / 8];
-                highs[level] = level == 0 ? lows[level] : new short[size + size / 8];
+                lows[level] = new int[size + size / 8];
+                highs[level] = level == 0 ? lows[level] : new int[size + size / 8];
             }
         }
-        fit(0, blocks, lanes, workers);
-    }
-
-    /** Draws the boxes of some blocks again. */
-    void fit(int fromBlock, int toBlock, short[] lanes, Workers workers) {
-        for (int each = 0; each < height(); each++) {
+        for (int each = 0; each < height; each++) {
             int level = each;
             Batches.run(count(level + 1), NODES_PER_TASK, workers, (from, to) -> {
-                for (int node = from; level == 0 && node < to; node++) {
-                    gather(node, fromBlock, toBlock, lanes);
-                }
-                for (int node = from; level + 1 < height() && node < to; node++) {
-                    enclose(level, node, fromBlock, toBlock);
+                for (int node = from; node < to; node++) {
+                    if (level == 0) {
+                        gather(node);
+                    }
+                    if (level + 1 < height()) {
+                        enclose(level, node);
+                    }
                 }
             });
         }
     }
 
-    private void gather(int node, int fromBlock, int toBlock, short[] lanes) {
-        short[] panels = lows[0];
+    /** Where the fields of a parent's children start in their level. */
+    private int start(int level, int parent) {
+        return parent * FAN_OUT * (level == 0 ? rows.rowSize : FIRST_PAIR + rows.pairSize);
+    }
+
+    private void gather(int node) {
         for (int child = 0, children = children(1, node); child < children; child++) {
-            int item = items[node * FAN_OUT + child] * blocks * LANES;
-            for (int row = fromBlock * LANES; row < toBlock * LANES; row++) {
-                panels[node * blocks * PANEL + row * FAN_OUT + child] = lanes[item + row];
+            int row = items[node * FAN_OUT + child] * rows.rowSize;
+            for (int field = 0, at = start(0, node) + child; field < rows.rowSize; field++, at += FAN_OUT) {
+                lows[0][at] = rows.cells[row + field];
             }
         }
     }
 
-    private void enclose(int level, int node, int fromBlock, int toBlock) {
+    private void enclose(int level, int node) {
         int children = children(level + 1, node);
-        for (int row = fromBlock * LANES; row < toBlock * LANES; row++) {
-            int first = node * blocks * PANEL + row * FAN_OUT;
-            int low = Short.MAX_VALUE;
-            int high = 0;
-            for (int at = first; at < first + children; at++) {
-                low = Math.min(low, lows[level][at]);
-                high = Math.max(high, highs[level][at]);
+        int first = start(level, node);
+        int own = start(level + 1, node / FAN_OUT) + node % FAN_OUT;
+        int[] low = lows[level];
+        int slack = 0;
+        int deep = 0;
+        for (int child = 0; child < children; child++) {
+            slack = Math.max(slack, low[first + SLACK * FAN_OUT + child]);
+            deep |= low[first + DEEP * FAN_OUT + child] << child;
+        }
+        lows[level + 1][own + SLACK * FAN_OUT] = slack;
+        // The first child's entry tells a search of any, as a row that has no second pair has none of its ticks.
+        low[first + DEEP * FAN_OUT] |= Integer.signum(deep);
+        for (int field = 0; field < rows.pairSize; field++) {
+            int at = (FIRST_PAIR + field) * FAN_OUT;
+            if (field < TICKS) {
+                encloseHalves(level, first + at, children, field == SIZES ? 0 : deep, own + at);
+            } else {
+                int shared = -1;
+                for (int child = 0; child < children; child++) {
+                    shared &= low[first + at + child];
+                }
+                lows[level + 1][own + at] = shared;
             }
-            int own = node / FAN_OUT * blocks * PANEL + row * FAN_OUT + node % FAN_OUT;
-            lows[level + 1][own] = (short) low;
-            highs[level + 1][own] = (short) high;
         }
     }
 
-    /** For each child, how far the rider's panels are outside its boxes, summed over the blocks. See {@link LaneGaps#outside}. */
-    void gaps(int level, int node, short[] rider, int riderAt, short[] gaps) {
-        LaneGaps.BEST.outside(rider, riderAt, lows[level - 1], highs[level - 1], node * blocks * PANEL, blocks, gaps);
+    private void encloseHalves(int level, int from, int children, int deep, int own) {
+        int firstLow = Character.MAX_VALUE;
+        int otherLow = Character.MAX_VALUE;
+        int firstHigh = 0;
+        int otherHigh = 0;
+        int[] low = lows[level];
+        int[] high = highs[level];
+        for (int at = from; at < from + children; at++) {
+            firstLow = Math.min(firstLow, (char) low[at]);
+            otherLow = Math.min(otherLow, low[at] >>> Character.SIZE);
+            firstHigh = Math.max(firstHigh, (char) high[at]);
+            otherHigh = Math.max(otherHigh, high[at] >>> Character.SIZE);
+        }
+        for (int left = deep; left != 0; left &= left - 1) {
+            int both = low[from + rows.pairSize * FAN_OUT + Integer.numberOfTrailingZeros(left)];
+            otherLow = Math.min(otherLow, Math.min((char) both, both >>> Character.SIZE));
+            otherHigh = Math.max(otherHigh, Math.max((char) both, both >>> Character.SIZE));
+        }
+        lows[level + 1][own] = otherLow << Character.SIZE | firstLow;
+        highs[level + 1][own] = otherHigh << Character.SIZE | firstHigh;
+    }
+
+    /** For each child of a node, a floor in units for the rider's stays against any row under it, less the row's slack. */
+    void floors(int level, int node, Seeker rider, int[] floors) {
+        int[] low = lows[level - 1];
+        int at = start(level - 1, node);
+        for (int child = 0; child < FAN_OUT; child++) {
+            floors[child] = -low[at + SLACK * FAN_OUT + child];
+        }
+        LaneGaps.BEST.weigh(rider, low, highs[level - 1], at + FIRST_PAIR * FAN_OUT, level > 1, floors);
+        if (level == 1 && (height() == 1 ? rows.rowSize > FIRST_PAIR + rows.pairSize : low[at + DEEP * FAN_OUT] != 0)) {
+            LaneGaps.BEST.weigh(rider, low, low, at + (FIRST_PAIR + rows.pairSize) * FAN_OUT, false, floors);
+        }
     }
 
     /** See {@link Prefetch}. */
     int touch(int level, int node) {
-        short[] low = lows[level - 1];
-        short[] high = highs[level - 1];
+        int[] low = lows[level - 1];
+        int[] high = highs[level - 1];
         int words = 0;
-        for (int at = node * blocks * PANEL; at < (node + 1) * blocks * PANEL; at += Prefetch.SHORTS_PER_LINE) {
+        for (int field = 0, at = start(level - 1, node); field < FIRST_PAIR + rows.pairSize; field++, at += FAN_OUT) {
             words += low[at] + high[at];
         }
         return words;
@@ -122,7 +164,7 @@ final class BoxTree {
         return Math.min(FAN_OUT, count(level - 1) - node * FAN_OUT);
     }
 
-    /** The item that is this entry of level 0. */
+    /** The row that is this entry of level 0. */
     int item(int entry) {
         return items[entry];
     }

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * The paths that stay near one point, in bunches that share that <em>centre</em>, in a tree. A path's {@link Slacks slack}
@@ -33,21 +34,24 @@ final class Bunches {
         }
     }
 
-    final BoxTree tree = new BoxTree(1);
+    final BoxTree tree;
     final Slacks members;
 
     private final RoadIndex roads;
     private final PathStore paths;
-    private final CoarseLanes lanes;
+    private final Rows rows;
+    private final int window;
     private final int middle;
     private final Queue<Slacks.Meter> idleMeters = new ConcurrentLinkedQueue<>();
     private Level[] levels = {};
     private int[] firstMembers = {0};
 
-    Bunches(RoadIndex roads, PathStore paths, CoarseLanes lanes, Horizon horizon) {
+    Bunches(RoadIndex roads, PathStore paths, Horizon horizon) {
         this.roads = roads;
         this.paths = paths;
-        this.lanes = lanes;
+        window = horizon.window();
+        rows = new Rows(window, 1);
+        tree = new BoxTree(rows);
         middle = (horizon.window() + horizon.period() / 2) / 2;
         members = new Slacks(paths, horizon.window());
     }
@@ -58,17 +62,22 @@ final class Bunches {
         int count = starts.length - 1;
         long[] centres = new long[count];
         short[] centreLanes = new short[count * LANES];
+        rows.reserve(count);
         Batches.run(count, BUNCHES_PER_TASK, workers, (from, to) -> {
-            CoarseLanes.Reader reader = lanes.new Reader(to - from);
-            Arrays.setAll(
-                    reader.points, i -> paths.point(slots[(starts[from + i] + starts[from + i + 1]) / 2], middle));
-            reader.read(to - from);
+            CoarseLanes lanes = new CoarseLanes(roads.landmarks(), to - from);
+            Arrays.setAll(lanes.points, i -> paths.point(slots[(starts[from + i] + starts[from + i + 1]) / 2], middle));
+            lanes.read(to - from);
             for (int bunch = from; bunch < to; bunch++) {
-                centres[bunch] = reader.points[bunch - from];
-                reader.write(bunch - from, centreLanes, bunch * LANES, 1);
+                centres[bunch] = lanes.points[bunch - from];
+                rows.writeParked(bunch, lanes.values, bunch - from, window);
+            }
+            for (int i = 0; i < lanes.values.length; i++) {
+                centreLanes[from * LANES + i] = (short) lanes.values[i];
             }
         });
-        tree.plant(CompactOrder.of(0, count, centreLanes, LANES, workers), centreLanes, workers);
+        tree.plant(
+                CompactOrder.of(IntStream.range(0, count).toArray(), centreLanes, LANES, (_, _) -> 1, workers),
+                workers);
         levels = new Level[tree.height() + 1];
         Arrays.setAll(levels, level -> new Level(tree.count(level)));
         firstMembers = new int[count + 1];
@@ -119,7 +128,7 @@ final class Bunches {
                 long centre = mostCentral(children);
                 levels[level].centres[node] = centre;
                 for (int i = 0; i < children.length; i++) {
-                    below.toParents[first + i] = distances.between(centre, children[i]) * lanes.window;
+                    below.toParents[first + i] = distances.between(centre, children[i]) * window;
                 }
             }
         });

@@ -4,7 +4,6 @@ import io.tailwatch.paths.Workers;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Orders points so that each group of a {@link BoxTree} is compact, by halving them again and again across the axis on
@@ -18,15 +17,22 @@ final class CompactOrder {
     /** The buckets span this many standard deviations. */
     private static final float DEVIATIONS = 4;
 
+    interface Weights {
+        /** What a step along the axis counts for, among points with these means. */
+        float of(int axis, float[] means);
+    }
+
     private record Range(int from, int to) {}
 
     private final short[] points;
     private final int axes;
+    private final Weights weights;
     private final int[] items;
     private final int[] spare;
     private final byte[] buckets;
 
-    private CompactOrder(int[] items, short[] points, int axes) {
+    private CompactOrder(int[] items, short[] points, int axes, Weights weights) {
+        this.weights = weights;
         this.items = items;
         this.points = points;
         this.axes = axes;
@@ -34,9 +40,10 @@ final class CompactOrder {
         buckets = new byte[items.length];
     }
 
-    static int[] of(int from, int to, short[] points, int axes, Workers workers) {
-        CompactOrder order = new CompactOrder(IntStream.range(from, to).toArray(), points, axes);
-        for (List<Range> ranges = List.of(new Range(0, to - from)); !ranges.isEmpty(); ) {
+    /** Sorts the items, and returns them. */
+    static int[] of(int[] items, short[] points, int axes, Weights weights, Workers workers) {
+        CompactOrder order = new CompactOrder(items, points, axes, weights);
+        for (List<Range> ranges = List.of(new Range(0, items.length)); !ranges.isEmpty(); ) {
             List<Range> round = ranges;
             int[] middles = new int[round.size()];
             workers.run(middles.length, i -> middles[i] = order.new Halver().divide(round.get(i)));
@@ -54,6 +61,7 @@ final class CompactOrder {
     private final class Halver {
         private final float[] sums = new float[axes];
         private final float[] squares = new float[axes];
+        private final float[] means = new float[axes];
         private final int[] next = new int[BUCKETS + 1];
 
         /** Halves a long range and returns its middle, or finishes a short one and returns its end. */
@@ -76,9 +84,8 @@ final class CompactOrder {
         private int halve(int from, int to) {
             int samples = SAMPLES + (int) Math.sqrt(to - from);
             int axis = widestAxis(from, to, samples);
-            float mean = sums[axis] / samples;
             float perBucket = BUCKETS / (DEVIATIONS * (float) Math.sqrt(variance(axis, samples) + 1));
-            float origin = mean + points[items[from] * axes + axis];
+            float origin = means[axis];
             Arrays.fill(next, 0);
             for (int i = from; i < to; i++) {
                 int bucket = (int) ((points[items[i] * axes + axis] - origin) * perBucket + BUCKETS / 2f);
@@ -105,9 +112,16 @@ final class CompactOrder {
                     squares[axis] += value * value;
                 }
             }
+            for (int axis = 0; axis < axes; axis++) {
+                means[axis] = points[first + axis] + sums[axis] / samples;
+            }
             int widest = 0;
-            for (int axis = 1; axis < axes; axis++) {
-                widest = variance(axis, samples) > variance(widest, samples) ? axis : widest;
+            float most = 0;
+            for (int axis = 0; axis < axes; axis++) {
+                float weight = weights.of(axis, means);
+                float spread = variance(axis, samples) * weight * weight;
+                widest = spread > most ? axis : widest;
+                most = Math.max(most, spread);
             }
             return widest;
         }

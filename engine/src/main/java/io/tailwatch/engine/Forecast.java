@@ -16,8 +16,8 @@ final class Forecast {
     private static final long MARGIN_BASE_DM = 5000;
 
     private final long marginBase;
-    int k;
-    long[] leftOut;
+    final int k;
+    final long[] leftOut;
     final Rider rider;
     final Pairs pairs;
     final Sleepers sleepers = new Sleepers();

@@ -5,20 +5,20 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 
 /** Keeps a {@link Forecast} true as the index, the window and the rider move on. */
 final class Forecaster {
+    /** How far above its expected k-th score a watch sets its guard. */
+    private static final double GUARD = 0.25;
+
     private final PathStore paths;
     private final PathIndex index;
     private final Horizon horizon;
     private final TermReader reader;
     private final Sketcher sketcher;
     private final Collector collector;
-    private final double guardMargin;
     private final Listing carried = new Listing();
     private final Forecast[] alone = new Forecast[1];
     private long[] scratch = {};
 
-    Forecaster(
-            RoadIndex roads, PathStore paths, PathIndex index, Horizon horizon, TermReader reader, double guardMargin) {
-        this.guardMargin = guardMargin;
+    Forecaster(RoadIndex roads, PathStore paths, PathIndex index, Horizon horizon, TermReader reader) {
         this.paths = paths;
         this.index = index;
         this.horizon = horizon;
@@ -61,7 +61,7 @@ final class Forecaster {
         Pairs pairs = forecast.pairs;
         carried.reserve(pairs.size());
         if (forecast.generation == index.generation() - 1 && forecast.epoch == index.epoch() - horizon.period()) {
-            long worthKeeping = forecast.above(forecast.expected, guardMargin);
+            long worthKeeping = forecast.above(forecast.expected, GUARD);
             for (int pair = 0; pair < pairs.size(); pair++) {
                 carried.pairs[carried.size] = pair;
                 boolean kept =
@@ -83,6 +83,6 @@ final class Forecaster {
 
     /** Collects sleepers for a k-th score that the guard does not reach. */
     void widen(Forecast forecast, long guess) {
-        collector.collect(forecast, forecast.above(guess, guardMargin));
+        collector.collect(forecast, forecast.above(guess, GUARD));
     }
 }

@@ -6,10 +6,11 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Every path of the index in one of three trees, whose bounds hold for the whole window at the loaded tick. Most paths
+ * Every path of the index in one of two trees, whose bounds hold for the whole window at the loaded tick. Most paths
  * are in {@link Bunches}, and the rest are {@link LoosePaths}. They are planted once an epoch, a few ticks after the index
  * is rebuilt, so that no tick pays for both.
  *
@@ -20,7 +21,10 @@ final class Forest {
 
     private static final int MOST_PATHS_PER_LATE = 8;
 
-    final CoarseLanes lanes;
+    /** What the {@link ForestCursor}s may still keep between ticks. */
+    final AtomicLong spareBytes;
+
+    private final int window;
 
     private final RoadIndex roads;
     private final PathStore paths;
@@ -32,15 +36,17 @@ final class Forest {
     private long seenGeneration;
     private long tick;
     private int gridsSeen;
+    private int plantedLoose;
     private boolean crowded;
     private volatile @Nullable Trees trees;
     private volatile long wantedTick;
 
-    Forest(RoadIndex roads, PathStore paths, PathIndex index) {
+    Forest(RoadIndex roads, PathStore paths, PathIndex index, long cursorBytes) {
+        spareBytes = new AtomicLong(cursorBytes);
         this.roads = roads;
         this.paths = paths;
         this.index = index;
-        lanes = new CoarseLanes(roads.landmarks(), index.horizon().window());
+        window = index.horizon().window();
     }
 
     /** Thread-safe. */
@@ -50,8 +56,8 @@ final class Forest {
         }
         if (trees == null) {
             wakers.join(workers -> {
-                Trees awake =
-                        new Trees(new Bunches(roads, paths, lanes, index.horizon()), new LoosePaths(paths, lanes));
+                Trees awake = new Trees(
+                        new Bunches(roads, paths, index.horizon()), new LoosePaths(roads.landmarks(), paths, window));
                 plant(awake, workers);
                 trees = awake;
             });
@@ -62,7 +68,7 @@ final class Forest {
     /** Call after every change to the index. */
     void follow(Workers workers) {
         Trees awake = trees;
-        if (awake == null || Math.abs(paths.tick() - wantedTick) > Math.max(lanes.window, Horizon.USUAL_WINDOW)) {
+        if (awake == null || Math.abs(paths.tick() - wantedTick) > Math.max(window, Horizon.USUAL_WINDOW)) {
             trees = null;
             wakers = new Volunteers();
         } else if (plantedGeneration < index.generation() - 1 || paths.tick() < tick || paths.tick() > tick + 1) {
@@ -71,7 +77,7 @@ final class Forest {
         } else {
             if (tick != paths.tick()) {
                 tick++;
-                crowded = awake.loose.late.count(0) > paths.pathCount() / MOST_PATHS_PER_LATE;
+                crowded = awake.loose.tree.count(0) - plantedLoose > paths.pathCount() / MOST_PATHS_PER_LATE;
                 awake.bunches.advance(strays, workers);
                 awake.loose.advance(workers);
             }
@@ -100,7 +106,9 @@ final class Forest {
         members.clear();
         gridsSeen = 0;
         awake.bunches.plant(newcomers().toIntArray(), strays, workers);
-        awake.loose.plant(takeStrays(), workers);
+        plantedLoose = strays.size();
+        awake.loose.clear();
+        awake.loose.add(takeStrays(), workers);
     }
 
     /** Makes members of the index's paths that are none yet. */
@@ -125,6 +133,14 @@ final class Forest {
         strays.clear();
         taken.unstableSort(null);
         return taken;
+    }
+
+    /** Takes a rider out of the forest, if it is in. */
+    void release(Forecast forecast) {
+        if (forecast.cursor != null) {
+            forecast.cursor.empty(spareBytes);
+            forecast.cursor = null;
+        }
     }
 
     boolean isAwake() {

@@ -1,6 +1,7 @@
 package io.tailwatch.engine;
 
 import io.tailwatch.roads.distance.FieldMemory;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** What a watch's search of the forest leaves for the next. */
 final class ForestCursor {
@@ -20,7 +21,10 @@ final class ForestCursor {
     long[] sums = {};
     int size;
 
-    final FieldMemory distances = new FieldMemory();
+    FieldMemory distances = new FieldMemory();
+
+    /** What it has taken from the bytes that all cursors share. */
+    private long bytes;
 
     /** A running mean of the searches' CPU time. */
     int nanos;
@@ -34,6 +38,25 @@ final class ForestCursor {
             slots = new int[count + count / 2];
             sums = new long[slots.length];
         }
+    }
+
+    /** Takes its size from the spare bytes. If there are too few it keeps nothing, and the next search is slower. */
+    void fit(AtomicLong spareBytes) {
+        long wanted = distances.bytes() + (long) slots.length * (Integer.BYTES + Long.BYTES);
+        long growth = wanted - bytes;
+        bytes = wanted;
+        if (growth != 0 && spareBytes.addAndGet(-growth) < 0) {
+            empty(spareBytes);
+        }
+    }
+
+    void empty(AtomicLong spareBytes) {
+        spareBytes.addAndGet(bytes);
+        bytes = 0;
+        size = 0;
+        slots = new int[0];
+        sums = new long[0];
+        distances = new FieldMemory();
     }
 
     void took(long searchNanos) {

@@ -2,7 +2,7 @@ package io.tailwatch.engine;
 
 import static io.tailwatch.engine.BoxTree.FAN_OUT;
 
-import io.tailwatch.roads.distance.Field;
+import io.tailwatch.model.Query;
 import io.tailwatch.roads.distance.RoadIndex;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 
@@ -20,25 +20,28 @@ final class ForestSearch {
     /** Opening a node is cheaper than measuring its centre, unless the lanes turn out to rule out little. */
     private static final int NODES_ON_TRUST = 24;
 
-    // A lead is an entry of one of the three trees, or a path. It packs that kind, a level, and the entry or the slot.
+    /** So many paths wait before the best are measured out of turn, in case the k-th score so far is far too high. */
+    private static final int FIRST_BACKLOG = 32;
+
+    // A lead is an entry of one of the two trees. It packs that kind, a level, and the entry.
     private static final int BUNCHED = 0;
-    private static final int EARLY = 1;
-    private static final int LATE = 2;
-    private static final int PATH = 3;
+    private static final int LOOSE = 1;
     private static final int LEVEL_BITS = 3;
 
     private final PathStore paths;
     private final PathIndex index;
     private final Forest forest;
-    private final RiderBounds rider;
+    private final Stays stays;
+    private final Seeker rider;
     private final Scorer scorer;
     private final Ranking ranking;
     private final Prefetch prefetch = new Prefetch();
 
-    /** Leads under their floors. */
-    private final LongHeapPriorityQueue queue = new LongHeapPriorityQueue();
+    // Under their floors: leads, and the slots of paths to be measured.
+    private final LongHeapPriorityQueue leads = new LongHeapPriorityQueue();
+    private final LongHeapPriorityQueue waiting = new LongHeapPriorityQueue();
 
-    private final long[] floors = new long[FAN_OUT];
+    private final int[] floors = new int[FAN_OUT];
     private long nanos;
     private int nodesOnTrust;
 
@@ -47,53 +50,71 @@ final class ForestSearch {
     private final long[] centres = new long[BATCH];
     private final long[] parkedScores = new long[BATCH];
     private final int[] looseNodes = new int[BATCH];
-    private final int[] rows = new int[BATCH * FAN_OUT];
-    private final int[] slots = new int[BATCH];
+    private final int[] leaves = new int[BATCH * FAN_OUT];
+    private final int[] slots = new int[Math.max(BATCH, Query.MAX_K)];
 
-    ForestSearch(RoadIndex roads, PathStore paths, PathIndex index, Forest forest, RiderBounds rider) {
+    ForestSearch(RoadIndex roads, PathStore paths, PathIndex index, Forest forest) {
         this.paths = paths;
         this.index = index;
         this.forest = forest;
-        this.rider = rider;
-        Field field = roads.newField(rider.points.length);
-        scorer = new Scorer(paths, field, rider.points);
+        int window = index.horizon().window();
+        stays = new Stays(roads.landmarks(), window);
+        rider = new Seeker(window);
+        scorer = new Scorer(paths, roads.newField(window), stays.lanes.points);
         ranking = scorer.ranking;
+    }
+
+    boolean leaps(Rider path) {
+        path.copy(0, rider.window, stays.lanes.points, 0);
+        return stays.leaps();
     }
 
     Matches run(Forecast forecast, ForestCursor cursor, long limit) {
         Forest.Trees trees = forest.wake();
-        rider.take(forecast.rider);
+        forecast.rider.copy(0, rider.window, stays.lanes.points, 0);
+        stays.draw(paths.tick());
+        rider.take(stays);
         scorer.start(forecast.k, limit, cursor, index.generation());
         nanos = Costs.FOREST_SEARCH;
         nodesOnTrust = NODES_ON_TRUST;
-        queue.clear();
+        leads.clear();
+        waiting.clear();
         if (trees.bunches().tree.height() > 0) {
             openBunched(trees.bunches(), trees.bunches().tree.height(), 0, 0);
         }
-        for (int kind = EARLY; kind <= LATE; kind++) {
-            if (tree(trees, kind).height() > 0) {
-                enqueue(0, kind, tree(trees, kind).height(), 0);
+        if (trees.loose().tree.height() > 0) {
+            enqueue(0, LOOSE, trees.loose().tree.height(), 0);
+        }
+        for (int backlog = FIRST_BACKLOG; first(leads) <= ranking.bar() || first(waiting) <= ranking.bar(); ) {
+            if (waiting.size() > backlog) {
+                backlog *= 4;
+                measure(forecast, forecast.k, Long.MAX_VALUE);
+            } else if (first(waiting) <= first(leads)) {
+                measure(forecast, batch(), first(leads));
+            } else {
+                follow(trees);
             }
         }
-        while (hasLead()) {
-            follow(trees, forecast);
-        }
         cursor.took(nanos + scorer.finish(index.generation()));
+        cursor.fit(forest.spareBytes);
         return ranking.matches();
     }
 
-    private static BoxTree tree(Forest.Trees trees, int kind) {
-        return kind == EARLY ? trees.loose().early : trees.loose().late;
+    private int batch() {
+        return ranking.vacancies() > 0 ? FIRST_BATCH : BATCH;
     }
 
-    private boolean hasLead() {
-        return !queue.isEmpty() && queue.firstLong() >> Integer.SIZE <= ranking.bar();
+    private static long first(LongHeapPriorityQueue queue) {
+        return queue.isEmpty() ? Long.MAX_VALUE : queue.firstLong() >> Integer.SIZE;
+    }
+
+    private static long under(long floor, int item) {
+        return (long) Math.clamp(floor, 0, Integer.MAX_VALUE) << Integer.SIZE | item;
     }
 
     private void enqueue(long floor, int kind, int level, int entry) {
         if (floor <= ranking.bar()) {
-            int lead = (kind << LEVEL_BITS | level) << PathStore.SLOT_BITS | entry;
-            queue.enqueue((long) Math.clamp(floor, 0, Integer.MAX_VALUE) << Integer.SIZE | lead);
+            leads.enqueue(under(floor, (kind << LEVEL_BITS | level) << PathStore.SLOT_BITS | entry));
         }
     }
 
@@ -109,21 +130,27 @@ final class ForestSearch {
         return lead & ((1 << PathStore.SLOT_BITS) - 1);
     }
 
-    private void follow(Forest.Trees trees, Forecast forecast) {
+    private void measure(Forecast forecast, int most, long highestFloor) {
+        int count = 0;
+        while (count < most && first(waiting) <= Math.min(highestFloor, ranking.bar())) {
+            slots[count++] = (int) waiting.dequeueLong();
+        }
+        scorer.measure(slots, count, forecast);
+    }
+
+    private void follow(Forest.Trees trees) {
         int bunchedCount = 0;
         int looseCount = 0;
-        int pathCount = 0;
-        for (int left = ranking.vacancies() > 0 ? FIRST_BATCH : BATCH; left > 0 && hasLead(); left--) {
-            int lead = (int) queue.dequeueLong();
-            switch (kind(lead)) {
-                case BUNCHED -> bunched[bunchedCount++] = lead;
-                case PATH -> slots[pathCount++] = entry(lead);
-                default -> looseNodes[looseCount++] = lead;
+        for (int left = batch(); left > 0 && first(leads) <= ranking.bar(); left--) {
+            int lead = (int) leads.dequeueLong();
+            if (kind(lead) == BUNCHED) {
+                bunched[bunchedCount++] = lead;
+            } else {
+                looseNodes[looseCount++] = lead;
             }
         }
-        scorer.measure(slots, pathCount, forecast);
         followBunched(trees.bunches(), bunchedCount);
-        followLoose(trees, looseCount);
+        followLoose(trees.loose(), looseCount);
     }
 
     private void followBunched(Bunches bunches, int taken) {
@@ -153,18 +180,26 @@ final class ForestSearch {
         }
     }
 
-    /** Takes a floor for a vehicle parked at the node's centre. */
+    /**
+     * Takes a floor for a vehicle parked at the node's centre. From one point a stay's distances sum to at least their number
+     * times the gap from their mean, so the rider's slack is not needed. Rounding the mean costs a unit a tick.
+     */
     private void openBunched(Bunches bunches, int level, int node, long parkedFloor) {
-        rider.parkedFloors(bunches.tree, level, node, floors);
+        bunches.tree.floors(level, node, rider, floors);
         Bunches.Level below = bunches.level(level - 1);
         for (int i = 0, count = bunches.tree.children(level, node), child = node * FAN_OUT; i < count; i++, child++) {
             if (below.slacks()[child] != Slacks.GONE) {
-                long byLanes = floors[i] - below.slacks()[child];
+                long byLanes = decimetres(floors[i] - rider.window) - below.slacks()[child];
                 long byParent = parkedFloor - below.toParents()[child] - below.reaches()[child];
                 enqueue(Math.max(byLanes, byParent), BUNCHED, level - 1, child);
             }
         }
         nanos += Costs.NODE;
+    }
+
+    /** Takes off the rounding, which is under one unit a tick. */
+    private long decimetres(int floor) {
+        return ((long) floor - rider.window) << stays.lanes.shift;
     }
 
     private void openBunch(Bunches bunches, int bunch, long parkedScore) {
@@ -178,60 +213,57 @@ final class ForestSearch {
 
     private void enqueuePath(long floor, int slot) {
         if (floor <= ranking.bar() && paths.holds(slot) && scorer.need(slot)) {
-            enqueue(floor, PATH, 0, slot);
+            waiting.enqueue(under(floor, slot));
         }
     }
 
-    private void followLoose(Forest.Trees trees, int count) {
+    /** Leaves are too many and too cheap to go through the queue. */
+    private void followLoose(LoosePaths loose, int count) {
+        BoxTree tree = loose.tree;
         long words = 0;
         for (int i = 0; i < count; i++) {
-            words += tree(trees, kind(looseNodes[i])).touch(level(looseNodes[i]), entry(looseNodes[i]));
+            words += tree.touch(level(looseNodes[i]), entry(looseNodes[i]));
         }
-        int rowCount = 0;
+        int leafCount = 0;
         for (int i = 0; i < count; i++) {
-            rowCount = openLoose(tree(trees, kind(looseNodes[i])), looseNodes[i], rowCount);
-        }
-        LoosePaths loose = trees.loose();
-        rowCount = rider.places() > 1 ? keepByStays(loose.stays, rowCount) : rowCount;
-        for (int i = 0; i < rowCount; i++) {
-            words += loose.touch(rows[i]);
-        }
-        prefetch.keep(words);
-        for (int i = 0; i < rowCount; i++) {
-            enqueuePath(rider.traceFloor(loose.chunk(rows[i]), loose.start(rows[i])), loose.slot(rows[i]));
-        }
-        nanos += (long) count * Costs.NODE + (long) rowCount * Costs.TRACE;
-    }
-
-    /** Sums over blocks say little about two paths that both leap to and fro. */
-    private int keepByStays(Stays stays, int count) {
-        long words = 0;
-        for (int i = 0; i < count; i++) {
-            words += stays.touch(rows[i]);
-        }
-        prefetch.keep(words);
-        int kept = 0;
-        for (int i = 0; i < count; i++) {
-            rows[kept] = rows[i];
-            kept += rider.staysFloor(stays, rows[i]) <= ranking.bar() ? 1 : 0;
-        }
-        nanos += (long) count * Costs.STAYS;
-        return kept;
-    }
-
-    /** Adds the paths that are still in to so many {@link #rows}, and returns the new number. */
-    private int openLoose(BoxTree tree, int lead, int rowCount) {
-        int level = level(lead);
-        rider.summaryFloors(tree, level, entry(lead), floors);
-        for (int i = 0, count = tree.children(level, entry(lead)); i < count; i++) {
-            int child = entry(lead) * FAN_OUT + i;
-            if (level > 1) {
-                enqueue(floors[i], kind(lead), level - 1, child);
-            } else if (floors[i] <= ranking.bar()) {
-                rows[rowCount++] = tree.item(child);
+            int level = level(looseNodes[i]);
+            int node = entry(looseNodes[i]);
+            if (level == 1) {
+                leaves[leafCount++] = node;
+                continue;
+            }
+            for (int left = open(tree, level, node); left != 0; left &= left - 1) {
+                int child = Integer.numberOfTrailingZeros(left);
+                if (level == 2) {
+                    leaves[leafCount++] = node * FAN_OUT + child;
+                } else {
+                    enqueue(decimetres(floors[child] - stays.slack), LOOSE, level - 1, node * FAN_OUT + child);
+                }
             }
         }
-        return rowCount;
+        for (int i = 0; i < leafCount; i++) {
+            words += tree.touch(1, leaves[i]);
+        }
+        prefetch.keep(words);
+        for (int i = 0; i < leafCount; i++) {
+            for (int left = open(tree, 1, leaves[i]); left != 0; left &= left - 1) {
+                int child = Integer.numberOfTrailingZeros(left);
+                enqueuePath(
+                        decimetres(floors[child] - stays.slack), loose.slot(tree.item(leaves[i] * FAN_OUT + child)));
+            }
+        }
+    }
+
+    /** Sets the {@link #floors}, and returns a bit for each child that is still in. */
+    private int open(BoxTree tree, int level, int node) {
+        tree.floors(level, node, rider, floors);
+        long bar = (ranking.bar() >> stays.lanes.shift) + rider.window + stays.slack;
+        int in = 0;
+        for (int child = 0; child < FAN_OUT; child++) {
+            in |= (int) ((floors[child] - bar - 1) >>> 63) << child;
+        }
+        nanos += Costs.NODE;
+        return in & ((1 << tree.children(level, node)) - 1);
     }
 
     /** The distances read since the last call. */

@@ -1,6 +1,6 @@
 package io.tailwatch.engine;
 
-/** The inner loops over {@link Sketches}. */
+/** The inner loops over {@link Sketches} and a {@link BoxTree}. */
 interface LaneGaps {
     /** The Vector API's loop if the JVM was started with its module, and otherwise the plain one. */
     LaneGaps BEST = ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent()
@@ -10,8 +10,6 @@ interface LaneGaps {
     /** How far past a sketch's end its array must go. */
     int PADDING = 8;
 
-    int WIDTH = 16;
-
     /**
      * The sum over the blocks of each one's widest gap in any lane. It is for neighbours: a gap of over half the map
      * wraps, which only narrows it.
@@ -19,14 +17,9 @@ interface LaneGaps {
     int sum(short[] rider, int riderAt, short[] paths, int at, int blocks);
 
     /**
-     * For each of {@link #WIDTH} boxes, the sum over the blocks of the farthest that any of the rider's lanes is outside it. All
-     * three arrays go by block, lane and box. No value is negative, and a sum is unsigned.
+     * Adds to each child's floor what one pair of its stays gives. A part of the rider is sure to share with a stay the ticks
+     * that both have, and also as many as the stay's size leaves no room for elsewhere. Each such tick adds the gap from the
+     * stay's box. If the pair's boxes hold {@code all} ticks, each of the part's other ticks adds the lesser gap.
      */
-    void outside(short[] rider, int riderAt, short[] lows, short[] highs, int at, int blocks, short[] sums);
-
-    /** The sum over the ticks of each one's widest gap between two {@link CoarseLanes traces}. */
-    int between(short[] rider, short[] traces, int at, int ringSize);
-
-    /** The widest gap in any lane between two boxes, each its lows and then its highs. None is negative. */
-    int apart(short[] box, int at, short[] other, int otherAt);
+    void weigh(Seeker rider, int[] lows, int[] highs, int at, boolean all, int[] floors);
 }

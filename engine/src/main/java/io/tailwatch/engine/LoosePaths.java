@@ -1,125 +1,135 @@
 package io.tailwatch.engine;
 
+import static io.tailwatch.roads.distance.Landmarks.LANES;
+
 import io.tailwatch.paths.Workers;
+import io.tailwatch.roads.distance.Landmarks;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.shorts.ShortArrays;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * The paths that are in no {@link Bunches bunch}, because they leap or have only just come. Each has a row with its
- * {@link CoarseLanes trace and summary}. Those that were loose at the planting are in one tree, and the later ones in
- * another, which each load plants again. A removed path keeps its row until the next planting.
+ * The paths that are in no {@link Bunches bunch}, because they leap or have only just come. Each has a row with four {@link
+ * Stays}, however it leaps, and each load sorts the rows into their tree again.
  */
 final class LoosePaths {
-    private static final int ROWS_PER_CHUNK = 256;
+    private static final int ROWS_PER_TASK = 512;
 
-    private static final int STAYS = 3;
+    // The axes along which rows are sorted: two stays' lanes, when the second one is used, and how loose the floors
+    // are.
+    private static final int THIRDS = 2 * LANES;
+    private static final int AWAY = THIRDS + 3;
+    private static final int BLUR = AWAY + 1;
+    private static final int SPAN = BLUR + 1;
+    private static final int AXES = SPAN + 1;
 
-    final Stays stays;
-    final BoxTree early;
-    final BoxTree late;
+    /** The share of the window that fills an axis. */
+    private static final int WHOLE = 1 << 10;
 
+    final BoxTree tree;
+    private final Landmarks landmarks;
     private final PathStore paths;
-    private final CoarseLanes lanes;
-    private final int summarySize;
+    private final int window;
+    private final Rows rows;
     private final IntArrayList slots = new IntArrayList();
-    private final List<short[]> traces = new ArrayList<>();
-    private short[] summaries = {};
-    private int earlyRows;
+    private short[] axes = {};
 
-    LoosePaths(PathStore paths, CoarseLanes lanes) {
+    LoosePaths(Landmarks landmarks, PathStore paths, int window) {
+        this.landmarks = landmarks;
         this.paths = paths;
-        this.lanes = lanes;
-        summarySize = lanes.summarySize();
-        stays = new Stays(lanes, STAYS);
-        early = new BoxTree(lanes.blocks);
-        late = new BoxTree(lanes.blocks);
+        this.window = window;
+        rows = new Rows(window, 2);
+        tree = new BoxTree(rows);
     }
 
-    /** Draws the rows twice: once to find their order in the tree, and then in that order, in which they are read. */
-    void plant(IntArrayList loose, Workers workers) {
-        earlyRows = loose.size();
-        traces.subList(Math.min(traces.size(), 2 * earlyRows / ROWS_PER_CHUNK + 1), traces.size())
-                .clear();
+    void clear() {
         slots.clear();
-        draw(loose, false, workers);
-        int[] order = CompactOrder.of(0, earlyRows, summaries, summarySize, workers);
-        slots.clear();
-        draw(IntArrayList.toList(Arrays.stream(order).map(loose::getInt)), true, workers);
-        early.plant(IntStream.range(0, earlyRows).toArray(), summaries, workers);
-        late.plant(new int[0], summaries, workers);
     }
 
     /** Takes in the newest points. Call it once for each tick, and then {@link #add}. */
     void advance(Workers workers) {
-        int place = lanes.placeOf(paths.tick());
-        int block = lanes.blockOf(place);
-        Batches.run(slots.size(), ROWS_PER_CHUNK, workers, (from, to) -> {
-            CoarseLanes.Reader reader = lanes.new Reader(ROWS_PER_CHUNK);
+        int bit = Math.floorMod(paths.tick(), window);
+        int leap = new Stays(landmarks, window).leap;
+        Batches.run(slots.size(), ROWS_PER_TASK, workers, (from, to) -> {
+            CoarseLanes lanes = new CoarseLanes(landmarks, to - from);
             for (int row = from; row < to; row++) {
-                int slot = slots.getInt(row);
-                reader.points[row - from] = paths.holds(slot) ? paths.latest(slot) : paths.point(slot, 0);
+                lanes.points[row - from] = Math.max(0, paths.latest(slot(row)));
             }
-            reader.read(to - from);
+            lanes.read(to - from);
             for (int row = from; row < to; row++) {
-                reader.write(row - from, chunk(row), start(row) + place, lanes.ringSize);
-            }
-            for (int row = from; row < to; row++) {
-                lanes.summarise(chunk(row), start(row), block, summaries, row * summarySize);
-                stays.replace(row, place, chunk(row), start(row));
+                rows.replace(row, bit, lanes.values, row - from, leap);
             }
         });
-        early.fit(block, block + 1, summaries, workers);
     }
 
     void add(IntArrayList loose, Workers workers) {
-        draw(loose, true, workers);
-        late.plant(CompactOrder.of(earlyRows, slots.size(), summaries, summarySize, workers), summaries, workers);
-    }
-
-    private void draw(IntArrayList loose, boolean withStays, Workers workers) {
         int first = slots.size();
         slots.addAll(loose);
-        summaries = ShortArrays.grow(summaries, slots.size() * summarySize);
-        stays.reserve(slots.size());
-        while (traces.size() * ROWS_PER_CHUNK < slots.size()) {
-            traces.add(new short[ROWS_PER_CHUNK * lanes.traceSize()]);
-        }
-        Batches.run(loose.size(), ROWS_PER_CHUNK, workers, (from, to) -> {
-            CoarseLanes.Reader reader = lanes.new Reader(lanes.window);
+        rows.reserve(slots.size());
+        Batches.run(loose.size(), ROWS_PER_TASK, workers, (from, to) -> {
+            Stays stays = new Stays(landmarks, window);
             for (int row = first + from; row < first + to; row++) {
-                paths.copy(slots.getInt(row), 0, lanes.window, reader.points, 0);
-                reader.draw(paths.tick(), chunk(row), start(row), summaries, row * summarySize);
-                if (withStays) {
-                    stays.draw(row, chunk(row), start(row));
-                }
+                paths.copy(slot(row), 0, window, stays.lanes.points, 0);
+                stays.draw(paths.tick());
+                rows.write(row, stays);
             }
         });
+        if (axes.length < slots.size() * AXES) {
+            axes = new short[rows.cells.length / rows.rowSize * AXES];
+        }
+        int[] thirds = thirds();
+        Batches.run(slots.size(), ROWS_PER_TASK, workers, (from, to) -> {
+            for (int row = from; row < to; row++) {
+                describe(row, thirds);
+            }
+        });
+        int[] held = IntStream.range(0, slots.size())
+                .filter(row -> paths.holds(slot(row)))
+                .toArray();
+        tree.plant(CompactOrder.of(held, axes, AXES, LoosePaths::weigh, workers), workers);
+    }
+
+    /** By word, the ticks in each third of the window. */
+    private int[] thirds() {
+        int[] thirds = new int[3 * Math.ceilDiv(window, Integer.SIZE)];
+        for (int age = 0; age < window; age++) {
+            int bit = Math.floorMod(paths.tick() - age, window);
+            thirds[bit / Integer.SIZE * 3 + 3 * age / window] |= 1 << bit;
+        }
+        return thirds;
+    }
+
+    private void describe(int row, int[] thirds) {
+        int at = row * AXES;
+        for (int lane = 0; lane < LANES; lane++) {
+            axes[at + lane] = (short) rows.get(row, 0, lane);
+            axes[at + LANES + lane] = (short) rows.get(row, 1, lane);
+        }
+        for (int third = 0; third < 3; third++) {
+            int away = 0;
+            for (int word = 0; word < thirds.length / 3; word++) {
+                away += Integer.bitCount(thirds[3 * word + third] & ~rows.cells[rows.tickCell(row, 0, word)]);
+            }
+            axes[at + THIRDS + third] = (short) (away * WHOLE / window);
+        }
+        int away = window - rows.get(row, 0, Rows.SIZES);
+        int spread = rows.cells[row * rows.rowSize + Rows.DEEP] == 0
+                ? 0
+                : Math.max(rows.span(row, 1, 2), rows.span(row, 1, 3));
+        axes[at + AWAY] = (short) (away * WHOLE / window);
+        axes[at + BLUR] = (short)
+                Math.min(Short.MAX_VALUE, (rows.cells[row * rows.rowSize + Rows.SLACK] + away * spread) / window);
+        axes[at + SPAN] = (short) rows.span(row, 0, 1);
+    }
+
+    /** About how much a step along an axis lowers the floor of a group with these means. */
+    private static float weigh(int axis, float[] means) {
+        if (axis < THIRDS) {
+            return axis < LANES ? WHOLE - means[AWAY] : 0.7f * means[AWAY];
+        }
+        return axis < AWAY ? means[SPAN] : axis == AWAY ? 3 * means[SPAN] : axis == BLUR ? WHOLE : 0;
     }
 
     int slot(int row) {
         return slots.getInt(row);
-    }
-
-    /** The array that has the row's trace. */
-    short[] chunk(int row) {
-        return traces.get(row / ROWS_PER_CHUNK);
-    }
-
-    int start(int row) {
-        return row % ROWS_PER_CHUNK * lanes.traceSize();
-    }
-
-    /** See {@link Prefetch}. */
-    int touch(int row) {
-        short[] chunk = chunk(row);
-        int words = slot(row);
-        for (int at = start(row), end = at + lanes.traceSize(); at < end; at += Prefetch.SHORTS_PER_LINE) {
-            words += chunk[at];
-        }
-        return words;
     }
 }

@@ -19,8 +19,8 @@ import java.util.function.BooleanSupplier;
  * docs/matching.md has the whole argument.
  */
 public final class PredictingEngine implements Engine {
-    /** How far above its expected k-th score a watch sets its guard. */
-    private static final double GUARD = 0.25;
+    /** Riders in the forest keep at most this share of the heap between ticks. */
+    public static final double HEAP_SHARE = 1.0 / 16;
 
     private static final int WATCHES_PER_TASK = 64;
 
@@ -37,25 +37,31 @@ public final class PredictingEngine implements Engine {
     private final Map<Thread, SearchBatch> convoys = new ConcurrentHashMap<>();
 
     public PredictingEngine(RoadIndex roads, Window window) {
-        this(roads, window, Search.FARTHEST_DM);
+        this(roads, window, Search.FARTHEST_DM, (long)
+                (HEAP_SHARE * Runtime.getRuntime().maxMemory()));
     }
 
     /** With a negative distance it predicts nothing, and searches the forest for every rider. */
-    PredictingEngine(RoadIndex roads, Window window, long farthestDm) {
+    PredictingEngine(RoadIndex roads, Window window, long farthestDm, long cursorBytes) {
         this.farthestDm = farthestDm;
         horizon = Horizon.of(window);
         paths = new PathStore(window.size());
         index = new PathIndex(roads, horizon, paths);
-        forest = new Forest(roads, paths, index);
+        forest = new Forest(roads, paths, index, cursorBytes);
         trackers = new Trackers(paths, horizon);
         this.roads = roads;
+    }
+
+    /** The heap that a path takes if it leaps. One that does not takes about 190 + 8 W. */
+    public static int mostBytesPerPath(int window) {
+        return 440 + Long.BYTES * window + 80 * Math.ceilDiv(window, Long.SIZE);
     }
 
     private SearchBatch ownConvoy() {
         SearchBatch convoy = convoys.get(Thread.currentThread());
         if (convoy == null) {
             convoys.keySet().removeIf(thread -> !thread.isAlive());
-            convoy = new SearchBatch(paths, index, new Search(roads, paths, index, forest, GUARD, farthestDm));
+            convoy = new SearchBatch(paths, index, new Search(roads, paths, index, forest, farthestDm));
             convoys.put(Thread.currentThread(), convoy);
         }
         return convoy;
@@ -240,7 +246,9 @@ public final class PredictingEngine implements Engine {
         public void close() {
             if (!closed) {
                 closed = true;
-                trackers.close(tracker);
+                if (trackers.close(tracker)) {
+                    forest.release(tracker.forecast());
+                }
             }
         }
     }

@@ -1,7 +1,8 @@
 package io.tailwatch.engine;
 
+import static io.tailwatch.engine.BoxTree.FAN_OUT;
+
 import io.tailwatch.roads.distance.Landmarks;
-import java.util.Arrays;
 
 final class ScalarLaneGaps implements LaneGaps {
     @Override
@@ -18,40 +19,31 @@ final class ScalarLaneGaps implements LaneGaps {
     }
 
     @Override
-    public void outside(short[] rider, int riderAt, short[] lows, short[] highs, int at, int blocks, short[] sums) {
-        Arrays.fill(sums, 0, WIDTH, (short) 0);
-        for (int panel = 0; panel < blocks * BoxTree.PANEL; panel += BoxTree.PANEL) {
-            for (int box = 0; box < WIDTH; box++) {
-                int widest = 0;
-                for (int i = panel + box; i < panel + BoxTree.PANEL; i += WIDTH) {
-                    widest = Math.max(
-                            widest, Math.max(lows[at + i] - rider[riderAt + i], rider[riderAt + i] - highs[at + i]));
+    public void weigh(Seeker rider, int[] lows, int[] highs, int at, boolean all, int[] floors) {
+        int[] parts = rider.parts;
+        for (int part = 0; part < rider.end; part += Seeker.PART) {
+            for (int child = 0, cell = at; child < FAN_OUT; child++, cell++) {
+                int rest = parts[part + Seeker.SIZE];
+                int least = Integer.MAX_VALUE;
+                for (int stay = 0, shift = 0; stay < 2; stay++, shift += Character.SIZE) {
+                    int gap = 0;
+                    for (int lane = 0; lane < Landmarks.LANES; lane++) {
+                        int own = (char) parts[part + lane];
+                        gap = Math.max(gap, (char) (lows[cell + lane * FAN_OUT] >>> shift) - own);
+                        gap = Math.max(gap, own - (char) (highs[cell + lane * FAN_OUT] >>> shift));
+                    }
+                    int ticks = cell + (parts[part + Seeker.FIELD] + stay) * FAN_OUT;
+                    int size = (char) (lows[cell + Rows.SIZES * FAN_OUT] >>> shift);
+                    int shared = Math.max(
+                            Integer.bitCount(lows[ticks] & parts[part + Seeker.LOW_TICKS])
+                                    + Integer.bitCount(lows[ticks + 2 * FAN_OUT] & parts[part + Seeker.HIGH_TICKS]),
+                            size + parts[part + Seeker.SIZE] - rider.window);
+                    floors[child] += shared * gap;
+                    rest -= shared;
+                    least = Math.min(least, gap);
                 }
-                sums[box] += (short) widest;
+                floors[child] += all ? rest * least : 0;
             }
         }
-    }
-
-    @Override
-    public int between(short[] rider, short[] traces, int at, int ringSize) {
-        int sum = 0;
-        for (int tick = 0; tick < ringSize; tick++) {
-            int widest = 0;
-            for (int i = tick; i < ringSize * Landmarks.LANES; i += ringSize) {
-                widest = Math.max(widest, Math.abs(rider[i] - traces[at + i]));
-            }
-            sum += widest;
-        }
-        return sum;
-    }
-
-    @Override
-    public int apart(short[] box, int at, short[] other, int otherAt) {
-        int widest = 0;
-        for (int low = 0, high = Landmarks.LANES; low < Landmarks.LANES; low++, high++) {
-            widest = Math.max(
-                    widest, Math.max(box[at + low] - other[otherAt + high], other[otherAt + low] - box[at + high]));
-        }
-        return widest;
     }
 }

@@ -20,9 +20,8 @@ final class Scorer {
     private final PathStore paths;
     private final Field field;
     private final long[] rider;
-    private final long[] path;
     private final Prefetch prefetch = new Prefetch();
-    private final long[] points = new long[MOST_KEPT];
+    private final long[] points;
     private final long[] terms = new long[MOST_KEPT];
     private ForestCursor cursor = new ForestCursor();
 
@@ -42,7 +41,7 @@ final class Scorer {
         this.paths = paths;
         this.field = field;
         this.rider = rider;
-        path = new long[rider.length];
+        points = new long[Math.max(MOST_KEPT, rider.length)];
         ranking = new Ranking(paths);
         seats.defaultReturnValue(Engine.ABSENT);
     }
@@ -103,17 +102,26 @@ final class Scorer {
             words += paths.vehicle(slots[i]);
         }
         prefetch.keep(words);
+        int wanted = 0;
         for (int i = 0; i < count; i++) {
-            if (!forecast.leavesOut(paths.vehicle(slots[i]))) {
-                paths.copy(slots[i], 0, path.length, path, 0);
-                long score = field().sum(path);
-                rank(slots[i], score);
-                neededSlots.add(slots[i]);
-                neededScores.add(score);
-                lookups += path.length;
-                nanos += (long) path.length * Costs.MEASURED_TICK;
+            slots[wanted] = slots[i];
+            wanted += forecast.leavesOut(paths.vehicle(slots[i])) ? 0 : 1;
+        }
+        int window = rider.length;
+        for (int done = 0, size; done < wanted; done += size) {
+            size = Math.min(wanted - done, points.length / window);
+            for (int i = 0; i < size; i++) {
+                paths.copy(slots[done + i], 0, window, points, i * window);
+            }
+            field().fromEachTick(points, size, terms);
+            for (int i = 0; i < size; i++) {
+                rank(slots[done + i], terms[i]);
+                neededSlots.add(slots[done + i]);
+                neededScores.add(terms[i]);
             }
         }
+        lookups += (long) wanted * window;
+        nanos += (long) wanted * window * Costs.MEASURED_TICK;
     }
 
     /** What vehicles parked at these points would score. */

@@ -35,9 +35,9 @@ final class Search {
     private static final int MOST_ROUNDS_TOGETHER = 4;
 
     private final PathIndex index;
+    private final Forest forest;
     private final long stepDm;
     private final long farthest;
-    private final RiderBounds rider;
     private final ForestSearch forestSearch;
     private final TermReader reader;
     private final Forecaster forecaster;
@@ -51,17 +51,17 @@ final class Search {
     /** The last k-th score that this thread found. Riders come in order of place, so it is a cold watch's best guess. */
     private long neighbourScore;
 
-    Search(RoadIndex roads, PathStore paths, PathIndex index, Forest forest, double guardMargin, long farthestDm) {
+    Search(RoadIndex roads, PathStore paths, PathIndex index, Forest forest, long farthestDm) {
         this.index = index;
+        this.forest = forest;
         Horizon horizon = index.horizon();
         stepDm = STEP_DM * horizon.window();
         farthest = farthestDm * horizon.window();
         ranking = new Ranking(paths);
         Distances distances = roads.newDistances();
         reader = new TermReader(paths, index, horizon, distances);
-        forecaster = new Forecaster(roads, paths, index, horizon, reader, guardMargin);
-        rider = new RiderBounds(forest.lanes, paths);
-        forestSearch = new ForestSearch(roads, paths, index, forest, rider);
+        forecaster = new Forecaster(roads, paths, index, horizon, reader);
+        forestSearch = new ForestSearch(roads, paths, index, forest);
     }
 
     /** Does the part of the next search that needs no new point, for {@link Forecast#ordinary} forecasts of an earlier epoch. */
@@ -139,7 +139,7 @@ final class Search {
     }
 
     boolean leaps(Rider path) {
-        return rider.leaps(path);
+        return forestSearch.leaps(path);
     }
 
     private ForestCursor giveUp(Forecast forecast) {
@@ -154,7 +154,7 @@ final class Search {
     private @Nullable Matches predict(Forecast forecast, long limit) {
         long guess = Math.min(limit, firstGuess(forecast));
         boolean inspected = !forecast.ordinary();
-        if (guess > farthest || (inspected && rider.leaps(forecast.rider))) {
+        if (guess > farthest || (inspected && leaps(forecast.rider))) {
             return null;
         }
         forecaster.catchUp(forecast);
@@ -171,7 +171,7 @@ final class Search {
             guess = Math.min(bar, Math.max(unsettled, step(settled)));
             if (!inspected && bar > step(forecast.guard)) {
                 inspected = true;
-                if (rider.leaps(forecast.rider)) {
+                if (leaps(forecast.rider)) {
                     break;
                 }
             }
@@ -181,7 +181,7 @@ final class Search {
 
     private Matches conclude(Forecast forecast) {
         forecast.expected = ranking.bar();
-        forecast.cursor = null;
+        forest.release(forecast);
         neighbourScore = ranking.bar();
         return ranking.matches();
     }

@@ -33,7 +33,8 @@ final class Trackers {
         return open.get(place);
     }
 
-    synchronized void close(Tracker tracker) {
+    /** Says whether that was its last watch. */
+    synchronized boolean close(Tracker tracker) {
         if (--tracker.watches == 0) {
             int place = Objects.requireNonNull(places.remove(question(tracker)));
             Tracker last = open.removeLast();
@@ -42,6 +43,7 @@ final class Trackers {
                 places.put(question(last), place);
             }
         }
+        return tracker.watches == 0;
     }
 
     synchronized Tracker[] all() {

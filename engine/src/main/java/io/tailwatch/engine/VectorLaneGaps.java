@@ -1,7 +1,9 @@
 package io.tailwatch.engine;
 
-import io.tailwatch.roads.distance.Landmarks;
-import java.util.Arrays;
+import static io.tailwatch.engine.BoxTree.FAN_OUT;
+import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
+import static jdk.incubator.vector.VectorOperators.LSHR;
+
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
@@ -9,8 +11,8 @@ import jdk.incubator.vector.VectorSpecies;
 
 final class VectorLaneGaps implements LaneGaps {
     private static final VectorSpecies<Short> BLOCKS = ShortVector.SPECIES_128;
-    private static final VectorSpecies<Short> WIDE =
-            ShortVector.SPECIES_PREFERRED.length() >= WIDTH ? ShortVector.SPECIES_256 : BLOCKS;
+    private static final VectorSpecies<Integer> INTS =
+            IntVector.SPECIES_PREFERRED.length() > FAN_OUT ? IntVector.SPECIES_512 : IntVector.SPECIES_PREFERRED;
 
     /** Read from the right place, this masks all but the first few blocks. */
     private static final short[] ONES_THEN_ZEROS = {-1, -1, -1, -1, -1, -1, -1, -1, 0, 0, 0, 0, 0, 0, 0, 0};
@@ -50,95 +52,80 @@ final class VectorLaneGaps implements LaneGaps {
         IntVector twos = highest.max(lowest.max((short) -Short.MAX_VALUE).neg())
                 .and(ShortVector.fromArray(BLOCKS, ONES_THEN_ZEROS, unused))
                 .reinterpretAsInts();
-        return twos.and(0xFFFF).add(twos.lanewise(VectorOperators.LSHR, 16)).reduceLanes(VectorOperators.ADD);
+        return twos.and(0xFFFF).add(twos.lanewise(LSHR, 16)).reduceLanes(VectorOperators.ADD);
     }
 
     @Override
-    public void outside(short[] rider, int riderAt, short[] lows, short[] highs, int at, int blocks, short[] sums) {
-        Arrays.fill(sums, 0, WIDTH, (short) 0);
-        for (int panel = 0; panel < blocks * BoxTree.PANEL; panel += BoxTree.PANEL) {
-            for (int box = 0; box < WIDTH; box += WIDE.length()) {
-                addOutside(rider, riderAt + panel + box, lows, highs, at + panel + box, sums, box);
-            }
+    public void weigh(Seeker rider, int[] lows, int[] highs, int at, boolean all, int[] floors) {
+        for (int child = 0; child < FAN_OUT; child += INTS.length()) {
+            weighParts(rider, lows, highs, at + child, all ? -1 : 0, floors, child);
         }
     }
 
-    private static void addOutside(
-            short[] rider, int from, short[] lows, short[] highs, int at, short[] sums, int box) {
-        ShortVector a = ShortVector.fromArray(WIDE, rider, from);
-        a = a.max(ShortVector.fromArray(WIDE, lows, at)).sub(a.min(ShortVector.fromArray(WIDE, highs, at)));
-        ShortVector b = ShortVector.fromArray(WIDE, rider, from + WIDTH);
-        b = b.max(ShortVector.fromArray(WIDE, lows, at + WIDTH))
-                .sub(b.min(ShortVector.fromArray(WIDE, highs, at + WIDTH)));
-        ShortVector c = ShortVector.fromArray(WIDE, rider, from + 2 * WIDTH);
-        c = c.max(ShortVector.fromArray(WIDE, lows, at + 2 * WIDTH))
-                .sub(c.min(ShortVector.fromArray(WIDE, highs, at + 2 * WIDTH)));
-        ShortVector d = ShortVector.fromArray(WIDE, rider, from + 3 * WIDTH);
-        d = d.max(ShortVector.fromArray(WIDE, lows, at + 3 * WIDTH))
-                .sub(d.min(ShortVector.fromArray(WIDE, highs, at + 3 * WIDTH)));
-        ShortVector e = ShortVector.fromArray(WIDE, rider, from + 4 * WIDTH);
-        e = e.max(ShortVector.fromArray(WIDE, lows, at + 4 * WIDTH))
-                .sub(e.min(ShortVector.fromArray(WIDE, highs, at + 4 * WIDTH)));
-        ShortVector f = ShortVector.fromArray(WIDE, rider, from + 5 * WIDTH);
-        f = f.max(ShortVector.fromArray(WIDE, lows, at + 5 * WIDTH))
-                .sub(f.min(ShortVector.fromArray(WIDE, highs, at + 5 * WIDTH)));
-        ShortVector g = ShortVector.fromArray(WIDE, rider, from + 6 * WIDTH);
-        g = g.max(ShortVector.fromArray(WIDE, lows, at + 6 * WIDTH))
-                .sub(g.min(ShortVector.fromArray(WIDE, highs, at + 6 * WIDTH)));
-        ShortVector h = ShortVector.fromArray(WIDE, rider, from + 7 * WIDTH);
-        h = h.max(ShortVector.fromArray(WIDE, lows, at + 7 * WIDTH))
-                .sub(h.min(ShortVector.fromArray(WIDE, highs, at + 7 * WIDTH)));
-        a.max(b)
-                .max(c.max(d))
-                .max(e.max(f).max(g.max(h)))
-                .add(ShortVector.fromArray(WIDE, sums, box))
-                .intoArray(sums, box);
-    }
-
-    @Override
-    public int between(short[] rider, short[] traces, int at, int ringSize) {
-        int sum = 0;
-        for (int tick = 0; tick < ringSize; tick += WIDE.length()) {
-            sum += sumWidest(rider, tick, traces, at + tick, ringSize);
+    private static void weighParts(Seeker rider, int[] lows, int[] highs, int at, int all, int[] floors, int child) {
+        int[] parts = rider.parts;
+        ShortVector low0 = IntVector.fromArray(INTS, lows, at).reinterpretAsShorts();
+        ShortVector high0 = IntVector.fromArray(INTS, highs, at).reinterpretAsShorts();
+        ShortVector low1 = IntVector.fromArray(INTS, lows, at + FAN_OUT).reinterpretAsShorts();
+        ShortVector high1 = IntVector.fromArray(INTS, highs, at + FAN_OUT).reinterpretAsShorts();
+        ShortVector low2 = IntVector.fromArray(INTS, lows, at + 2 * FAN_OUT).reinterpretAsShorts();
+        ShortVector high2 = IntVector.fromArray(INTS, highs, at + 2 * FAN_OUT).reinterpretAsShorts();
+        ShortVector low3 = IntVector.fromArray(INTS, lows, at + 3 * FAN_OUT).reinterpretAsShorts();
+        ShortVector high3 = IntVector.fromArray(INTS, highs, at + 3 * FAN_OUT).reinterpretAsShorts();
+        ShortVector low4 = IntVector.fromArray(INTS, lows, at + 4 * FAN_OUT).reinterpretAsShorts();
+        ShortVector high4 = IntVector.fromArray(INTS, highs, at + 4 * FAN_OUT).reinterpretAsShorts();
+        ShortVector low5 = IntVector.fromArray(INTS, lows, at + 5 * FAN_OUT).reinterpretAsShorts();
+        ShortVector high5 = IntVector.fromArray(INTS, highs, at + 5 * FAN_OUT).reinterpretAsShorts();
+        ShortVector low6 = IntVector.fromArray(INTS, lows, at + 6 * FAN_OUT).reinterpretAsShorts();
+        ShortVector high6 = IntVector.fromArray(INTS, highs, at + 6 * FAN_OUT).reinterpretAsShorts();
+        ShortVector low7 = IntVector.fromArray(INTS, lows, at + 7 * FAN_OUT).reinterpretAsShorts();
+        ShortVector high7 = IntVector.fromArray(INTS, highs, at + 7 * FAN_OUT).reinterpretAsShorts();
+        for (int part = 0; part < rider.end; part += Seeker.PART) {
+            ShortVector a = IntVector.broadcast(INTS, parts[part + 0]).reinterpretAsShorts();
+            a = a.max(low0).sub(a.min(high0));
+            ShortVector b = IntVector.broadcast(INTS, parts[part + 1]).reinterpretAsShorts();
+            b = b.max(low1).sub(b.min(high1));
+            ShortVector c = IntVector.broadcast(INTS, parts[part + 2]).reinterpretAsShorts();
+            c = c.max(low2).sub(c.min(high2));
+            ShortVector d = IntVector.broadcast(INTS, parts[part + 3]).reinterpretAsShorts();
+            d = d.max(low3).sub(d.min(high3));
+            ShortVector e = IntVector.broadcast(INTS, parts[part + 4]).reinterpretAsShorts();
+            e = e.max(low4).sub(e.min(high4));
+            ShortVector f = IntVector.broadcast(INTS, parts[part + 5]).reinterpretAsShorts();
+            f = f.max(low5).sub(f.min(high5));
+            ShortVector g = IntVector.broadcast(INTS, parts[part + 6]).reinterpretAsShorts();
+            g = g.max(low6).sub(g.min(high6));
+            ShortVector h = IntVector.broadcast(INTS, parts[part + 7]).reinterpretAsShorts();
+            h = h.max(low7).sub(h.min(high7));
+            IntVector gaps = a.max(b).max(c.max(d)).max(e.max(f).max(g.max(h))).reinterpretAsInts();
+            IntVector firstGap = gaps.and(0xFFFF);
+            IntVector otherGap = gaps.lanewise(LSHR, 16);
+            IntVector sizes = IntVector.fromArray(INTS, lows, at + Rows.SIZES * FAN_OUT);
+            int ticks = at + parts[part + Seeker.FIELD] * FAN_OUT;
+            int low = parts[part + Seeker.LOW_TICKS];
+            int high = parts[part + Seeker.HIGH_TICKS];
+            int size = parts[part + Seeker.SIZE];
+            IntVector first = IntVector.fromArray(INTS, lows, ticks)
+                    .and(low)
+                    .lanewise(BIT_COUNT)
+                    .add(IntVector.fromArray(INTS, lows, ticks + 2 * FAN_OUT)
+                            .and(high)
+                            .lanewise(BIT_COUNT))
+                    .max(sizes.and(0xFFFF).add(size - rider.window));
+            IntVector other = IntVector.fromArray(INTS, lows, ticks + FAN_OUT)
+                    .and(low)
+                    .lanewise(BIT_COUNT)
+                    .add(IntVector.fromArray(INTS, lows, ticks + 3 * FAN_OUT)
+                            .and(high)
+                            .lanewise(BIT_COUNT))
+                    .max(sizes.lanewise(LSHR, 16).add(size - rider.window));
+            IntVector rest =
+                    IntVector.broadcast(INTS, size).sub(first).sub(other).and(all);
+            first.mul(firstGap)
+                    .add(other.mul(otherGap))
+                    .add(rest.mul(firstGap.min(otherGap)))
+                    .add(IntVector.fromArray(INTS, floors, child))
+                    .intoArray(floors, child);
         }
-        return sum;
-    }
-
-    private static int sumWidest(short[] rider, int from, short[] traces, int at, int step) {
-        ShortVector a = ShortVector.fromArray(WIDE, rider, from)
-                .sub(ShortVector.fromArray(WIDE, traces, at))
-                .abs();
-        ShortVector b = ShortVector.fromArray(WIDE, rider, from + step)
-                .sub(ShortVector.fromArray(WIDE, traces, at + step))
-                .abs();
-        ShortVector c = ShortVector.fromArray(WIDE, rider, from + 2 * step)
-                .sub(ShortVector.fromArray(WIDE, traces, at + 2 * step))
-                .abs();
-        ShortVector d = ShortVector.fromArray(WIDE, rider, from + 3 * step)
-                .sub(ShortVector.fromArray(WIDE, traces, at + 3 * step))
-                .abs();
-        ShortVector e = ShortVector.fromArray(WIDE, rider, from + 4 * step)
-                .sub(ShortVector.fromArray(WIDE, traces, at + 4 * step))
-                .abs();
-        ShortVector f = ShortVector.fromArray(WIDE, rider, from + 5 * step)
-                .sub(ShortVector.fromArray(WIDE, traces, at + 5 * step))
-                .abs();
-        ShortVector g = ShortVector.fromArray(WIDE, rider, from + 6 * step)
-                .sub(ShortVector.fromArray(WIDE, traces, at + 6 * step))
-                .abs();
-        ShortVector h = ShortVector.fromArray(WIDE, rider, from + 7 * step)
-                .sub(ShortVector.fromArray(WIDE, traces, at + 7 * step))
-                .abs();
-        IntVector twos = a.max(b).max(c.max(d)).max(e.max(f).max(g.max(h))).reinterpretAsInts();
-        return twos.and(0xFFFF).add(twos.lanewise(VectorOperators.LSHR, 16)).reduceLanes(VectorOperators.ADD);
-    }
-
-    @Override
-    public int apart(short[] box, int at, short[] other, int otherAt) {
-        ShortVector above = ShortVector.fromArray(BLOCKS, box, at)
-                .sub(ShortVector.fromArray(BLOCKS, other, otherAt + Landmarks.LANES));
-        ShortVector below = ShortVector.fromArray(BLOCKS, other, otherAt)
-                .sub(ShortVector.fromArray(BLOCKS, box, at + Landmarks.LANES));
-        return Math.max(0, above.max(below).reduceLanes(VectorOperators.MAX));
     }
 }

@@ -32,8 +32,7 @@ class BunchesTest {
         Seats seats = new Seats(traffic.riders());
         int[] slots = IntStream.range(0, VEHICLES).toArray();
         PathStore paths = new PathStore(WINDOW);
-        Bunches bunches =
-                new Bunches(roads, paths, new CoarseLanes(roads.landmarks(), WINDOW), Horizon.of(new Window(WINDOW)));
+        Bunches bunches = new Bunches(roads, paths, Horizon.of(new Window(WINDOW)));
         IntArrayList strays = new IntArrayList();
         Distances distances = roads.newDistances();
         for (int tick = 0; tick < WINDOW + 12; tick++) {

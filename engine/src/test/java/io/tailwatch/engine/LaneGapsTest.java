@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LaneGapsTest {
@@ -32,28 +34,33 @@ class LaneGapsTest {
     }
 
     @Test
-    void theForestsVectorLoopsEqualThePlainOnes() {
+    void theForestsVectorLoopEqualsThePlainOne() {
         SplittableRandom random = new SplittableRandom(1);
-        LaneGaps vector = new VectorLaneGaps();
-        LaneGaps plain = new ScalarLaneGaps();
         for (int round = 0; round < 3000; round++) {
-            int blocks = 1 + round % 6;
-            int size = (blocks + 1) * BoxTree.PANEL;
-            short[][] values = new short[3][size];
-            for (int i = 0; i < size; i++) {
-                for (short[] each : values) {
-                    each[i] = (short) (round % 2 == 0 ? random.nextInt(2) * Short.MAX_VALUE : random.nextInt(1 << 15));
-                }
-                values[2][i] = (short) Math.max(values[1][i], values[2][i]);
+            Seeker rider = new Seeker(1 + round % 200);
+            int words = Math.ceilDiv(rider.window, Long.SIZE);
+            int size = (new Rows(rider.window, 1).rowSize + 1) * BoxTree.FAN_OUT;
+            int[] lows = random.ints(size).toArray();
+            int[] highs = new int[size];
+            boolean extreme = round % 2 == 0;
+            IntSupplier lane = () -> extreme ? random.nextInt(2) * Short.MAX_VALUE : random.nextInt(1 << 15);
+            for (int i = 0; i < Rows.TICKS * BoxTree.FAN_OUT; i++) {
+                int[] values = IntStream.generate(lane).limit(4).toArray();
+                lows[i] = Math.min(values[0], values[1]) << 16 | Math.min(values[2], values[3]);
+                highs[i] = Math.max(values[0], values[1]) << 16 | Math.max(values[2], values[3]);
             }
-            int at = random.nextInt(BoxTree.PANEL);
-            short[][] sums = new short[2][LaneGaps.WIDTH];
-            vector.outside(values[0], 1, values[1], values[2], at, blocks, sums[0]);
-            plain.outside(values[0], 1, values[1], values[2], at, blocks, sums[1]);
-            assertThat(sums[0]).isEqualTo(sums[1]);
-            assertThat(vector.between(values[0], values[1], at, blocks * LaneGaps.WIDTH))
-                    .isEqualTo(plain.between(values[0], values[1], at, blocks * LaneGaps.WIDTH));
-            assertThat(vector.apart(values[0], at, values[1], 3)).isEqualTo(plain.apart(values[0], at, values[1], 3));
+            for (int parts = 1 + round % Stays.MOST; parts > 0; parts--, rider.end += Seeker.PART) {
+                for (int field = 0; field < Seeker.SIZE; field++) {
+                    rider.parts[rider.end + field] =
+                            field < Seeker.LOW_TICKS ? lane.getAsInt() * 0x1_0001 : random.nextInt();
+                }
+                rider.parts[rider.end + Seeker.SIZE] = random.nextInt(65);
+                rider.parts[rider.end + Seeker.FIELD] = Rows.TICKS + 4 * random.nextInt(words);
+            }
+            int[][] floors = new int[2][BoxTree.FAN_OUT];
+            new VectorLaneGaps().weigh(rider, lows, highs, 0, round % 3 == 0, floors[0]);
+            new ScalarLaneGaps().weigh(rider, lows, highs, 0, round % 3 == 0, floors[1]);
+            assertThat(floors[0]).isEqualTo(floors[1]);
         }
     }
 }

@@ -42,7 +42,9 @@ final class Trial {
     }
 
     Trial(RoadIndex roads, int window, long[] riders, long seed, boolean forestOnly) {
-        regions = new TwoRegions(roads, window, forestOnly ? -1 : Search.FARTHEST_DM);
+        // Some have room for only a few of their riders' cursors.
+        regions = new TwoRegions(
+                roads, window, forestOnly ? -1 : Search.FARTHEST_DM, seed % 5 == 4 ? 30_000 : Long.MAX_VALUE);
         oracle = new Oracle(roads.graph(), window);
         random = new SplittableRandom(seed);
         // The last query repeats the first, so the two share a tracker.

@@ -24,15 +24,15 @@ final class TwoRegions {
     private long tick;
 
     TwoRegions(RoadIndex roads, int window) {
-        this(roads, window, Search.FARTHEST_DM);
+        this(roads, window, Search.FARTHEST_DM, Long.MAX_VALUE);
     }
 
-    TwoRegions(RoadIndex roads, int window, long farthestDm) {
+    TwoRegions(RoadIndex roads, int window, long farthestDm, long cursorBytes) {
         graph = roads.graph();
         this.window = window;
         engines = new Engine[] {
-            new PredictingEngine(roads, new Window(window), farthestDm),
-            new PredictingEngine(roads, new Window(window), farthestDm)
+            new PredictingEngine(roads, new Window(window), farthestDm, cursorBytes),
+            new PredictingEngine(roads, new Window(window), farthestDm, cursorBytes)
         };
     }
 

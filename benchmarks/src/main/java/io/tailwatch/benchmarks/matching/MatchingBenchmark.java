@@ -5,7 +5,6 @@ import io.tailwatch.benchmarks.rig.ShardSet;
 import io.tailwatch.engine.Engine;
 import io.tailwatch.engine.ForestOnly;
 import io.tailwatch.engine.PredictingEngine;
-import io.tailwatch.engine.SearchingEngine;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
@@ -30,7 +29,6 @@ import picocli.CommandLine.Option;
 public final class MatchingBenchmark implements Callable<Integer> {
     enum Design {
         PREDICTING,
-        SEARCHING,
         FOREST
     }
 
@@ -127,7 +125,6 @@ public final class MatchingBenchmark implements Callable<Integer> {
     private static Engine engine(Design design, RoadIndex roads, Window window) {
         return switch (design) {
             case PREDICTING -> new PredictingEngine(roads, window);
-            case SEARCHING -> new SearchingEngine(roads, window);
             case FOREST -> ForestOnly.engine(roads, window);
         };
     }

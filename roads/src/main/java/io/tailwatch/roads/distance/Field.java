@@ -9,8 +9,8 @@ public interface Field {
      */
     void centreOn(long[] path, FieldMemory memory);
 
-    /** The sum of the distances from {@code path[i]} to {@code other[i]}. */
-    long sum(long[] other);
+    /** For paths that lie one after another in the array, the sum of each one's distances tick by tick. */
+    void fromEachTick(long[] others, int count, long[] sums);
 
     /** Each point's distance from one tick of the path. */
     void fromTick(int tick, long[] points, int count, long[] distances);

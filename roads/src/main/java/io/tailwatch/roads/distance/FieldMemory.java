@@ -25,6 +25,10 @@ public final class FieldMemory {
             defaultReturnValue(NO_ROW);
         }
 
+        int room() {
+            return key.length;
+        }
+
         int touch() {
             return sumLines(key, key.length) + sumLines(value, value.length);
         }
@@ -52,6 +56,11 @@ public final class FieldMemory {
         rows.put(junction, row);
         cells = IntArrays.grow(cells, size());
         return row;
+    }
+
+    /** About how much heap it holds beyond an empty one. */
+    public long bytes() {
+        return (long) Integer.BYTES * (cells.length + 2L * rows.room());
     }
 
     /** The cells in use. */

@@ -21,10 +21,12 @@ final class PairwiseField implements Field {
     }
 
     @Override
-    public long sum(long[] other) {
-        distances.between(path, 0, other, 0, path.length, terms);
-        termsRead += path.length;
-        return Arrays.stream(terms).sum();
+    public void fromEachTick(long[] others, int count, long[] sums) {
+        for (int i = 0; i < count; i++) {
+            distances.between(path, 0, others, i * path.length, path.length, terms);
+            sums[i] = Arrays.stream(terms).sum();
+        }
+        termsRead += count * path.length;
     }
 
     @Override

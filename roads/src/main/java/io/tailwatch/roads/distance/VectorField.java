@@ -11,6 +11,9 @@ final class VectorField implements Field {
     /** The hubs' rows grow with the square of a path's length. */
     static final int MOST_TICKS = 256;
 
+    /** The points whose rows are found together. */
+    private static final int BATCH = 1024;
+
     // A memory's rows are dropped when they take more than 16 MB, or more than 256 kB between two paths.
     private static final int MOST_CELLS = 1 << 22;
     private static final int MOST_KEPT_CELLS = 1 << 16;
@@ -26,14 +29,19 @@ final class VectorField implements Field {
     private final int[] firstColumn;
     private final int[] lastColumn;
 
-    // By other point: its chain, and the rows of that chain's ends.
-    private final long[] otherEnds = new long[MOST_TICKS];
-    private final long[] otherSpans = new long[MOST_TICKS];
-    private final int[] firstRow = new int[MOST_TICKS];
-    private final int[] lastRow = new int[MOST_TICKS];
+    // By run of ticks on one chain: the tick after it, and the least, the most and the sum of their ways to its first
+    // end.
+    private final int[] runEnds;
+    private final int[] leastToFirst;
+    private final int[] mostToFirst;
+    private final long[] sumToFirst;
+    private int runs;
 
-    /** One point's distances, by column. */
-    private final int[] toSources = new int[2 * MOST_TICKS];
+    // By other point: its chain, and the rows of that chain's ends.
+    private final long[] otherEnds = new long[BATCH];
+    private final long[] otherSpans = new long[BATCH];
+    private final int[] firstRow = new int[BATCH];
+    private final int[] lastRow = new int[BATCH];
 
     @SuppressWarnings("UnusedVariable") // Writing it keeps the compiler from dropping the reads that fetch rows.
     private int touched;
@@ -46,17 +54,31 @@ final class VectorField implements Field {
         toLast = new int[ticks];
         firstColumn = new int[ticks];
         lastColumn = new int[ticks];
+        runEnds = new int[ticks];
+        leastToFirst = new int[ticks];
+        mostToFirst = new int[ticks];
+        sumToFirst = new long[ticks];
     }
 
     @Override
     public void centreOn(long[] path, FieldMemory known) {
         memory = known;
         hubs.serve(known);
+        runs = 0;
         for (int i = 0; i < path.length; i++) {
             ends[i] = chains.ends(Point.edge(path[i]));
             long span = chains.span(Point.edge(path[i]));
             toFirst[i] = (int) ChainTable.toFirst(span, path[i]);
             toLast[i] = (int) ChainTable.length(span) - toFirst[i];
+            if (i == 0 || ends[i] != ends[i - 1]) {
+                leastToFirst[runs] = toFirst[i];
+                mostToFirst[runs] = toFirst[i];
+                sumToFirst[runs++] = 0;
+            }
+            runEnds[runs - 1] = i + 1;
+            leastToFirst[runs - 1] = Math.min(leastToFirst[runs - 1], toFirst[i]);
+            mostToFirst[runs - 1] = Math.max(mostToFirst[runs - 1], toFirst[i]);
+            sumToFirst[runs - 1] += toFirst[i];
         }
         if (known.size() > MOST_KEPT_CELLS || !findColumns(false)) {
             known.dropRows();
@@ -86,19 +108,25 @@ final class VectorField implements Field {
     }
 
     @Override
-    public long sum(long[] other) {
-        findRows(other, 0, ends.length);
-        long sum = 0;
-        for (int tick = 0; tick < ends.length; tick++) {
-            sum += distance(tick, other[tick], tick);
+    public void fromEachTick(long[] others, int count, long[] sums) {
+        int ticks = ends.length;
+        for (int done = 0, size; done < count; done += size) {
+            size = Math.min(BATCH / ticks, count - done);
+            findRows(others, done * ticks, size * ticks);
+            for (int i = 0; i < size; i++) {
+                long sum = 0;
+                for (int tick = 0, place = i * ticks; tick < ticks; tick++, place++) {
+                    sum += distance(tick, others[done * ticks + place], place);
+                }
+                sums[done + i] = sum;
+            }
         }
-        return sum;
     }
 
     @Override
     public void fromTick(int tick, long[] points, int count, long[] distances) {
-        for (int done = 0; done < count; done += MOST_TICKS) {
-            int size = Math.min(MOST_TICKS, count - done);
+        for (int done = 0; done < count; done += BATCH) {
+            int size = Math.min(BATCH, count - done);
             findRows(points, done, size);
             for (int i = 0; i < size; i++) {
                 distances[done + i] = distance(tick, points[done + i], i);
@@ -125,8 +153,8 @@ final class VectorField implements Field {
 
     @Override
     public void fromAllTicks(long[] points, int count, long[] sums) {
-        for (int done = 0; done < count; done += MOST_TICKS) {
-            int size = Math.min(MOST_TICKS, count - done);
+        for (int done = 0; done < count; done += BATCH) {
+            int size = Math.min(BATCH, count - done);
             findRows(points, done, size);
             for (int i = 0; i < size; i++) {
                 sums[done + i] = sumTo(points[done + i], i);
@@ -134,17 +162,28 @@ final class VectorField implements Field {
         }
     }
 
+    /** Mostly all of a run's ticks go through the same end of their chain. */
     private long sumTo(long point, int place) {
         int[] cells = memory.cells;
         int along = (int) ChainTable.toFirst(otherSpans[place], point);
         int rest = (int) ChainTable.length(otherSpans[place]) - along;
-        for (int column = 0; column < memory.sources.size(); column++) {
-            toSources[column] =
-                    Math.min(cells[firstRow[place] + column] + along, cells[lastRow[place] + column] + rest);
-        }
+        int first = firstRow[place];
+        int last = lastRow[place];
         long sum = 0;
-        for (int tick = 0; tick < ends.length; tick++) {
-            sum += shortest(tick, toSources[firstColumn[tick]], toSources[lastColumn[tick]], otherEnds[place], along);
+        for (int run = 0, tick = 0; run < runs; tick = runEnds[run++]) {
+            int viaFirst = Math.min(cells[first + firstColumn[tick]] + along, cells[last + firstColumn[tick]] + rest);
+            int viaLast = Math.min(cells[first + lastColumn[tick]] + along, cells[last + lastColumn[tick]] + rest);
+            int round = toFirst[tick] + toLast[tick] + viaLast;
+            boolean apart = ends[tick] != otherEnds[place];
+            if (apart && viaFirst + mostToFirst[run] <= round - mostToFirst[run]) {
+                sum += (long) (runEnds[run] - tick) * viaFirst + sumToFirst[run];
+            } else if (apart && viaFirst + leastToFirst[run] >= round - leastToFirst[run]) {
+                sum += (long) (runEnds[run] - tick) * round - sumToFirst[run];
+            } else {
+                for (; tick < runEnds[run]; tick++) {
+                    sum += shortest(tick, viaFirst, viaLast, otherEnds[place], along);
+                }
+            }
         }
         return sum;
     }

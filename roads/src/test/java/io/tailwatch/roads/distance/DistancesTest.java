@@ -144,11 +144,17 @@ class DistancesTest {
                 for (int i = 0; i < ticks && round == 0; i++) {
                     other[i] = TestGraphs.point(index.graph(), random, Point.edge(path[i]));
                 }
-                assertThat(field.sum(other))
-                        .isEqualTo(IntStream.range(0, ticks)
-                                .mapToLong(i -> distances.between(path[i], other[i]))
-                                .sum());
-                long[] points = round == 1 ? lingering(index.graph(), random, 300) : other;
+                long[] others = Arrays.copyOf(other, 20 * ticks);
+                System.arraycopy(lingering(index.graph(), random, ticks), 0, others, 19 * ticks, ticks);
+                long[] sums = new long[20];
+                field.fromEachTick(others, sums.length, sums);
+                for (int each : new int[] {0, 19}) {
+                    assertThat(sums[each])
+                            .isEqualTo(IntStream.range(0, ticks)
+                                    .mapToLong(i -> distances.between(path[i], others[each * ticks + i]))
+                                    .sum());
+                }
+                long[] points = round == 1 ? lingering(index.graph(), random, 1100) : other;
                 long[] found = new long[points.length];
                 int tick = random.nextInt(ticks);
                 field.fromTick(tick, points, points.length, found);

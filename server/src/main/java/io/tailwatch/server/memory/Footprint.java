@@ -1,5 +1,6 @@
 package io.tailwatch.server.memory;
 
+import io.tailwatch.engine.PredictingEngine;
 import io.tailwatch.region.results.ResultSpace;
 
 /**
@@ -33,7 +34,7 @@ record Footprint(int servers, int shards, int window, int edges) {
     long bytesPerVehicle() {
         return (long) Math.ceil(
                         REPLICA_BYTES * inWholeShards(share(REPLICAS)) + SERVING_BYTES * inWholeShards(share(1)))
-                + inRegions(270 + Long.BYTES * window);
+                + inRegions(PredictingEngine.mostBytesPerPath(window));
     }
 
     long bytesPerQuery() {

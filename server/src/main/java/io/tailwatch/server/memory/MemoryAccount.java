@@ -2,6 +2,7 @@ package io.tailwatch.server.memory;
 
 import io.tailwatch.control.QueryLimit;
 import io.tailwatch.control.QueryLoad;
+import io.tailwatch.engine.PredictingEngine;
 import io.tailwatch.log.VehicleRoom;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
@@ -21,8 +22,8 @@ public final class MemoryAccount {
 
     private static final String SUBJECT = "memory";
 
-    /** The collector needs the rest. */
-    private static final double USABLE_SHARE = 0.75;
+    /** The collector needs a quarter. */
+    private static final double USABLE_SHARE = 0.75 - PredictingEngine.HEAP_SHARE;
 
     private static final double KEPT_FOR_QUERIES = 0.15;
     private static final double KEPT_FOR_VEHICLES = 0.3;

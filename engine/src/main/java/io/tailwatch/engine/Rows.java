@@ -1,0 +1,141 @@
+package io.tailwatch.engine;
+
+import static io.tailwatch.roads.distance.Landmarks.LANES;
+
+import java.util.Arrays;
+
+/**
+ * Paths' {@link Stays} in a fixed number of ints each, which are the fields of a {@link BoxTree}. Stays go in pairs, one in
+ * each half of an int, so that one vector compares both for all of a node's children.
+ *
+ * <pre>
+ * | slack | deep | lanes | sizes | ticks | lanes | sizes | ticks |
+ *                |---- the first pair ---|--- the second pair ---|
+ * </pre>
+ *
+ * Ticks go 32 to an int, by turns the pair's first stay's and its second's.
+ */
+final class Rows {
+    static final int SLACK = 0;
+
+    /** 1 if the second pair is in use. */
+    static final int DEEP = 1;
+
+    static final int FIRST_PAIR = 2;
+
+    // Within a pair.
+    static final int SIZES = LANES;
+    static final int TICKS = SIZES + 1;
+
+    final int pairSize;
+    final int rowSize;
+    int[] cells = {};
+    private final int stays;
+
+    Rows(int window, int pairs) {
+        stays = 2 * pairs;
+        pairSize = TICKS + 4 * Math.ceilDiv(window, Long.SIZE);
+        rowSize = FIRST_PAIR + pairs * pairSize;
+    }
+
+    void reserve(int rows) {
+        if (rows * rowSize > cells.length) {
+            cells = Arrays.copyOf(cells, (rows + rows / 8) * rowSize);
+        }
+    }
+
+    /** A stay that the path lacks is where its last one is, so that it widens no box. */
+    void write(int row, Stays path) {
+        path.reduce(stays);
+        Arrays.fill(cells, row * rowSize, (row + 1) * rowSize, 0);
+        cells[row * rowSize + SLACK] = path.slack;
+        cells[row * rowSize + DEEP] = path.count > 2 ? 1 : 0;
+        for (int stay = 0; stay < stays; stay++) {
+            place(row, stay, path.means, Math.min(stay, path.count - 1));
+        }
+        for (int stay = 0; stay < path.count; stay++) {
+            set(row, stay, SIZES, path.sizes[stay]);
+            for (int word = 0; word < 2 * path.words; word++) {
+                cells[tickCell(row, stay, word)] =
+                        (int) (path.ticks[stay * path.words + word / 2] >>> (word * Integer.SIZE));
+            }
+        }
+    }
+
+    /** A path that stands on one point. Its size says all, and it needs no ticks. */
+    void writeParked(int row, int[] lanes, int point, int window) {
+        place(row, 0, lanes, point);
+        place(row, 1, lanes, point);
+        set(row, 0, SIZES, window);
+    }
+
+    /** Takes a new tick in place of the one that had its bit. The slack keeps what the old one added. */
+    void replace(int row, int bit, int[] lanes, int point, int leap) {
+        int chosen = 0;
+        int least = Integer.MAX_VALUE;
+        int empty = stays;
+        for (int stay = stays - 1; stay >= 0; stay--) {
+            int cell = tickCell(row, stay, bit / Integer.SIZE);
+            int size = get(row, stay, SIZES) - (cells[cell] >>> bit & 1);
+            cells[cell] &= ~(1 << bit);
+            set(row, stay, SIZES, size);
+            int gap = size == 0 ? Integer.MAX_VALUE : gap(row, stay, lanes, point);
+            empty = size == 0 ? stay : empty;
+            chosen = gap < least ? stay : chosen;
+            least = Math.min(least, gap);
+        }
+        if (least > leap && empty < stays) {
+            chosen = empty;
+            cells[row * rowSize + DEEP] |= chosen / 2;
+            for (int stay = empty; stay < stays; stay++) {
+                if (get(row, stay, SIZES) == 0) {
+                    place(row, stay, lanes, point);
+                }
+            }
+        } else {
+            cells[row * rowSize + SLACK] += least;
+        }
+        cells[tickCell(row, chosen, bit / Integer.SIZE)] |= 1 << bit;
+        set(row, chosen, SIZES, get(row, chosen, SIZES) + 1);
+    }
+
+    private int gap(int row, int stay, int[] lanes, int point) {
+        int widest = 0;
+        for (int lane = 0; lane < LANES; lane++) {
+            widest = Math.max(widest, Math.abs(get(row, stay, lane) - lanes[point * LANES + lane]));
+        }
+        return widest;
+    }
+
+    /** The gap between two of a row's stays. */
+    int span(int row, int stay, int other) {
+        int widest = 0;
+        for (int lane = 0; lane < LANES; lane++) {
+            widest = Math.max(widest, Math.abs(get(row, stay, lane) - get(row, other, lane)));
+        }
+        return widest;
+    }
+
+    private void place(int row, int stay, int[] lanes, int point) {
+        for (int lane = 0; lane < LANES; lane++) {
+            set(row, stay, lane, lanes[point * LANES + lane]);
+        }
+    }
+
+    /** A stay's lane, or its size. */
+    int get(int row, int stay, int field) {
+        return (char) (cells[pair(row, stay) + field] >>> ((stay & 1) * Character.SIZE));
+    }
+
+    private void set(int row, int stay, int field, int value) {
+        cells[pair(row, stay) + field] += (value - get(row, stay, field)) << ((stay & 1) * Character.SIZE);
+    }
+
+    int tickCell(int row, int stay, int word) {
+        return pair(row, stay) + TICKS + 2 * word + (stay & 1);
+    }
+
+    private int pair(int row, int stay) {
+        return row * rowSize + FIRST_PAIR + (stay >> 1) * pairSize;
+    }
+}

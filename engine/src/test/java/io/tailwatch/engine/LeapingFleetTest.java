@@ -1,0 +1,123 @@
+package io.tailwatch.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.paths.VehiclePath;
+import io.tailwatch.paths.Window;
+import io.tailwatch.paths.Workers;
+import io.tailwatch.roads.Point;
+import io.tailwatch.roads.city.CityGenerator;
+import io.tailwatch.roads.distance.RoadIndex;
+import io.tailwatch.roads.distance.RoadIndexes;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every phone leaps in every tick, which is valid load, and the engine holds no more than admission has counted on. */
+class LeapingFleetTest {
+    private static final RoadIndex ROADS = RoadIndexes.build(CityGenerator.generate(6000, 9));
+
+    @ParameterizedTest
+    @ValueSource(ints = {12, 60, 130})
+    void aPathTakesNoMoreThanItIsChargedFor(int window) throws IllegalAccessException {
+        int more = 4 * PathStore.CHUNK_SLOTS;
+        long growth = heapOf(window, PathStore.CHUNK_SLOTS + more, 1, 0) - heapOf(window, PathStore.CHUNK_SLOTS, 1, 0);
+        assertThat(growth / more).isBetween(8L * window, (long) PredictingEngine.mostBytesPerPath(window));
+    }
+
+    @Test
+    void ridersKeepNoMoreThanTheirShare() throws IllegalAccessException {
+        long share = 1 << 19;
+        long least = heapOf(30, 1000, 100, 0);
+        assertThat(heapOf(30, 1000, 100, Long.MAX_VALUE) - least).isGreaterThan(3 * share);
+        assertThat(heapOf(30, 1000, 100, share) - least).isBetween(share / 4, share);
+    }
+
+    private static long heapOf(int window, int vehicles, int riders, long cursorBytes) throws IllegalAccessException {
+        Engine engine = new PredictingEngine(ROADS, new Window(window), Search.FARTHEST_DM, cursorBytes);
+        SplittableRandom random = new SplittableRandom(1);
+        long[] masts = random.ints(4L * vehicles, 0, ROADS.graph().edgeCount())
+                .mapToLong(edge -> Point.of(edge, 0))
+                .toArray();
+        int[] slots = IntStream.range(0, vehicles).toArray();
+        List<Watch> watches = LongStream.range(0, riders)
+                .mapToObj(rider -> engine.watch(10, new long[] {rider}))
+                .toList();
+        for (int tick = 0; tick <= window / 4; tick++) {
+            engine.beginLoad(tick);
+            for (int slot = 0; tick == 0 && slot < vehicles; slot++) {
+                int first = 4 * slot;
+                long[] points = random.ints(window, first, first + 4)
+                        .mapToLong(mast -> masts[mast])
+                        .toArray();
+                engine.add(new VehiclePath(slot, points, 0));
+            }
+            long[] points = Arrays.stream(slots)
+                    .mapToLong(slot -> masts[4 * slot + random.nextInt(4)])
+                    .toArray();
+            engine.append(slots, points, tick == 0 ? 0 : vehicles);
+            engine.endLoad(Workers.INLINE);
+            for (int rider = 0; rider < riders; rider++) {
+                assertThat(watches.get(rider).search(rider, Watch.NO_LIMIT).size())
+                        .isEqualTo(10);
+            }
+            engine.plan(Workers.INLINE, () -> false);
+        }
+        return arrayBytes(engine);
+    }
+
+    /** Nearly all of an engine's heap is arrays of numbers. */
+    private static long arrayBytes(Engine engine) throws IllegalAccessException {
+        Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+        Queue<Object> queue = new ArrayDeque<>(List.of(engine));
+        long bytes = 0;
+        for (Object next = queue.poll(); next != null; next = queue.poll()) {
+            switch (seen.add(next) ? next : "") {
+                case long[] array -> bytes += 8L * array.length;
+                case int[] array -> bytes += 4L * array.length;
+                case short[] array -> bytes += 2L * array.length;
+                case char[] array -> bytes += 2L * array.length;
+                case byte[] array -> bytes += array.length;
+                case Object[] array ->
+                    Arrays.stream(array).filter(Objects::nonNull).forEach(queue::add);
+                case Collection<?> all when !isOpen(all.getClass()) -> queue.addAll(all);
+                case Map<?, ?> all when !isOpen(all.getClass()) -> queue.addAll(all.values());
+                default -> addFields(next, seen, queue);
+            }
+        }
+        return bytes;
+    }
+
+    private static void addFields(Object object, Set<Object> seen, Queue<Object> queue) throws IllegalAccessException {
+        for (Class<?> type = object.getClass(); isOpen(type); type = type.getSuperclass()) {
+            for (Field field : type.getDeclaredFields()) {
+                if (!Modifier.isStatic(field.getModifiers()) && !field.getType().isPrimitive()) {
+                    field.setAccessible(true);
+                    Object value = field.get(object);
+                    if (value != null && !seen.contains(value)) {
+                        queue.add(value);
+                    }
+                }
+            }
+        }
+    }
+
+    private static boolean isOpen(Class<?> type) {
+        return type.getName().startsWith("io.tailwatch") || type.getName().startsWith("it.unimi");
+    }
+}
