@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 /** The traffic that one {@link Part} sends: the riders that all parts share, then its own vehicles. */
 public final class PartTraffic {
     /** One core generates this many in well under a tick. A larger fleet is several, generated side by side. */
-    private static final int MOST_IN_A_FLEET = 2_500_000;
+    private static final int MOST_IN_A_FLEET = 2_000_000;
 
     /** Generated ids are below this, so each fleet's can be moved apart from the others'. */
     private static final long IDS_PER_FLEET = 1L << 40;
