@@ -27,7 +27,7 @@ final class ResponseSink implements Sink {
 
     @Override
     public void write(Write write) {
-        turns.execute(() -> {
+        turns.execute(write.urgency(), () -> {
             byte[] bytes = write.begin();
             if (bytes != null) {
                 writeFrom(0, bytes, write);
@@ -48,14 +48,15 @@ final class ResponseSink implements Sink {
                         write.finished();
                     } else {
                         write.progressed();
-                        turns.execute(() -> writeFrom(at + length, bytes, write));
+                        turns.execute(write.urgency(), () -> writeFrom(at + length, bytes, write));
                     }
                 });
     }
 
+    /** Nothing overtakes it, so it cannot land between the slices of the next write. */
     @Override
     public void keepAlive(byte[] bytes) {
-        turns.execute(() -> {
+        turns.execute(Urgency.MANY_ON_TIME, () -> {
             if (!response.closed() && !response.writeQueueFull()) {
                 response.write(Buffer.buffer(bytes));
             }
@@ -64,7 +65,7 @@ final class ResponseSink implements Sink {
 
     @Override
     public void end() {
-        turns.execute(() -> {
+        turns.execute(Urgency.LATE, () -> {
             if (!response.closed()) {
                 response.end();
             }
@@ -73,6 +74,6 @@ final class ResponseSink implements Sink {
 
     @Override
     public void abort() {
-        turns.execute(() -> Connections.breakOff(request.connection()));
+        turns.execute(Urgency.LATE, () -> Connections.breakOff(request.connection()));
     }
 }

@@ -1,5 +1,9 @@
 package io.tailwatch.gateway.http;
 
+import java.util.List;
+import java.util.stream.Stream;
+import io.tailwatch.gateway.streams.Sink.Urgency;
+import org.jspecify.annotations.Nullable;
 import io.netty.channel.EventLoop;
 import io.vertx.core.Context;
 import io.vertx.core.internal.ContextInternal;
@@ -10,16 +14,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Runs the writes of one event loop's streams, in order, in turns with its sockets. The loop itself would run all of a
+ * Runs the writes of one event loop's streams, the most urgent first, in turns with its sockets. The loop itself would run all of a
  * tick's thousands before it read another position.
  */
-final class WriteTurns implements Executor {
+final class WriteTurns {
     private static final long SHORTEST_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long LONGEST_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final ContextInternal context;
     private final EventLoop loop;
-    private final Queue<Runnable> writes = new ConcurrentLinkedQueue<>();
+    private final List<Queue<Runnable>> byUrgency =
+            Stream.of(Urgency.values()).<Queue<Runnable>>map(_ -> new ConcurrentLinkedQueue<>()).toList();
     private final AtomicBoolean due = new AtomicBoolean();
 
     WriteTurns(Context eventLoop) {
@@ -27,9 +32,9 @@ final class WriteTurns implements Executor {
         loop = context.nettyEventLoop();
     }
 
-    @Override
-    public void execute(Runnable write) {
-        writes.add(write);
+    @SuppressWarnings("EnumOrdinal")
+    void execute(Urgency urgency, Runnable write) {
+        byUrgency.get(urgency.ordinal()).add(write);
         if (!due.getAndSet(true)) {
             loop.execute(() -> turn(SHORTEST_TURN_NANOS));
         }
@@ -38,7 +43,7 @@ final class WriteTurns implements Executor {
     /** A turn is as long as the sockets' was before it, so neither can starve the other. */
     private void turn(long nanos) {
         long start = System.nanoTime();
-        for (Runnable write = writes.poll(); write != null; write = writes.poll()) {
+        for (Runnable write = next(); write != null; write = next()) {
             context.dispatch(write);
             long now = System.nanoTime();
             if (now - start > nanos) {
@@ -51,8 +56,17 @@ final class WriteTurns implements Executor {
             }
         }
         due.set(false);
-        if (!writes.isEmpty() && !due.getAndSet(true)) {
+        if (!byUrgency.stream().allMatch(Queue::isEmpty) && !due.getAndSet(true)) {
             loop.execute(() -> turn(SHORTEST_TURN_NANOS));
         }
+    }
+
+    private @Nullable Runnable next() {
+        for (Queue<Runnable> writes : byUrgency) {
+            if (!writes.isEmpty()) {
+                return writes.poll();
+            }
+        }
+        return null;
     }
 }

@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
 final class EncodedEvents {
     /** A {@link FeedEvent} whose results are {@link ResultCodec} records. */
     record Event(long tick, long deadlineMillis, List<byte[]> records, List<Long> started) {
+        boolean isLateAt(long millis) {
+            return deadlineMillis != FeedEvent.NO_DEADLINE && millis > deadlineMillis;
+        }
+
         Event late() {
             return new Event(
                     tick,
@@ -56,6 +60,13 @@ final class EncodedEvents {
         return events.size();
     }
 
+    Sink.Urgency urgencyAt(long nowMillis) {
+        Event newest = events.getLast();
+        return newest.isLateAt(nowMillis)
+                ? Sink.Urgency.LATE
+                : newest.records().size() > 1 ? Sink.Urgency.MANY_ON_TIME : Sink.Urgency.ONE_ON_TIME;
+    }
+
     /** On any thread. */
     synchronized Encoding at(long nowMillis) {
         if (encoding == null || nowMillis > encoding.trueUntilMillis()) {
@@ -72,10 +83,8 @@ final class EncodedEvents {
         int[] results = new int[Status.values().length];
         long trueUntil = Long.MAX_VALUE;
         for (Event event : events) {
-            boolean timed = event.deadlineMillis() != FeedEvent.NO_DEADLINE
-                    && !event.records().isEmpty();
-            boolean late = timed && nowMillis > event.deadlineMillis();
-            if (timed) {
+            boolean late = event.isLateAt(nowMillis);
+            if (event.deadlineMillis() != FeedEvent.NO_DEADLINE && !event.records().isEmpty()) {
                 deadlines.add(event.deadlineMillis());
                 trueUntil = late ? trueUntil : Math.min(trueUntil, event.deadlineMillis());
             }

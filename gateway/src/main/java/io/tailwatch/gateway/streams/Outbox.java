@@ -133,6 +133,11 @@ final class Outbox {
             this.amongMany = amongMany;
         }
 
+        @Override
+        public Sink.Urgency urgency() {
+            return events.urgencyAt(startMillis);
+        }
+
         /** The clock is read again after any encoding, and is trusted only with a majority. */
         @Override
         public byte @Nullable [] begin() {

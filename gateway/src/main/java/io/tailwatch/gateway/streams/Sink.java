@@ -4,8 +4,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Where a stream's bytes go: an HTTP response, or a simulated client. No method may block. */
 public interface Sink {
+    /** In the order in which writes that compete should go. */
+    enum Urgency {
+        MANY_ON_TIME,
+        ONE_ON_TIME,
+        LATE
+    }
+
     /** Whole events. Its methods may be called from any thread. */
     interface Write {
+        Urgency urgency();
+
         /**
          * The bytes, which must not be changed, or null if nothing may be sent. Lateness is judged now, so call it when
          * the first is about to be written. Call it exactly once, even if the subscriber has left.
