@@ -1,17 +1,16 @@
 package io.tailwatch.gateway.http;
 
-import java.util.List;
-import java.util.stream.Stream;
-import io.tailwatch.gateway.streams.Sink.Urgency;
-import org.jspecify.annotations.Nullable;
 import io.netty.channel.EventLoop;
+import io.tailwatch.gateway.streams.Sink.Urgency;
 import io.vertx.core.Context;
 import io.vertx.core.internal.ContextInternal;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the writes of one event loop's streams, the most urgent first, in turns with its sockets. The loop itself would run all of a
@@ -23,8 +22,9 @@ final class WriteTurns {
 
     private final ContextInternal context;
     private final EventLoop loop;
-    private final List<Queue<Runnable>> byUrgency =
-            Stream.of(Urgency.values()).<Queue<Runnable>>map(_ -> new ConcurrentLinkedQueue<>()).toList();
+    private final List<Queue<Runnable>> byUrgency = Stream.of(Urgency.values())
+            .<Queue<Runnable>>map(_ -> new ConcurrentLinkedQueue<>())
+            .toList();
     private final AtomicBoolean due = new AtomicBoolean();
 
     WriteTurns(Context eventLoop) {

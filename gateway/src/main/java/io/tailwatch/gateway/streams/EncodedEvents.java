@@ -84,7 +84,8 @@ final class EncodedEvents {
         long trueUntil = Long.MAX_VALUE;
         for (Event event : events) {
             boolean late = event.isLateAt(nowMillis);
-            if (event.deadlineMillis() != FeedEvent.NO_DEADLINE && !event.records().isEmpty()) {
+            if (event.deadlineMillis() != FeedEvent.NO_DEADLINE
+                    && !event.records().isEmpty()) {
                 deadlines.add(event.deadlineMillis());
                 trueUntil = late ? trueUntil : Math.min(trueUntil, event.deadlineMillis());
             }

@@ -96,6 +96,22 @@ class DeliveryTest {
     }
 
     @Test
+    void aLargeSearchIsCopiedInPartsAndOnlyAllOfThemProveThatARiderIsAbsent() {
+        gateway.add("b", 100, LongStream.range(10, 1510));
+        begin(2);
+        gateway.restart(0, 1);
+        Client afterOneLoss = gateway.feed("b", START - 1);
+        gateway.pass(5);
+        assertThat(afterOneLoss.statuses()).isEqualTo("l".repeat(1500));
+
+        gateway.tick(START + 1, 0, 1, 2);
+        gateway.restart(1100, 1, 2);
+        Client afterTwo = gateway.feed("b", START + 1);
+        gateway.pass(5);
+        assertThat(afterTwo.statuses()).matches("[li]{1500}").matches("(l*i){499,501}l*");
+    }
+
+    @Test
     void aSilentTwinDelaysAResultOnlyBriefly() {
         begin(1);
         Client client = gateway.single(1, START + 1);

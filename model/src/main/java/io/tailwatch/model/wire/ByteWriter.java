@@ -69,6 +69,11 @@ public final class ByteWriter {
         return this;
     }
 
+    /** Takes back all that was written after this many bytes. */
+    public void truncate(int newSize) {
+        size = Math.min(size, newSize);
+    }
+
     public int size() {
         return size;
     }

@@ -7,6 +7,7 @@ import io.tailwatch.runtime.Platform;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -65,17 +66,17 @@ final class Archive {
 
     void add(Part part) {
         part.storedNanos = platform.nanos();
-        byTick.computeIfAbsent(part.tick, _ -> new ArrayList<>(2)).add(part);
+        byTick.computeIfAbsent(part.label.tick(), _ -> new ArrayList<>(2)).add(part);
         enter(part);
         unmoved.add(part);
         for (SequencedSet<Part> parts : List.of(inFiles, onHeap)) {
             while (!parts.isEmpty()
-                    && parts.getFirst().tick < part.tick - Schedule.KEPT_TICKS
+                    && parts.getFirst().label.tick() < part.label.tick() - Schedule.KEPT_TICKS
                     && part.storedNanos - parts.getFirst().storedNanos > YOUTH.toNanos()) {
                 drop(parts.getFirst());
             }
         }
-        while (heapBytes > space.heapBytes() && onHeap.size() > ResultSpace.ALWAYS_KEPT) {
+        while (heapBytes > space.heapBytes() && searchesIn(onHeap) > ResultSpace.ALWAYS_KEPT) {
             drop(onHeap.getFirst());
         }
         moveOldest();
@@ -84,16 +85,20 @@ final class Archive {
     /** Gives the reader the parts' results: at once if they are few and on the heap, or else on another thread. */
     void read(List<Part> parts, Consumer<List<PackedResults>> reader) {
         List<PackedResults> results = parts.stream().map(part -> part.results).toList();
-        if (results.size() <= ResultSpace.ALWAYS_KEPT && results.stream().allMatch(PackedResults::isOnHeap)) {
+        if (searchesIn(parts) <= ResultSpace.ALWAYS_KEPT && results.stream().allMatch(PackedResults::isOnHeap)) {
             reader.accept(results);
         } else {
             files.execute(() -> reader.accept(results));
         }
     }
 
+    private static double searchesIn(Collection<Part> parts) {
+        return parts.stream().mapToDouble(part -> 1.0 / part.label.count()).sum();
+    }
+
     /** Starts at a quarter of the heap's share, so that the rest can absorb a slow disk. */
     private void moveOldest() {
-        if (moving || heapBytes <= space.heapBytes() / 4 || unmoved.size() <= 2) {
+        if (moving || heapBytes <= space.heapBytes() / 4 || searchesIn(unmoved) <= 2) {
             return;
         }
         moving = true;
@@ -152,7 +157,7 @@ final class Archive {
     private void drop(Part part) {
         leave(part);
         unmoved.remove(part);
-        byTick.computeIfPresent(part.tick, (_, parts) -> parts.remove(part) && parts.isEmpty() ? null : parts);
+        byTick.computeIfPresent(part.label.tick(), (_, parts) -> parts.remove(part) && parts.isEmpty() ? null : parts);
         if (!part.results.isOnHeap()) {
             files.execute(part.results.bytes()::release);
         }

@@ -1,11 +1,11 @@
 package io.tailwatch.region.results;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.model.wire.ResultCodec;
 import io.tailwatch.paths.HeapBytes;
 import io.tailwatch.paths.Scratch;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -46,7 +46,7 @@ record PackedResults(Scratch.Copy bytes) {
     }
 
     private static int home(long hash, int slots) {
-        return (int) ((hash >>> Integer.SIZE) * slots >>> Integer.SIZE);
+        return (int) (((hash >>> Integer.SIZE) * slots) >>> Integer.SIZE);
     }
 
     /** Copies out the records of the wanted queries, each behind its length. */
@@ -56,7 +56,9 @@ record PackedResults(Scratch.Copy bytes) {
         for (long id : wanted) {
             long hash = HashCommon.murmurHash3(id);
             long entry;
-            for (int slot = home(hash, slots); (entry = bytes.longAt(table + slot * Long.BYTES)) != 0; slot = (slot + 1) % slots) {
+            for (int slot = home(hash, slots);
+                    (entry = bytes.longAt(table + slot * Long.BYTES)) != 0;
+                    slot = (slot + 1) % slots) {
                 if (((entry ^ hash) & HASH_BITS) == 0) {
                     byte[] record = new byte[(char) entry];
                     bytes.read((int) (entry >>> Integer.SIZE), record, 0, record.length);

@@ -1,39 +1,62 @@
 package io.tailwatch.region.results;
 
-import java.util.List;
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
 
-/** The results of one search. It has the same id on every server that holds it. */
+/** Some of the results of one search. A large search has several, so that their copies can travel side by side. */
 final class Part {
     static final long NO_TWIN = 0;
 
-    final long id;
-    final long tick;
+    /**
+     * The same on every server that holds the part.
+     *
+     * @param origin the server that searched
+     * @param search a random number
+     * @param count how many parts the search has
+     * @param coverage holds for all of those together
+     */
+    record Label(long tick, int origin, long search, int index, int count, Coverage coverage) {
+        ByteWriter write(ByteWriter out) {
+            out.signed(tick).unsigned(origin).signed(search).unsigned(index).unsigned(count);
+            return out.unsigned(coverage.map).signed(coverage.epoch).unsigned(coverage.regions);
+        }
 
-    /** The server that searched. */
-    final int origin;
+        static Label read(ByteReader in) {
+            return new Label(
+                    in.signed(),
+                    in.unsignedInt(),
+                    in.signed(),
+                    in.unsignedInt(),
+                    in.unsignedInt(),
+                    new Coverage(in.unsigned(), in.signed(), in.unsignedInt()));
+        }
+    }
 
-    final Coverage coverage;
+    /**
+     * Says that a region has answered, or given up, every query whose rider it owns under this map and epoch.
+     *
+     * @param regions how many the map has
+     */
+    record Coverage(long map, long epoch, int regions) {
+        static final Coverage NONE = new Coverage(0, 0, 0);
+
+        /** No region has any result. */
+        static final Coverage SILENCE = new Coverage(0, 0, 1);
+    }
+
+    final Label label;
     PackedResults results;
     long storedNanos;
 
     /** The name of the other store that was last known to hold it. */
-    long twin = NO_TWIN;
+    long twin;
 
     int copiesUnderWay;
 
-    Part(long id, long tick, int origin, Coverage coverage, PackedResults results) {
-        this.id = id;
-        this.tick = tick;
-        this.origin = origin;
-        this.coverage = coverage;
+    Part(Label label, PackedResults results, long twin) {
+        this.label = label;
         this.results = results;
-    }
-
-    /** Every region finds a silence for itself, so it needs no copy. */
-    static Part silence(long tick, int origin) {
-        Part part = new Part(0, tick, origin, Coverage.SILENCE, PackedResults.of(List.of()));
-        part.twin = ~NO_TWIN;
-        return part;
+        this.twin = twin;
     }
 
     /** No gateway gets it before, so whatever a subscriber has had outlives any one server. */

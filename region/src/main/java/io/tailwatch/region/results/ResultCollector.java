@@ -157,7 +157,8 @@ public final class ResultCollector implements ResultSource {
             }
             poll.exhausted = request.waitMillis() == 0;
             for (ByteReader in = new ByteReader(reply); in.hasMore(); poll.seenParts++) {
-                ticks.get((int) (in.signed() - first.tick())).acceptPart(in);
+                Part.Label part = Part.Label.read(in);
+                ticks.get((int) (part.tick() - first.tick())).accept(part, in);
             }
             heardSinceReview = true;
             endIfDone();

@@ -1,5 +1,6 @@
 package io.tailwatch.region.results;
 
+import io.tailwatch.model.Result;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.HeapBytes;
@@ -10,15 +11,15 @@ import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Topic;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /**
- * Keeps every part on a second server: the next that is up, in order of id. Whichever of the two outlives the other
+ * Keeps every part on a second server: a search's go to the next that are up, in order of id. Whichever of the two outlives the other
  * copies it again, so servers can be restarted one after another. Used on the store's loop.
  */
 final class ResultCopies {
@@ -32,6 +33,11 @@ final class ResultCopies {
     private static final Duration OVERDUE = Duration.ofMillis(40);
 
     private static final int MOST_TRIED = 3;
+
+    /** About 300 kB. One connection is often slower than its machine: 1.6 MB took 25 ms on one, and 9 ms on four. */
+    private static final int PART_MATCHES = 20_000;
+
+    private static final int MOST_PARTS = 8;
     private static final String STORE = "result store";
 
     private final Loop loop;
@@ -60,38 +66,44 @@ final class ResultCopies {
         var _ = loop.every(REPAIR_PAUSE, this::repair);
     }
 
-    void copyNew(Part part) {
-        if (liveness.members().size() == 1) {
-            copied(part, name);
-        }
+    /** On any thread. */
+    int partsFor(List<Result> results) {
+        long matches = results.stream()
+                .mapToLong(result -> result.vehicles().length + 1)
+                .sum();
+        return Math.clamp(Math.min(Math.ceilDiv(matches, PART_MATCHES), othersUp().length), 1, MOST_PARTS);
+    }
+
+    void keepNew(Part.Label label, PackedResults results) {
+        Part part = new Part(label, results, liveness.members().size() == 1 ? name : Part.NO_TWIN);
+        archive.add(part);
         copyUntilHeld(part, 0);
     }
 
     private void copyUntilHeld(Part part, int tried) {
-        if (!part.wasCopied() && tried < MOST_TRIED) {
-            othersUp().skip(tried).findFirst().ifPresent(server -> send(part, server));
+        int[] others = othersUp();
+        if (!part.wasCopied() && tried < Math.min(MOST_TRIED, others.length)) {
+            send(part, others[(part.label.index() + tried) % others.length]);
             loop.after(OVERDUE, () -> copyUntilHeld(part, tried + 1));
         }
     }
 
     /** In order of id, from the next round to the one before. */
-    private IntStream othersUp() {
-        int[] up = liveness.members().stream()
-                .mapToInt(Member::id)
-                .filter(liveness::isUp)
+    private int[] othersUp() {
+        return liveness.members().stream()
+                .map(Member::id)
+                .filter(id -> id != peers.self() && liveness.isUp(id))
+                .sorted(Comparator.comparing(id -> id < peers.self()))
+                .mapToInt(id -> id)
                 .toArray();
-        return IntStream.concat(
-                IntStream.of(up).filter(id -> id > peers.self()),
-                IntStream.of(up).filter(id -> id < peers.self()));
     }
 
     private void send(Part part, int server) {
         part.copiesUnderWay++;
         archive.read(List.of(part), results -> {
             ByteWriter out = new ByteWriter(results.getFirst().bytes().length() + 64);
-            out.signed(part.id).signed(part.tick).unsigned(part.origin);
             try {
-                part.coverage.write(out).block(results.getFirst().toArray()).unsigned(name);
+                part.label.write(out).block(results.getFirst().toArray()).unsigned(name);
             } catch (Scratch.DamagedException lost) {
                 return;
             }
@@ -105,18 +117,14 @@ final class ResultCopies {
     }
 
     private void receive(ByteReader in) {
-        Part part = new Part(
-                in.signed(),
-                in.signed(),
-                in.unsignedInt(),
-                Coverage.read(in),
-                new PackedResults(new HeapBytes(in.block())));
-        Optional<Part> held =
-                archive.at(part.tick).stream().filter(one -> one.id == part.id).findAny();
+        Part part = new Part(Part.Label.read(in), new PackedResults(new HeapBytes(in.block())), in.unsigned());
+        Optional<Part> held = archive.at(part.label.tick()).stream()
+                .filter(one -> one.label.equals(part.label))
+                .findAny();
         if (held.isEmpty()) {
             archive.add(part);
         }
-        copied(held.orElse(part), in.unsigned());
+        copied(held.orElse(part), part.twin);
     }
 
     private void copied(Part part, long twin) {
@@ -126,7 +134,7 @@ final class ResultCopies {
 
     /** A server that is cut off cannot tell who is away. */
     private void repair() {
-        int[] others = othersUp().toArray();
+        int[] others = othersUp();
         if (!liveness.hasMajority() || others.length == 0) {
             return;
         }
@@ -138,7 +146,7 @@ final class ResultCopies {
         for (Part part : archive.resumable()) {
             if (!stores.contains(part.twin) && part.copiesUnderWay == 0 && bytes < REPAIR_BYTES) {
                 bytes += part.results.bytes().length();
-                send(part, others[0]);
+                send(part, others[part.label.index() % others.length]);
             }
         }
     }

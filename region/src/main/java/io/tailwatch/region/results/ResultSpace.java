@@ -10,7 +10,7 @@ import java.nio.file.Path;
  * @param heapBytes exceeded only if the parts that are always kept are larger
  */
 public record ResultSpace(long heapBytes, Scratch scratch, long fileBytes) {
-    /** So many parts stay on the heap whatever their size: two ticks of the region's own, and two of copies. */
+    /** The parts of so many searches stay on the heap whatever their size: two ticks of the region's own, and two of copies. */
     public static final int ALWAYS_KEPT = 4;
 
     public static final long HEAP_BYTES = 16L << 20;

@@ -5,6 +5,7 @@ import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.RegionMap;
 import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.Scratch;
+import io.tailwatch.region.results.Part.Coverage;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.transport.Liveness;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Recent results of this server's region, and copies of another's, for the gateways that ask. Any thread may call. */
 public final class ResultStore {
@@ -77,12 +79,19 @@ public final class ResultStore {
         RegionMap map = searched.map();
         Coverage coverage =
                 complete ? new Coverage(map.number(), searched.epoch(), map.servers().length) : Coverage.NONE;
-        PackedResults packed = PackedResults.of(results);
+        int count = copies.partsFor(results);
+        List<PackedResults> packed = IntStream.range(0, count)
+                .mapToObj(i ->
+                        PackedResults.of(results.subList(i * results.size() / count, (i + 1) * results.size() / count)))
+                .toList();
         loop.execute(() -> {
-            Part part = new Part(loop.random().nextLong(), searched.tick(), self, coverage, packed);
-            expectedTick = expectedTick == part.tick ? NO_TICK : expectedTick;
-            archive.add(part);
-            copies.copyNew(part);
+            long search = loop.random().nextLong();
+            for (int i = 0; i < count; i++) {
+                var label = new Part.Label(searched.tick(), self, search, i, count, coverage);
+                copies.keepNew(label, packed.get(i));
+            }
+            expectedTick = expectedTick == searched.tick() ? NO_TICK : expectedTick;
+            answerWaiters();
         });
     }
 
@@ -132,11 +141,12 @@ public final class ResultStore {
     private boolean answerIfReady(Waiter waiter) {
         ResultRequest request = waiter.request;
         List<Part> parts = partsFor(request);
-        boolean settled = expectedTick != request.fromTick() && parts.stream().allMatch(Part::wasCopied);
+        if (!parts.stream().allMatch(Part::wasCopied)) {
+            return false;
+        }
         // A first request gets no copies, since in a healthy tick their origins send the same results.
-        boolean first = request.seenParts() == 0 && request.waitMillis() > 0;
-        parts.removeIf(part -> !part.wasCopied() || (first && part.origin != self));
-        boolean ready = waiter.waited ? settled : parts.size() > request.seenParts();
+        parts.removeIf(part -> request.seenParts() == 0 && request.waitMillis() > 0 && part.label.origin() != self);
+        boolean ready = waiter.waited ? expectedTick != request.fromTick() : parts.size() > request.seenParts();
         if (ready) {
             answer(waiter, parts);
         }
@@ -149,27 +159,28 @@ public final class ResultStore {
             parts.addAll(archive.at(tick));
             Map.Entry<Long, Long> silence = silences.floorEntry(tick);
             if (silence != null && tick < silence.getValue()) {
-                parts.add(Part.silence(tick, self));
+                // Every region finds a silence for itself, so it needs no copy.
+                var label = new Part.Label(tick, self, 0, 0, 1, Coverage.SILENCE);
+                parts.add(new Part(label, PackedResults.of(List.of()), ~Part.NO_TWIN));
             }
         }
         return parts;
     }
 
-    /** For each part: its tick, its origin, the wanted records each behind its length, a zero, and its coverage. */
+    /** For each part: its label, the wanted records each behind its length, and a zero. A damaged part is left out. */
     private void answer(Waiter waiter, List<Part> parts) {
         waiter.timer.cancel();
         archive.read(parts, results -> {
             ByteWriter out = new ByteWriter(4096);
             long[] wanted = waiter.request.ids();
             for (int i = 0; i < parts.size(); i++) {
-                Part part = parts.get(i);
-                Coverage coverage = part.coverage;
+                int start = out.size();
                 try {
-                    results.get(i).select(wanted, out.signed(part.tick).unsigned(part.origin));
+                    results.get(i).select(wanted, parts.get(i).label.write(out));
+                    out.unsigned(0);
                 } catch (Scratch.DamagedException lost) {
-                    coverage = Coverage.NONE;
+                    out.truncate(start);
                 }
-                coverage.write(out.unsigned(0));
             }
             waiter.reply.complete(out.toArray());
         });

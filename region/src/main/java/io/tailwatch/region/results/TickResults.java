@@ -17,7 +17,8 @@ public final class TickResults {
     private final byte[][] records;
     private final BitSet answered = new BitSet();
     private final BitSet givenUp = new BitSet();
-    private final Map<Coverage, BitSet> completeRegions = new HashMap<>();
+    private final Map<Long, BitSet> partsBySearch = new HashMap<>();
+    private final Map<Part.Coverage, BitSet> completeRegions = new HashMap<>();
     private boolean everyRegionComplete;
     private boolean ended;
 
@@ -36,15 +37,18 @@ public final class TickResults {
         return queries;
     }
 
-    void acceptPart(ByteReader in) {
-        int origin = in.unsignedInt();
+    /** Takes records that are each behind their length, as far as a zero. */
+    void accept(Part.Label part, ByteReader in) {
         for (byte[] record = in.block(); record.length > 0; record = in.block()) {
             add(record);
         }
-        Coverage coverage = Coverage.read(in);
-        BitSet regions = completeRegions.computeIfAbsent(coverage, _ -> new BitSet());
-        regions.set(origin);
-        everyRegionComplete |= regions.cardinality() == coverage.regions();
+        BitSet parts = partsBySearch.computeIfAbsent(part.search(), _ -> new BitSet());
+        parts.set(part.index());
+        if (parts.cardinality() == part.count()) {
+            BitSet regions = completeRegions.computeIfAbsent(part.coverage(), _ -> new BitSet());
+            regions.set(part.origin());
+            everyRegionComplete |= regions.cardinality() == part.coverage().regions();
+        }
     }
 
     /** Takes a {@link ResultCodec} record. One that a region gave up yields to any other. */
