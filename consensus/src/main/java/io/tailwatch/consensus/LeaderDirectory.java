@@ -91,6 +91,12 @@ final class LeaderDirectory {
         return heard != null && heard.claim().joining().contains(server);
     }
 
+    long shardsLedBy(int server) {
+        return IntStream.range(1, founding.size())
+                .filter(group -> leader(group).equals(OptionalInt.of(server)))
+                .count();
+    }
+
     long joining(int server) {
         return groups.keySet().stream()
                 .filter(group -> leader(group).isPresent() && isJoining(group, server))

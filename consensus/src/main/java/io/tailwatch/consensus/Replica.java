@@ -156,6 +156,13 @@ final class Replica implements AutoCloseable {
         return machine.snapshot().at().getIndex() >= committed.getIndex() || log().contains(committed);
     }
 
+    /** Has the log applied up to an entry that is known to be committed, without waiting for a leader to say so. */
+    void applyThrough(TermIndex committed) {
+        if (committed.getIndex() > log().getLastCommittedIndex() && log().contains(committed)) {
+            log().updateCommitIndex(committed.getIndex(), committed.getTerm(), false);
+        }
+    }
+
     /** During a change, the voters before it and after it. */
     List<Integer> voters() {
         return division.getRaftConf().getAllPeers().stream()

@@ -127,6 +127,9 @@ final class ReplicaKeeper {
             close();
             needsSnapshot = failures >= FAILURES_BEFORE_REBUILD && !outOfRoom;
         } else {
+            if (gate.hasFence()) {
+                open.applyThrough(local.diskRecord().mark(group).entry());
+            }
             noteProgress();
             noteIndispensable(open);
             if (open.info().isLeader()) {

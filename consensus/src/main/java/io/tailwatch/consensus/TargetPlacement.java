@@ -3,10 +3,12 @@ package io.tailwatch.consensus;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The {@link Placement} for the servers that are available now. */
 final class TargetPlacement {
@@ -44,6 +46,13 @@ final class TargetPlacement {
 
     boolean isWarmingUp(int server) {
         return warmingUp.contains(server);
+    }
+
+    /** Whether a server that leads so many shards should give one up. Every change of leader costs a little, so few do. */
+    boolean isTooManyLeads(int server, long leads) {
+        Map<Integer, Long> wanted =
+                groups.stream().skip(1).collect(Collectors.groupingBy(List::getFirst, Collectors.counting()));
+        return avoided.contains(server) || leads > Collections.max(wanted.values());
     }
 
     /** The servers that should hold the group, with its leader first. */

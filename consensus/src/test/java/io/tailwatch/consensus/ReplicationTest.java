@@ -251,6 +251,41 @@ class ReplicationTest {
 
     @Test
     @Execution(CONCURRENT)
+    void aReturningServerTakesNoLeadFromOneThatHasNoOther() {
+        try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
+            cluster.startAll();
+            awaitLayout(cluster, List.of(0, 1, 2), List.of());
+            int first = Placement.of(1, List.of(0, 1, 2), List.of()).get(SHARD).getFirst();
+            cluster.stop(first);
+            cluster.commit(SHARD, 1, 8);
+            int successor = cluster.leader(SHARD);
+            cluster.start(first);
+
+            await(
+                    "a steady follower",
+                    () -> cluster.get(successor).replica(SHARD).keptUpMillis(first) > 2000);
+            assertThat(cluster.leader(SHARD)).isEqualTo(successor);
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aRestartedReplicaAppliesWhatItSawCommittedBeforeThereIsALeader() {
+        try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
+            cluster.startAll();
+            cluster.commit(SHARD, 20, 8);
+            cluster.awaitWhole(SHARD, 0, 1, 2);
+            cluster.stop(0, 1, 2);
+            cluster.lose((_, request) -> Messenger.kind(request) == Messenger.Kind.VOTE);
+            cluster.startAll();
+
+            await("the replay", () -> cluster.tally(0, SHARD).count() == 20);
+            assertThat(cluster.findLeader(SHARD)).isEmpty();
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void avoidedServersGiveUpTheirReplicasOnlyIfThreeOthersRemain() {
         try (var cluster = new TestCluster(folder, 4, 3, TestCluster.WHOLE_LOG)) {
             cluster.startAll();
@@ -333,9 +368,16 @@ class ReplicationTest {
         }
     }
 
-    /** Commits to every group until each has just the replicas, and each shard the leader, that it should. */
+    private static long shardsLedBy(TestCluster cluster, int server) {
+        return IntStream.rangeClosed(1, cluster.config.shards())
+                .filter(cluster.get(server)::leads)
+                .count();
+    }
+
+    /** Commits to every group until each has just the replicas, that it should, and no server leads more shards than it must. */
     private static void awaitLayout(TestCluster cluster, List<Integer> up, List<Integer> down) {
         List<List<Integer>> layout = Placement.of(cluster.config.shards(), up, down);
+        long mostLeads = Math.ceilDiv(cluster.config.shards(), up.size());
         await(
                 "the layout " + layout,
                 () -> IntStream.range(0, layout.size())
@@ -346,8 +388,8 @@ class ReplicationTest {
                                     return replica != null
                                             && Set.copyOf(replica.voters()).equals(Set.copyOf(layout.get(group)))
                                             && (group == Groups.CONTROL
-                                                    || leader
-                                                            == layout.get(group).getFirst());
+                                                    || (up.contains(leader)
+                                                            && shardsLedBy(cluster, leader) <= mostLeads));
                                 })
                                 .count()
                         == layout.size());

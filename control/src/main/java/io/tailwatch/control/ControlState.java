@@ -48,12 +48,6 @@ record ControlState(
         return out.toArray();
     }
 
-    static long versionOf(byte[] snapshot) {
-        ByteReader in = new ByteReader(snapshot);
-        in.unsigned();
-        return in.unsigned();
-    }
-
     static ControlState restore(byte[] snapshot, boolean manual) {
         ByteReader in = new ByteReader(snapshot);
         long format = in.unsigned();

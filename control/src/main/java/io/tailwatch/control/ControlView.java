@@ -45,17 +45,11 @@ public final class ControlView implements AutoCloseable {
     private final Thresholds versions;
     private final Thresholds fixedTicks;
     private Stage stage = new Idle();
-    private boolean caughtUp;
-
-    /** Ahead of what is shown only at a start, when this server's own voter may be replaying the distant past. */
-    private ControlState newest;
-
     private volatile ControlState shown;
     private volatile boolean closed;
 
     ControlView(Surroundings here, ControlState founding) {
         this.here = here;
-        newest = founding;
         shown = founding;
         versions = new Thresholds(here.loop());
         fixedTicks = new Thresholds(here.loop());
@@ -120,12 +114,14 @@ public final class ControlView implements AutoCloseable {
 
     /** From this server's own voter. Taking it even at the same version leaves one table in memory, not two. */
     void offer(ControlState state) {
-        if (state.version() >= newest.version()) {
-            newest = state;
-            if (caughtUp) {
-                show();
-            }
+        if (hasBegun() && state.version() >= shown.version()) {
+            show(state);
         }
+    }
+
+    /** At a start the voters replay the distant past, which nobody should be shown. */
+    private boolean hasBegun() {
+        return shown.version() > 0;
     }
 
     private void check() {
@@ -140,19 +136,21 @@ public final class ControlView implements AutoCloseable {
         }
     }
 
-    /** The leader knows of a commit first, but any voter that is up has only committed commands. */
+    /** The leader knows of a commit first and has replayed its log, but any voter that is up has only committed commands. */
     private int bestVoter() {
+        boolean anyWillDo = hasBegun() || !here.groups().hasQuorum(Groups.CONTROL);
         return IntStream.concat(
                         here.groups().leader(Groups.CONTROL).stream(),
-                        here.groups().replicas(Groups.CONTROL).stream().mapToInt(Integer::intValue))
+                        here.groups().replicas(Groups.CONTROL).stream()
+                                .filter(_ -> anyWillDo)
+                                .mapToInt(Integer::intValue))
                 .filter(here.liveness()::isUp)
                 .findFirst()
                 .orElse(NOBODY);
     }
 
     private void ask() {
-        // One command back at first, so that a voter with nothing newer answers at once, and so confirms the rest.
-        long from = caughtUp ? newest.version() : Math.max(0, newest.version() - 1);
+        long from = shown.version();
         byte[] request = new ByteWriter(0).unsigned(from).toArray();
         call(Topic.CONTROL_FOLLOW, request, Timing.CALL, news -> apply(from, news));
     }
@@ -180,29 +178,27 @@ public final class ControlView implements AutoCloseable {
     private void apply(long from, byte[] reply) {
         ByteReader news = new ByteReader(reply);
         if (news.unsignedInt() == ControlNews.ASK_FOR_SNAPSHOT) {
-            if (newest.version() > from + 1) {
+            if (shown.version() > from) {
                 ask();
             } else {
                 askForSnapshot();
             }
             return;
         }
+        ControlState newest = shown;
         for (long version = from + 1; news.hasMore(); version++) {
             byte[] command = news.block();
             if (version == newest.version() + 1) {
                 newest = Transition.apply(newest, command).state();
             }
         }
-        followed();
+        followed(newest);
     }
 
     private void restore(byte[] snapshot) {
-        if (ControlState.versionOf(snapshot) <= newest.version()) {
-            followed();
-            return;
-        }
+
         stage = new Restoring();
-        boolean manual = newest.manual();
+        boolean manual = shown.manual();
         here.loop()
                 .then(
                         CompletableFuture.supplyAsync(
@@ -210,18 +206,16 @@ public final class ControlView implements AutoCloseable {
                                 here.platform().workers(Priority.LIVE)),
                         restored -> {
                             stage = new Idle();
-                            newest = restored.version() > newest.version() ? restored : newest;
-                            followed();
+                            followed(restored.version() > shown.version() ? restored : shown);
                         });
     }
 
-    private void followed() {
-        caughtUp = true;
-        show();
+    private void followed(ControlState newest) {
+        show(newest);
         ask();
     }
 
-    private void show() {
+    private void show(ControlState newest) {
         boolean newLayout = !newest.layout().equals(shown.layout()) || shown.version() == 0;
         shown = newest;
         if (newLayout) {

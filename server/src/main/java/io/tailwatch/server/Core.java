@@ -60,6 +60,7 @@ public final class Core implements Admin, AutoCloseable {
     private final Streams streams;
     private final Scratch resultFiles;
 
+    private final CompletableFuture<Void> firstReady = new CompletableFuture<>();
     private boolean caughtUp;
 
     public Core(
@@ -163,7 +164,14 @@ public final class Core implements Admin, AutoCloseable {
                         || (groups.ready()
                                 && !isReplaying()
                                 && !view.layout().plans().isEmpty()));
+        if (caughtUp) {
+            firstReady.complete(null);
+        }
         return caughtUp;
+    }
+
+    public CompletableFuture<Void> whenFirstReady() {
+        return firstReady;
     }
 
     public List<String> problems() {

@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class Server implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
 
-    /** Readiness waits this long for the warm-up, which is about what the rest of a restart takes. */
+    /** A new server is ready after this much of its warm-up, which has by then compiled what matters most. */
     private static final int WARM_UP_SECONDS = 5;
 
     /** What has been started, newest first. */
@@ -76,13 +76,15 @@ public final class Server implements AutoCloseable {
         int threads =
                 options.threads() > 0 ? options.threads() : Runtime.getRuntime().availableProcessors();
         Platform platform = own(new ThreadPlatform(threads));
-        // A restart cannot spare the seconds, and its machine has usually touched the memory before.
+        AtomicBoolean busy = new AtomicBoolean(config.schedule().manual());
+        Supplier<CompletableFuture<Long>> warmUp =
+                () -> WarmUp.start(roads, new Window(config.window()), platform, busy::get);
         if (isNew && !config.schedule().manual()) {
             FirstTouch.growHeap(config, roads.graph());
         }
-        AtomicBoolean busy = new AtomicBoolean(config.schedule().manual());
-        CompletableFuture<?> warm = WarmUp.start(roads, new Window(config.window()), platform, busy::get)
-                .completeOnTimeout(0L, WARM_UP_SECONDS, TimeUnit.SECONDS);
+        CompletableFuture<?> warm = isNew
+                ? warmUp.get().completeOnTimeout(0L, WARM_UP_SECONDS, TimeUnit.SECONDS)
+                : CompletableFuture.completedFuture(0);
         Vertx vertx = Network.newVertx();
         onClose(() -> vertx.close().await());
         Network network = own(Network.start(vertx, config, self, data, graph, identity.keys()));
@@ -103,6 +105,10 @@ public final class Server implements AutoCloseable {
                 registry));
         core = parts;
         var _ = parts.ticks().whenBusy().thenRun(() -> busy.set(true));
+        if (!isNew) {
+            // Until then the cores are needed for replaying the logs.
+            var _ = parts.whenFirstReady().thenCompose(_ -> warmUp.get());
+        }
         // Before HTTP, so that the replicas load meanwhile.
         parts.start();
 
