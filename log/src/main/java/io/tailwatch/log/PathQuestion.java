@@ -124,7 +124,7 @@ record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
                         .unsigned(machine.table().firstNotSilent(new ByteReader(request).unsigned()))
                         .toArray();
             case POSITIONS -> {
-                var out = new ByteWriter(13 * machine.table().positionCount(tick)).unsigned(1);
+                var out = new ByteWriter(13 * machine.table().vehicleCount()).unsigned(1);
                 machine.table()
                         .export(
                                 tick,

@@ -182,7 +182,7 @@ class ShardMachineTest {
 
     private static String saved(ShardMachine machine, long vehicle) {
         var saved = new StringBuilder();
-        machine.table().positions(vehicle, 0, Long.MAX_VALUE, (tick, point) -> saved.append(tick + ":" + point + ","));
+        machine.table().positions(vehicle, 0).forEach((tick, point) -> saved.append(tick + ":" + point + ","));
         return saved.toString();
     }
 

@@ -2,9 +2,9 @@ package io.tailwatch.paths;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** A table's sealed ticks that have positions. It needs the table's lock. */
@@ -14,25 +14,16 @@ final class Columns {
     /** The slots that each span uses, so that finding the unused ones reads few sets, and no page that may be on disk. */
     private final TreeMap<Long, BitSet> slotsBySpan = new TreeMap<>();
 
-    /** Every region asks for the same ticks, so the list of their columns is made once. */
-    private Column[] lastRun = {};
-
-    private long lastRunFrom;
-
-    void add(long tick, Column column, OpenTick source) {
-        if (column.size() > 0) {
-            byTick.put(tick, column);
-            source.addSlotsTo(slotsBySpan.computeIfAbsent(TickSpans.startOf(tick), _ -> new BitSet()));
-        }
+    void add(long tick, OpenTick positions) {
+        byTick.put(tick, positions.pack());
+        slotsBySpan.computeIfAbsent(TickSpans.startOf(tick), _ -> new BitSet()).or(positions.slots());
     }
 
     /** Puts a copy in the scratch in the place of the tick's column, unless that has been dropped meanwhile. */
     void replace(long tick, Column moved) {
         if (byTick.replace(tick, moved) == null) {
             moved.release();
-            return;
         }
-        lastRun = new Column[0];
     }
 
     /** Says whether some slots may now be unused. */
@@ -40,7 +31,6 @@ final class Columns {
         Map<Long, Column> expired = byTick.headMap(tick);
         expired.values().forEach(Column::release);
         expired.clear();
-        lastRun = lastRunFrom < tick ? new Column[0] : lastRun;
         Map<Long, BitSet> spans =
                 slotsBySpan.headMap(byTick.isEmpty() ? Long.MAX_VALUE : TickSpans.startOf(byTick.firstKey()));
         boolean any = !spans.isEmpty();
@@ -48,30 +38,22 @@ final class Columns {
         return any;
     }
 
-    Column of(long tick) {
-        return byTick.getOrDefault(tick, Column.EMPTY);
+    /** The first tick from this one on that has a column. */
+    long firstFrom(long tick, long otherwise) {
+        return Objects.requireNonNullElse(byTick.ceilingKey(tick), otherwise);
     }
 
-    /** A view of those from this tick on. */
-    NavigableMap<Long, Column> from(long tick) {
-        return byTick.tailMap(tick, true);
+    /** Those from one tick through another, in a map that needs no lock. */
+    SortedMap<Long, Column> between(long first, long last) {
+        return first > last ? new TreeMap<>() : new TreeMap<>(byTick.subMap(first, true, last, true));
     }
 
-    /** The same as a list that needs no lock. */
-    List<Map.Entry<Long, Column>> copyFrom(long tick) {
-        return from(tick).entrySet().stream().map(Map.Entry::copyOf).toList();
-    }
-
-    /** A column for each of these sealed ticks. The array is shared, and never changed. */
+    /** A column for each of these sealed ticks. */
     Column[] run(long from, long last) {
-        if (from != lastRunFrom || lastRun.length != last - from + 1) {
-            Column[] run = new Column[Math.toIntExact(last - from + 1)];
-            Arrays.fill(run, Column.EMPTY);
-            byTick.subMap(from, true, last, true).forEach((tick, column) -> run[(int) (tick - from)] = column);
-            lastRun = run;
-            lastRunFrom = from;
-        }
-        return lastRun;
+        Column[] run = new Column[Math.toIntExact(last - from + 1)];
+        Arrays.fill(run, Column.EMPTY);
+        byTick.subMap(from, true, last, true).forEach((tick, column) -> run[(int) (tick - from)] = column);
+        return run;
     }
 
     void addSlotsTo(BitSet set) {

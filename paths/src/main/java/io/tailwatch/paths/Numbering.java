@@ -23,11 +23,11 @@ final class Numbering {
     Numbering(int expectedVehicles) {
         slotByNumber = new int[expectedVehicles + expectedVehicles / 16 + 1];
         numberBySlot = new int[slotByNumber.length];
-        slotByNumber[0] = VehicleSlots.ABSENT;
     }
 
     /** Moves the ids of the vehicles that have no number to the front of their array. */
-    NumberedVehicles shorten(long[] vehicles, int[] slots, int count, long[] numbers) {
+    NumberedVehicles shorten(long[] vehicles, int[] slots, long[] numbers) {
+        int count = slots.length;
         for (int i = 0; i < count; i++) {
             numbers[i] = slots[i] >= 0 && slots[i] < numberBySlot.length ? numberBySlot[slots[i]] : 0;
         }
@@ -40,27 +40,22 @@ final class Numbering {
     }
 
     /** Gives each of the batch's vehicles its slot, and a number if it has none. */
-    void resolve(NumberedVehicles batch, VehicleSlots vehicleSlots, int[] slots) {
+    int[] resolve(NumberedVehicles batch, VehicleSlots vehicleSlots) {
         if (batch.given() > given || digests.get(batch.given()) != batch.digest()) {
             throw new IllegalStateException(
                     "this replica and the log's writer number " + batch.given() + " vehicles differently");
         }
-        int[] named = new int[batch.idCount()];
-        vehicleSlots.findAll(batch.ids(), named.length, named);
+        int[] named = vehicleSlots.findOrAddAll(batch.ids(), batch.idCount());
         for (int i = 0; i < named.length; i++) {
-            named[i] = named[i] == VehicleSlots.ABSENT ? vehicleSlots.findOrAdd(batch.ids()[i]) : named[i];
             give(named[i], batch.ids()[i]);
         }
         digests.put(given, digest);
         long[] numbers = batch.numbers();
-        for (int i = 0; i < batch.count(); i++) {
-            slots[i] = slotByNumber[(int) numbers[i]];
+        int[] slots = new int[batch.count()];
+        for (int i = 0, next = 0; i < slots.length; i++) {
+            slots[i] = numbers[i] == 0 ? named[next++] : slotByNumber[(int) numbers[i]];
         }
-        for (int i = 0, next = 0; next < named.length; i++) {
-            if (numbers[i] == 0) {
-                slots[i] = named[next++];
-            }
-        }
+        return slots;
     }
 
     void addSlotsTo(BitSet set) {

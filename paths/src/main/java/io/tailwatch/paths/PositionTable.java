@@ -5,10 +5,11 @@ import io.tailwatch.roads.Point;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,16 +25,6 @@ public final class PositionTable {
         }
     }
 
-    /** Receives saved positions. */
-    public interface PositionConsumer {
-        void accept(long tick, long point);
-    }
-
-    /** Receives some of one tick's positions. */
-    public interface BatchConsumer {
-        void accept(long[] vehicles, long[] points);
-    }
-
     /** How a position relates to those that are stored. */
     public enum Novelty {
         NEW_VEHICLE,
@@ -41,12 +32,9 @@ public final class PositionTable {
         REPEAT
     }
 
-    private static final byte ACCEPTED = Outcome.ACCEPTED.code();
-
     private final Window window;
     private final Scratch scratch;
     private final VehicleSlots slots = new VehicleSlots();
-    private final OpenTick.Spares spares = new OpenTick.Spares();
     private final TreeMap<Long, OpenTick> open = new TreeMap<>();
     private final Columns columns = new Columns();
     private final TreeMap<Long, Numbering> numberings = new TreeMap<>();
@@ -54,11 +42,11 @@ public final class PositionTable {
     /** The first tick of each open {@link SealedTicks}. Columns and slots are not reused under a reader. */
     private final LongArrayList pinned = new LongArrayList();
 
-    private int[] batchSlots = {};
+    private OpenTick spare = new OpenTick();
     private boolean closed;
+    private long offloadedThrough = -1;
 
     private volatile long sealed = -1;
-    private volatile long offloadedThrough = -1;
     private volatile long retainedFrom;
     private volatile int vehicleCount;
 
@@ -73,40 +61,29 @@ public final class PositionTable {
     }
 
     /**
-     * Stores the first {@code count} positions, in order, and gives each an {@link Outcome} code. The first position
-     * of a vehicle and tick wins, and repeating it is accepted until the tick expires. {@code Point.NONE} is invalid.
+     * Stores the first {@code count} positions, which must be valid, in order, and gives each an {@link Outcome} code. The
+     * first position of a vehicle and tick wins, and repeating it is accepted until the tick expires.
      */
     public void store(long tick, long[] vehicles, long[] points, int count, byte[] outcomes) {
         int[] found;
         SealedTicks ticks;
         synchronized (this) {
             if (closed || tick < retainedFrom) {
-                byte gone = (closed ? Outcome.UNAVAILABLE : Outcome.EXPIRED).code();
-                for (int i = 0; i < count; i++) {
-                    outcomes[i] = (vehicles[i] | points[i]) < 0 ? Outcome.INVALID.code() : gone;
-                }
+                Arrays.fill(outcomes, 0, count, notStored(tick));
                 return;
             }
-            findSlots(vehicles, count);
             if (tick > sealed) {
-                for (int i = 0; i < count; i++) {
-                    if (batchSlots[i] == VehicleSlots.ABSENT && (vehicles[i] | points[i]) >= 0) {
-                        batchSlots[i] = slots.findOrAdd(vehicles[i]);
-                    }
-                }
-                storeOpen(tick, points, count, outcomes);
+                storeOpen(tick, slots.findOrAddAll(vehicles, count), points, outcomes);
                 return;
             }
-            found = Arrays.copyOf(batchSlots, count);
+            found = slots.findAll(vehicles, count);
             ticks = pin(tick, tick);
         }
         // Without the lock, since an old column may have to come from the disk.
         try (ticks) {
-            Column column = ticks.column(tick);
             for (int i = 0; i < count; i++) {
-                long stored = found[i] == VehicleSlots.ABSENT ? Point.NONE : column.point(found[i]);
-                byte valid = stored == Point.NONE ? Outcome.LATE.code() : repeat(stored, points[i]);
-                outcomes[i] = (vehicles[i] | points[i]) < 0 ? Outcome.INVALID.code() : valid;
+                long stored = found[i] == VehicleSlots.ABSENT ? Point.NONE : ticks.column(tick).point(found[i]);
+                outcomes[i] = (stored == Point.NONE ? Outcome.LATE : OpenTick.repeat(stored, points[i])).code();
             }
         }
     }
@@ -119,8 +96,7 @@ public final class PositionTable {
         if (closed || !TickSpans.isSoonAfter(sealed, tick)) {
             return null;
         }
-        findSlots(vehicles, count);
-        return numberingOf(tick).shorten(vehicles, batchSlots, count, numbers);
+        return numberingOf(tick).shorten(vehicles, slots.findAll(vehicles, count), numbers);
     }
 
     /**
@@ -128,18 +104,15 @@ public final class PositionTable {
      * numbers may be forgotten, and sending it again gives the outcomes.
      */
     public synchronized void store(long tick, NumberedVehicles vehicles, long[] points, byte[] outcomes) {
-        int count = vehicles.count();
-        Arrays.fill(
-                outcomes, 0, count, (closed || tick >= retainedFrom ? Outcome.UNAVAILABLE : Outcome.EXPIRED).code());
+        Arrays.fill(outcomes, 0, vehicles.count(), notStored(tick));
         // A restored table replays only parts of the spans that have wholly expired. In the span where expiry ends, the
         // expired ticks still give numbers.
         if (closed || tick <= sealed || tick < TickSpans.startOf(retainedFrom)) {
             return;
         }
-        makeRoomForBatch(count);
-        numberingOf(tick).resolve(vehicles, slots, batchSlots);
+        int[] found = numberingOf(tick).resolve(vehicles, slots);
         if (tick >= retainedFrom) {
-            storeOpen(tick, points, count, outcomes);
+            storeOpen(tick, found, points, outcomes);
         }
     }
 
@@ -149,25 +122,28 @@ public final class PositionTable {
             return;
         }
         Map<Long, OpenTick> closing = open.headMap(throughTick, true);
-        closing.forEach((tick, positions) -> columns.add(tick, positions.pack(), positions));
-        release(closing);
-        spares.trim(slots.size());
+        closing.forEach((tick, positions) -> {
+            columns.add(tick, positions);
+            spare = positions.successor();
+        });
+        closing.clear();
         numberings.headMap(TickSpans.startOf(throughTick + 1)).clear();
         sealed = throughTick;
-        vehicleCount = slots.size();
     }
 
     /** Moves newly sealed ticks into the scratch, and holds no lock while it writes. If that fails, close the table. */
     public void offload() {
-        if (offloadedThrough == sealed) {
-            return;
+        SortedMap<Long, Column> unmoved;
+        synchronized (this) {
+            unmoved = columns.between(offloadedThrough + 1, sealed);
+            offloadedThrough = sealed;
         }
-        for (var column : takeUnmoved()) {
-            Column moved = column.getValue().movedTo(scratch);
+        unmoved.forEach((tick, column) -> {
+            Column moved = column.movedTo(scratch);
             synchronized (this) {
-                columns.replace(column.getKey(), moved);
+                columns.replace(tick, moved);
             }
-        }
+        });
     }
 
     /** Expires every earlier tick. */
@@ -197,78 +173,55 @@ public final class PositionTable {
         return vehicleCount;
     }
 
-    /** How many positions a tick has so far. */
-    public synchronized int positionCount(long tick) {
-        OpenTick positions = open.get(tick);
-        return positions == null ? columns.of(tick).size() : positions.size();
-    }
-
     /** What positions of these vehicles for this open tick would be to the table. */
     public synchronized Novelty[] novelties(long tick, long[] vehicles) {
-        findSlots(vehicles, vehicles.length);
-        OpenTick positions = open.get(tick);
-        Novelty[] novelties = new Novelty[vehicles.length];
-        Arrays.setAll(novelties, i -> novelty(batchSlots[i], positions));
-        return novelties;
-    }
-
-    private static Novelty novelty(int slot, @Nullable OpenTick positions) {
-        if (slot == VehicleSlots.ABSENT) {
-            return Novelty.NEW_VEHICLE;
-        }
-        return positions != null && positions.has(slot) ? Novelty.REPEAT : Novelty.NEXT_POSITION;
+        BitSet reported = open.getOrDefault(tick, spare).slots();
+        return Arrays.stream(slots.findAll(vehicles, vehicles.length))
+                .mapToObj(slot -> slot == VehicleSlots.ABSENT
+                        ? Novelty.NEW_VEHICLE
+                        : reported.get(slot) ? Novelty.REPEAT : Novelty.NEXT_POSITION)
+                .toArray(Novelty[]::new);
     }
 
     /** The first tick from this one on that has a position, or may have: one that is still open, or has expired. */
     public synchronized long firstNotSilent(long from) {
-        if (from < retainedFrom || from > sealed) {
-            return from;
-        }
-        return Objects.requireNonNullElse(columns.from(from).ceilingKey(from), sealed + 1);
+        return from < retainedFrom || from > sealed ? from : columns.firstFrom(from, sealed + 1);
     }
 
-    /** A vehicle's saved positions, sealed or not, from one tick through another, oldest first. */
-    public void positions(long vehicle, long fromTick, long throughTick, PositionConsumer consumer) {
+    /** A vehicle's saved points by tick, sealed or not, from this one on. */
+    public SortedMap<Long, Long> positions(long vehicle, long fromTick) {
+        var saved = new TreeMap<Long, Long>();
         int slot;
         long first;
-        List<Map.Entry<Long, Column>> sealedTicks;
-        var openPoints = new TreeMap<Long, Long>();
+        SortedMap<Long, Column> sealedTicks;
         synchronized (this) {
             slot = slots.find(vehicle);
-            first = Math.max(fromTick, retainedFrom);
-            if (slot == VehicleSlots.ABSENT || first > throughTick) {
-                return;
+            if (slot == VehicleSlots.ABSENT) {
+                return saved;
             }
-            sealedTicks = columns.copyFrom(first);
-            open.subMap(first, true, throughTick, true).forEach((tick, positions) -> {
-                if (positions.has(slot)) {
-                    openPoints.put(tick, positions.point(slot));
-                }
-            });
+            first = Math.max(fromTick, retainedFrom);
+            open.tailMap(first).forEach((tick, positions) -> saved.put(tick, positions.point(slot)));
+            sealedTicks = columns.between(first, sealed);
             pinned.add(first);
         }
         // Without the lock, since a column may have to come from the disk.
         try {
-            for (var column : sealedTicks) {
-                long point = column.getKey() <= throughTick ? column.getValue().point(slot) : Point.NONE;
-                if (point != Point.NONE) {
-                    consumer.accept(column.getKey(), point);
-                }
-            }
+            sealedTicks.forEach((tick, column) -> saved.put(tick, column.point(slot)));
         } finally {
             unpin(first);
         }
-        openPoints.forEach(consumer::accept);
+        saved.values().removeIf(point -> point == Point.NONE);
+        return saved;
     }
 
     /** Gives all of a sealed tick's positions, in batches of at most that many, in an order of this replica's own. */
-    public void export(long tick, int batchSize, BatchConsumer consumer) {
+    public void export(long tick, int batchSize, BiConsumer<long[], long[]> vehiclesAndPoints) {
         try (SealedTicks ticks = pin(tick, tick)) {
             int[] reporting = SealedTicks.toArray(ticks.reporting(tick, tick));
             Column column = ticks.column(tick);
             for (int from = 0; from < reporting.length; from += batchSize) {
                 int[] batch = Arrays.copyOfRange(reporting, from, Math.min(reporting.length, from + batchSize));
-                consumer.accept(
+                vehiclesAndPoints.accept(
                         ticks.vehicles(batch),
                         Arrays.stream(batch).mapToLong(column::point).toArray());
             }
@@ -297,37 +250,19 @@ public final class PositionTable {
         return numberings.computeIfAbsent(TickSpans.startOf(tick), _ -> new Numbering(slots.limit()));
     }
 
-    private void findSlots(long[] vehicles, int count) {
-        makeRoomForBatch(count);
-        slots.findAll(vehicles, count, batchSlots);
+    private byte notStored(long tick) {
+        return (closed || tick >= retainedFrom ? Outcome.UNAVAILABLE : Outcome.EXPIRED).code();
     }
 
-    private void makeRoomForBatch(int count) {
-        if (batchSlots.length < count) {
-            batchSlots = new int[count];
+    private void storeOpen(long tick, int[] found, long[] points, byte[] outcomes) {
+        if (open.putIfAbsent(tick, spare) == null) {
+            spare = new OpenTick();
         }
-    }
-
-    /** The batch's slots must have been found. A position whose slot is absent is invalid. */
-    private void storeOpen(long tick, long[] points, int count, byte[] outcomes) {
-        OpenTick positions = open.computeIfAbsent(tick, _ -> new OpenTick(spares));
-        Arrays.fill(outcomes, 0, count, ACCEPTED);
-
-        for (int i = 0; (i = positions.claim(batchSlots, points, i, count)) < count; i++) {
-            int slot = batchSlots[i];
-            outcomes[i] = (slot | points[i]) < 0 ? Outcome.INVALID.code() : repeat(positions.point(slot), points[i]);
+        OpenTick positions = Objects.requireNonNull(open.get(tick));
+        for (int i = 0; i < found.length; i++) {
+            outcomes[i] = positions.store(found[i], points[i]).code();
         }
         vehicleCount = slots.size();
-    }
-
-    private static byte repeat(long stored, long offered) {
-        return stored == offered ? ACCEPTED : Outcome.CONFLICT.code();
-    }
-
-    private synchronized List<Map.Entry<Long, Column>> takeUnmoved() {
-        var unmoved = columns.copyFrom(offloadedThrough + 1);
-        offloadedThrough = sealed;
-        return unmoved;
     }
 
     private synchronized void unpin(long tick) {
@@ -342,18 +277,13 @@ public final class PositionTable {
         long keepFrom = Math.min(retainedFrom, pinned.longStream().min().orElse(Long.MAX_VALUE));
         Map<Long, OpenTick> neverSealed = open.headMap(keepFrom);
         if (columns.dropBefore(keepFrom) || !neverSealed.isEmpty()) {
-            release(neverSealed);
+            neverSealed.clear();
             BitSet used = new BitSet(slots.limit());
             columns.addSlotsTo(used);
-            open.values().forEach(positions -> positions.addSlotsTo(used));
+            open.values().forEach(positions -> used.or(positions.slots()));
             numberings.values().forEach(numbering -> numbering.addSlotsTo(used));
             slots.keepOnly(used);
         }
         vehicleCount = slots.size();
-    }
-
-    private static void release(Map<Long, OpenTick> ticks) {
-        ticks.values().forEach(OpenTick::release);
-        ticks.clear();
     }
 }

@@ -2,6 +2,7 @@ package io.tailwatch.paths;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.model.Outcome;
 import io.tailwatch.roads.Point;
 import io.tailwatch.testkit.ArrayBytes;
 import java.util.Arrays;
@@ -13,21 +14,21 @@ class ColumnTest {
     @Test
     void keepsAnyPointsWhateverTheirWidthOrderAndDensity() {
         SplittableRandom random = new SplittableRandom(1);
-        OpenTick.Spares spares = new OpenTick.Spares();
+        OpenTick tick = new OpenTick();
         for (int round = 0; round < 600; round++) {
             long widest = Samples.anyPoint(random);
             long[] points = new long[random.nextInt(1, 2000)];
             Arrays.fill(points, Point.NONE);
-            OpenTick tick = new OpenTick(spares);
             for (int slot : random.ints(random.nextInt(2 * points.length), 0, points.length)
                     .toArray()) {
                 long point = random.nextInt(5) == 0 ? widest : widest & random.nextLong();
-                assertThat(claim(tick, slot, point)).isEqualTo(points[slot] == Point.NONE);
+                assertThat(tick.store(slot, point) == Outcome.ACCEPTED)
+.isEqualTo(points[slot] == Point.NONE || points[slot] == point);
                 points[slot] = points[slot] == Point.NONE ? point : points[slot];
                 assertThat(tick.point(slot)).isEqualTo(points[slot]);
             }
             Column column = tick.pack().movedTo(new Samples.ReusedScratch());
-            tick.release();
+            tick = tick.successor();
             assertThat(IntStream.range(0, points.length)
                             .mapToLong(column::point)
                             .toArray())
@@ -39,14 +40,10 @@ class ColumnTest {
     @Test
     void aPositionOnTenCitiesRoadsTakesFiveBytes() {
         SplittableRandom random = new SplittableRandom(1);
-        OpenTick tick = new OpenTick(new OpenTick.Spares());
+        OpenTick tick = new OpenTick();
         for (int slot = 0; slot < 4096; slot++) {
-            claim(tick, slot, Point.of(random.nextInt(7_700_000), random.nextInt(50_000)));
+            tick.store(slot, Point.of(random.nextInt(7_700_000), random.nextInt(50_000)));
         }
         assertThat(ArrayBytes.of(tick.pack())).isLessThan(4096 * 53L / 10);
-    }
-
-    private static boolean claim(OpenTick tick, int slot, long point) {
-        return tick.claim(new int[] {slot}, new long[] {point}, 0, 1) == 1;
     }
 }

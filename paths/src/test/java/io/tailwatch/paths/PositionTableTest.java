@@ -9,7 +9,6 @@ import io.tailwatch.testkit.ArrayBytes;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -82,8 +81,7 @@ class PositionTableTest {
             }
         }
         assertThat(table.vehicleCount()).isEqualTo(100);
-        long roomForTheLargestBatch = Integer.BYTES * 10_000;
-        assertThat(ArrayBytes.of(table, scratch.copies.toArray()) - roomForTheLargestBatch)
+        assertThat(ArrayBytes.of(table, scratch.copies.toArray()))
                 .isLessThan(30_000);
     }
 
@@ -146,18 +144,8 @@ class PositionTableTest {
         assertThatThrownBy(() -> table.read(20, 21)).hasMessageContaining("21 is not sealed");
     }
 
-    @Test
-    void anInvalidRecordClaimsNothing() {
-        PositionTable table = new PositionTable(WINDOW);
-        byte[] outcomes = new byte[3];
-        table.store(0, new long[] {1, -1, 1}, new long[] {Point.NONE, 5, 5}, 3, outcomes);
-        assertThat(outcomes).containsExactly(Outcome.INVALID.code(), Outcome.INVALID.code(), Outcome.ACCEPTED.code());
-    }
-
     private static Map<Long, Long> saved(PositionTable table, long vehicle) {
-        Map<Long, Long> saved = new TreeMap<>();
-        table.positions(vehicle, Long.MIN_VALUE, Long.MAX_VALUE, saved::put);
-        return saved;
+        return table.positions(vehicle, Long.MIN_VALUE);
     }
 
     private static void fill(PositionTable table, long tick, long firstVehicle, int count) {

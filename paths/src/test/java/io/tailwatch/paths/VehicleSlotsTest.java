@@ -29,9 +29,7 @@ class VehicleSlotsTest {
             expected.values().forEach(kept::set);
             slots.keepOnly(kept);
 
-            int[] found = new int[ids.length];
-            slots.findAll(ids, ids.length, found);
-            assertThat(found)
+            assertThat(slots.findAll(ids, ids.length))
                     .isEqualTo(Arrays.stream(ids)
                             .mapToInt(id -> expected.getOrDefault(id, VehicleSlots.ABSENT))
                             .toArray());
