@@ -5,6 +5,7 @@ import io.tailwatch.model.wire.ByteWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /** Numbers as their minimum, a width in bits, and a block of every value's excess over the minimum at that width. */
 final class BitColumn {
@@ -49,20 +50,17 @@ final class BitColumn {
         int length = in.unsignedInt();
         int from = in.skip(length);
         byte[] bytes = in.array();
-        long mask = (1L << width) - 1;
-        int i = to;
-        int bit = 0;
         // Whatever follows the column in the array may be loaded too, as the mask drops it.
-        if (width <= ONE_LOAD_BITS && from + length + Long.BYTES <= bytes.length) {
-            for (; i < to + count; i++, bit += width) {
-                values[i] = min + (((long) LONGS.get(bytes, from + (bit >>> 3)) >>> (bit & 7)) & mask);
-            }
+        if (from + length + 2 * Long.BYTES > bytes.length) {
+            bytes = Arrays.copyOfRange(bytes, from, from + length + 2 * Long.BYTES);
+            from = 0;
         }
-        for (; i < to + count; i++, bit += width) {
+        long mask = (1L << width) - 1;
+        for (int i = 0, bit = 0; i < count; i++, bit += width) {
             int at = from + (bit >>> 3);
             // Two shifts, since Java takes a shift by 64 as one by 0.
-            long high = (word(bytes, at + Long.BYTES) << 1) << ~(bit & 7);
-            values[i] = min + (((word(bytes, at) >>> (bit & 7)) | high) & mask);
+            long high = width <= ONE_LOAD_BITS ? 0 : ((long) LONGS.get(bytes, at + Long.BYTES) << 1) << ~(bit & 7);
+            values[to + i] = min + ((((long) LONGS.get(bytes, at) >>> (bit & 7)) | high) & mask);
         }
     }
 
@@ -73,17 +71,5 @@ final class BitColumn {
             value += values[i];
             values[i] = value;
         }
-    }
-
-    /** Past the array's end are zeros. */
-    private static long word(byte[] bytes, int at) {
-        if (at + Long.BYTES <= bytes.length) {
-            return (long) LONGS.get(bytes, at);
-        }
-        long word = 0;
-        for (int i = bytes.length - 1; i >= at; i--) {
-            word = (word << Byte.SIZE) | (bytes[i] & 0xFFL);
-        }
-        return word;
     }
 }

@@ -9,7 +9,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,23 +42,16 @@ public final class DiskWatch {
     private static final long DISK_RESERVE_BYTES = 256 << 20;
 
     private final Shards shards;
-    private final LocalReplicas replicas;
     private final Supplier<Disk> disk;
     private final LongSupplier nanos;
-    private volatile Set<Integer> shortShards = Set.of();
     private byte own = ENOUGH;
     private long noDiskAt;
 
-    DiskWatch(Shards shards, LocalReplicas replicas, Supplier<Disk> disk, LongSupplier nanos) {
+    DiskWatch(Shards shards, Supplier<Disk> disk, LongSupplier nanos) {
         this.shards = shards;
-        this.replicas = replicas;
         this.disk = disk;
         this.nanos = nanos;
         noDiskAt = nanos.getAsLong() - LATELY_NANOS;
-    }
-
-    boolean isShort(int shard) {
-        return shortShards.contains(shard);
     }
 
     /** Those that are full, and as many of those that were lately as leaves a place for each of a shard's replicas. */
@@ -86,14 +78,10 @@ public final class DiskWatch {
             own = now;
             shards.liveness().announce(SUBJECT, new byte[] {now});
         }
-        shortShards = IntStream.range(0, shards.count())
-                .filter(shard -> replicas.get(shard) != null && mustRefuse(shard))
-                .boxed()
-                .collect(Collectors.toSet());
     }
 
     /** A short disk that the shard can do without is left to fill, and its replica then stops like a dead server's. */
-    private boolean mustRefuse(int shard) {
+    boolean mustRefuse(int shard) {
         List<Byte> states = shards.replicas(shard).stream().map(this::stateOf).toList();
         int shortDisks = Collections.frequency(states, NO_DISK);
         return shortDisks > 0 && states.size() - shortDisks <= REPLICAS / 2;

@@ -2,13 +2,9 @@ package io.tailwatch.log;
 
 import io.tailwatch.model.Outcome;
 import io.tailwatch.runtime.Futures;
-import io.tailwatch.runtime.Loop;
-import io.tailwatch.transport.Liveness;
-import io.tailwatch.transport.Peers;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /** A gateway's side of saving. It holds requests until their round ends, and sends each shard's leader one message. */
@@ -19,10 +15,7 @@ final class Forwarder {
     private static final Comparator<Held> ORDER = Comparator.comparing(
             Held::save, Comparator.comparingLong(Save::tick).thenComparingInt(Save::count));
 
-    private final Liveness liveness;
-    private final TickClock clock;
-    private final Loop loop;
-    private final Rounds rounds;
+    private final LogParts parts;
     private final Splitter splitter;
     private final List<LeaderCalls> leaders;
 
@@ -31,14 +24,11 @@ final class Forwarder {
     private final Lane closing;
     private final Lane late;
 
-    Forwarder(Shards shards, TickClock clock, Peers peers, Loop loop, LongSupplier nanos) {
-        this.clock = clock;
-        this.loop = loop;
-        liveness = shards.liveness();
-        rounds = new Rounds(clock.schedule());
-        splitter = new Splitter(shards);
-        leaders = IntStream.range(0, shards.count())
-                .mapToObj(shard -> new LeaderCalls(shard, shards, clock, peers, loop, nanos))
+    Forwarder(LogParts parts) {
+        this.parts = parts;
+        splitter = new Splitter(parts.shards());
+        leaders = IntStream.range(0, parts.shards().count())
+                .mapToObj(shard -> new LeaderCalls(shard, parts))
                 .toList();
         timely = new Lane(true);
         closing = new Lane(true);
@@ -47,22 +37,24 @@ final class Forwarder {
 
     /** From any thread. */
     CompletableFuture<Outcomes> save(Save save) {
-        if (clock.isEarly(save.tick())) {
+        if (parts.clock().isEarly(save.tick())) {
             return CompletableFuture.completedFuture(Outcomes.all(Outcome.EARLY.code()));
         }
-        if (!liveness.hasMajority()) {
+        if (!parts.liveness().hasMajority()) {
             return CompletableFuture.completedFuture(Outcomes.NOT_PROPOSED);
         }
-        long now = liveness.nowMillis();
-        long sendBy = rounds.sendByMillis(save.tick(), now);
-        Lane lane = save.tick() <= clock.closed() ? late : sendBy < rounds.endMillis(now) ? closing : timely;
+        long now = parts.liveness().nowMillis();
+        long sendBy = parts.rounds().sendByMillis(save.tick(), now);
+        Lane lane = save.tick() <= parts.clock().closed()
+                ? late
+                : sendBy < parts.rounds().endMillis(now) ? closing : timely;
         var held = new Held(save, new CompletableFuture<>());
         lane.held.add(held, sendBy, now);
         return held.outcomes;
     }
 
     private final class Lane {
-        private final Gathering<Held> held = new Gathering<>(loop, this::send);
+        private final Gathering<Held> held = new Gathering<>(parts.loop(), this::send);
         private final boolean isTimely;
 
         Lane(boolean isTimely) {
@@ -76,7 +68,7 @@ final class Forwarder {
             var delivered = Futures.all(IntStream.range(0, leaders.size())
                     .mapToObj(shard -> leaders.get(shard).deliver(batches.get(shard), isTimely))
                     .toList());
-            loop.then(delivered, ofBatches -> {
+            parts.loop().then(delivered, ofBatches -> {
                 List<Outcomes> outcomes = splitter.join(saves, batches, ofBatches);
                 IntStream.range(0, round.size())
                         .forEach(i -> round.get(i).outcomes.complete(outcomes.get(i)));

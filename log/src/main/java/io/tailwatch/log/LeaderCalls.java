@@ -4,7 +4,6 @@ import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.transport.Failures;
 import io.tailwatch.transport.NotSentException;
-import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Topic;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,7 +11,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -28,10 +26,7 @@ final class LeaderCalls {
 
     private final int shard;
     private final Shards shards;
-    private final TickClock clock;
-    private final Peers peers;
-    private final Loop loop;
-    private final LongSupplier nanos;
+    private final LogParts parts;
 
     /** Whether the latest attempt left something unsettled, and when the first of that run of attempts did. */
     private boolean failing;
@@ -39,13 +34,10 @@ final class LeaderCalls {
     private long failingSince;
     private long attemptedAt;
 
-    LeaderCalls(int shard, Shards shards, TickClock clock, Peers peers, Loop loop, LongSupplier nanos) {
+    LeaderCalls(int shard, LogParts parts) {
         this.shard = shard;
-        this.shards = shards;
-        this.clock = clock;
-        this.peers = peers;
-        this.loop = loop;
-        this.nanos = nanos;
+        this.parts = parts;
+        shards = parts.shards();
     }
 
     /** Gives all that can be learnt of each batch for now. */
@@ -59,7 +51,7 @@ final class LeaderCalls {
     }
 
     private synchronized boolean shouldRepeat(boolean unsettled, long startedAt) {
-        long now = nanos.getAsLong();
+        long now = parts.nanos();
         // A gateway that has had nothing for the shard in a while knows nothing of it.
         failingSince = failing && startedAt - attemptedAt < Rounds.PATIENCE.toNanos() ? failingSince : now;
         attemptedAt = now;
@@ -81,8 +73,8 @@ final class LeaderCalls {
         }
         var copied = new AtomicBoolean();
         CompletableFuture<List<Outcomes>> reply = CompletableFuture.completedFuture(request.write())
-                .thenCompose(bytes ->
-                        peers.callRepeatable(leader, Topic.SAVE_POSITIONS, bytes, TIMEOUT, () -> copied.set(true)))
+                .thenCompose(bytes -> parts.peers()
+                        .callRepeatable(leader, Topic.SAVE_POSITIONS, bytes, TIMEOUT, () -> copied.set(true)))
                 .thenApply(Outcomes::readAll)
                 .exceptionally(failure -> request.all(
                         Failures.cause(failure) instanceof NotSentException ? Outcomes.NOT_PROPOSED : Outcomes.HIDDEN));
@@ -94,9 +86,9 @@ final class LeaderCalls {
 
     /** A paused or cut-off server breaks no connection, so its silence is the only sign. */
     private void checkAfter(Duration pause, int leader, SaveRequest request, CompletableFuture<List<Outcomes>> reply) {
-        Loop.Timer check = loop.after(pause, () -> {
+        Loop.Timer check = parts.loop().after(pause, () -> {
             if (shards.liveness().isUp(leader) && shards.canCommit(shard)) {
-                peers.suspect(leader);
+                parts.peers().suspect(leader);
                 checkAfter(Rounds.POLL, leader, request, reply);
             } else {
                 reply.complete(request.all(Outcomes.HIDDEN));
@@ -110,7 +102,7 @@ final class LeaderCalls {
         private final List<PackedPositions> batches;
         private final boolean timely;
         private final List<Outcomes> known;
-        private final long startedAt = nanos.getAsLong();
+        private final long startedAt = parts.nanos();
         private final CompletableFuture<List<Outcomes>> done = new CompletableFuture<>();
 
         Delivery(List<PackedPositions> batches, boolean timely) {
@@ -122,7 +114,7 @@ final class LeaderCalls {
         void attempt(List<Integer> indexes, int tries) {
             var request = new SaveRequest(
                     shard,
-                    clock.toldClosed(),
+                    parts.clock().toldClosed(),
                     timely,
                     indexes.stream().map(batches::get).toList());
             Futures.ifSucceeds(call(likelyLeader(tries), request), outcomes -> {
@@ -135,7 +127,7 @@ final class LeaderCalls {
                 }
                 if (shouldRepeat(!again.isEmpty(), startedAt) && shards.canCommit(shard)) {
                     Duration pause = outcomes.stream().anyMatch(Outcomes::isBusy) ? Rounds.LONGEST : Rounds.POLL;
-                    loop.after(pause, () -> attempt(again, tries + 1));
+                    parts.loop().after(pause, () -> attempt(again, tries + 1));
                 } else {
                     done.complete(known);
                 }

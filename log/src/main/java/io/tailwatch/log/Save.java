@@ -2,6 +2,7 @@ package io.tailwatch.log;
 
 import io.tailwatch.log.Outcomes.Refusal;
 import io.tailwatch.model.Outcome;
+import java.util.Arrays;
 
 /** Positions of one tick, as {@link PositionLog#save} takes them. */
 record Save(long tick, long[] vehicles, long[] points) {
@@ -15,17 +16,12 @@ record Save(long tick, long[] vehicles, long[] points) {
         return vehicles.length;
     }
 
-    PackedPositions pack() {
-        return PackedPositions.pack(tick, vehicles, points, count());
+    PackedPositions pack(int[] indexes) {
+        return PackedPositions.pack(tick, select(vehicles, indexes), select(points, indexes), indexes.length);
     }
 
-    Save select(int[] indexes) {
-        var selected = new Save(tick, new long[indexes.length], new long[indexes.length]);
-        for (int i = 0; i < indexes.length; i++) {
-            selected.vehicles[i] = vehicles[indexes[i]];
-            selected.points[i] = points[indexes[i]];
-        }
-        return selected;
+    private static long[] select(long[] values, int[] indexes) {
+        return Arrays.stream(indexes).mapToLong(index -> values[index]).toArray();
     }
 
     boolean isValid(int index) {

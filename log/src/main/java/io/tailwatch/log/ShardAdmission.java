@@ -49,19 +49,12 @@ final class ShardAdmission {
         this.nanos = nanos;
     }
 
-    /** Has {@code save} decide what is admitted of a batch for an open tick. Its future must complete on the loop. */
+    /**
+     * Has {@code save} decide what is admitted of a batch. Its future must complete on the loop.
+     *
+     * @param sealed whether the tick is closed. Such positions bring no vehicle, and all count as repeats.
+     */
     CompletableFuture<Outcomes> admit(
-            PackedPositions batch, PositionTable table, Function<PackedPositions, CompletableFuture<Outcomes>> save) {
-        return admit(batch, false, table, save);
-    }
-
-    /** The same for a closed tick. Such positions bring no vehicle, and all count as repeats. */
-    CompletableFuture<Outcomes> admitClosed(
-            PackedPositions batch, PositionTable table, Function<PackedPositions, CompletableFuture<Outcomes>> save) {
-        return admit(batch, true, table, save);
-    }
-
-    private CompletableFuture<Outcomes> admit(
             PackedPositions batch,
             boolean sealed,
             PositionTable table,
@@ -111,10 +104,8 @@ final class ShardAdmission {
             return CompletableFuture.completedFuture(Outcomes.decided(codes, count));
         }
         int[] indexes = Arrays.copyOf(kept, keptCount);
-        return withRoomFor(fresh, save.apply(positions.select(indexes).pack())).thenApply(verdict -> {
-            verdict.spread(indexes, codes);
-            return Outcomes.decided(codes, count);
-        });
+        return withRoomFor(fresh, save.apply(positions.pack(indexes)))
+                .thenApply(verdict -> verdict.spread(indexes, codes));
     }
 
     private CompletableFuture<Outcomes> withRoomFor(int vehicles, CompletableFuture<Outcomes> verdict) {

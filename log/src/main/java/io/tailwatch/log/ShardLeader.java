@@ -4,18 +4,15 @@ import io.tailwatch.consensus.Groups;
 import io.tailwatch.log.Outcomes.Refusal;
 import io.tailwatch.paths.PositionTable;
 import io.tailwatch.runtime.Futures;
-import io.tailwatch.runtime.Loop;
 import io.tailwatch.transport.Failures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * What this server has under way for one shard while it leads it. On its loop only, but for {@link #offer}.
+ * What this server has under way for one shard while it leads it. On its loop only, unless a method says otherwise.
  *
  * <p>Positions for an open tick go into an entry. Those for a closed tick never do: they are looked up once the seal is
  * applied, on another thread and from a budget of their own. So however many are sent again after a fault, they take
@@ -25,16 +22,6 @@ import java.util.function.Supplier;
  * that came in time, and after a stall such positions lie in its sockets.
  */
 final class ShardLeader {
-    /** What the leaders of one server share. */
-    record Parts(
-            Shards shards,
-            TickClock clock,
-            LocalReplicas replicas,
-            DiskWatch disks,
-            Loop loop,
-            LongSupplier nanos,
-            Executor lookups) {}
-
     /** @param timely whether it reached its gateway before its tick closed */
     private record Offer(PackedPositions batch, boolean timely, CompletableFuture<Outcomes> outcomes) {}
 
@@ -63,10 +50,12 @@ final class ShardLeader {
     private static final long RELEASE_TICKS = 8;
 
     private final int shard;
-    private final Parts parts;
+    private final LogParts parts;
     private final ShardAdmission admission;
+    private final DiskWatch disks;
     private final Rounds rounds;
     private final Gathering<Offer> offers;
+    private final Gathering<CompletableFuture<ShardMachine>> readers;
     private final Budget entries = new Budget();
     private final Budget lookups = new Budget();
     private PendingEntry pending = new PendingEntry();
@@ -80,24 +69,33 @@ final class ShardLeader {
     private long published = -1;
     private CompletableFuture<?> newestSeal = CompletableFuture.completedFuture(null);
 
-    ShardLeader(int shard, Parts parts, ShardAdmission admission) {
+    ShardLeader(int shard, LogParts parts, ShardAdmission admission, DiskWatch disks) {
+        this.disks = disks;
         this.shard = shard;
         this.parts = parts;
         this.admission = admission;
-        sealFromNanos = parts.nanos().getAsLong();
-        rounds = new Rounds(parts.clock().schedule());
+        sealFromNanos = parts.nanos();
+        rounds = parts.rounds();
         offers = new Gathering<>(parts.loop(), this::decide);
+        readers = new Gathering<>(parts.loop(), this::prove);
     }
 
-    /** From any thread. */
-    CompletableFuture<Outcomes> offer(PackedPositions batch, boolean timely) {
+    /** The outcomes of each batch. From any thread. */
+    CompletableFuture<List<Outcomes>> offer(SaveRequest request) {
+        parts.clock().hearOfClose(request.toldClosed());
         if (!leads()) {
-            return CompletableFuture.completedFuture(Outcomes.NOT_PROPOSED);
+            return CompletableFuture.completedFuture(request.all(Outcomes.NOT_PROPOSED));
         }
-        var offer = new Offer(batch, timely, new CompletableFuture<>());
-        long now = parts.shards().liveness().nowMillis();
-        offers.add(offer, rounds.proposeByMillis(batch.tick(), now), now);
-        return offer.outcomes;
+        long now = parts.liveness().nowMillis();
+        var outcomes = new ArrayList<CompletableFuture<Outcomes>>();
+        for (PackedPositions batch : request.batches()) {
+            outcomes.add(new CompletableFuture<>());
+            offers.add(
+                    new Offer(batch, request.timely(), outcomes.getLast()),
+                    rounds.proposeByMillis(batch.tick(), now),
+                    now);
+        }
+        return Futures.all(outcomes);
     }
 
     /** Proposes a seal if one is owed, and says whether the replica here still lacks it. */
@@ -108,10 +106,31 @@ final class ShardLeader {
         return awaitsSeal(closed);
     }
 
-    /** Once this entry is applied, the replica holds every position that was acknowledged before the call. */
-    CompletableFuture<byte[]> barrier() {
+    /**
+     * The replica here, once an entry has shown that it holds every position acknowledged before the call. Callers share
+     * entries, so a flood of them cannot crowd out the saves. From any thread.
+     */
+    CompletableFuture<ShardMachine> provenReplica() {
+        var proven = new CompletableFuture<ShardMachine>();
+        long now = parts.liveness().nowMillis();
+        readers.add(proven, now + rounds.gathering().toMillis(), now);
+        return proven;
+    }
+
+    private void prove() {
+        List<CompletableFuture<ShardMachine>> waiting = readers.take();
         decide();
-        return commit(new Entry(sealed, false, parts.clock().published(), List.of()));
+        ShardMachine machine = parts.replicas().get(shard);
+        Futures.when(
+                commit(new Entry(sealed, false, parts.clock().published(), List.of())),
+                (_, failure) -> waiting.forEach(reader -> {
+                    if (failure == null && machine != null) {
+                        reader.complete(machine);
+                    } else {
+                        reader.completeExceptionally(
+                                new IllegalStateException("shard " + shard + " cannot be read here now"));
+                    }
+                }));
     }
 
     /** Makes an entry of what has been offered, with the seal if that is owed. */
@@ -126,22 +145,24 @@ final class ShardLeader {
             return;
         }
         PositionTable table = machine.table();
+        boolean noDisk = disks.mustRefuse(shard);
         var tooLate = new ArrayList<Offer>();
         for (Offer offer : offered) {
             long tick = offer.batch.tick();
             if (tick <= Math.max(sealed, table.sealed()) || (!offer.timely && tick <= closed)) {
                 tooLate.add(offer);
-            } else if (parts.disks().isShort(shard)) {
+            } else if (noDisk) {
                 offer.outcomes.complete(Outcomes.all(Refusal.NO_DISK.code()));
             } else {
-                entries.spend(offer, () -> admission.admit(offer.batch, table, admitted -> add(admitted, table)));
+                entries.spend(
+                        offer, () -> admission.admit(offer.batch, false, table, admitted -> add(admitted, table)));
             }
         }
         if (sealing || !pending.isEmpty()) {
             propose(sealing ? closed : sealed, table);
         }
         for (Offer offer : tooLate) {
-            lookups.spend(offer, () -> admission.admitClosed(offer.batch, table, few -> lookUp(few, table)));
+            lookups.spend(offer, () -> admission.admit(offer.batch, true, table, few -> lookUp(few, table)));
         }
     }
 
@@ -204,17 +225,16 @@ final class ShardLeader {
         noticedClose = Math.max(noticedClose, closed);
         leading = leads();
         return leading
-                && parts.nanos().getAsLong() - sealFromNanos >= 0
+                && parts.nanos() - sealFromNanos >= 0
                 && ((awaitsSeal(closed) && sealed < closed) || parts.clock().published() - RELEASE_TICKS >= published);
     }
 
     private void putOffSeal(Duration wait) {
-        long until = parts.nanos().getAsLong() + wait.toNanos();
+        long until = parts.nanos() + wait.toNanos();
         sealFromNanos = until - sealFromNanos > 0 ? until : sealFromNanos;
     }
 
     private boolean leads() {
-        return parts.shards().liveness().hasMajority()
-                && parts.shards().groups().leads(Shards.group(shard));
+        return parts.liveness().hasMajority() && parts.shards().groups().leads(Shards.group(shard));
     }
 }

@@ -95,11 +95,6 @@ final class ShardMachine implements Machine {
         return scratch.damage();
     }
 
-    /** All that it holds anything of, however rarely they report. Takes no lock. */
-    int vehicleCount() {
-        return table.vehicleCount();
-    }
-
     @Override
     public byte[] apply(long index, ByteBuffer bytes) {
         // An entry after the seal, when the tick's reads no longer need the cores.

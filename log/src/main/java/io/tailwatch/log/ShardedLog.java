@@ -5,6 +5,7 @@ import io.tailwatch.consensus.Machine;
 import io.tailwatch.paths.Scratch;
 import io.tailwatch.roads.distance.Plane;
 import io.tailwatch.roads.distance.RoadIndex;
+import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.transport.ClusterConfig;
@@ -18,7 +19,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -41,28 +44,30 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
     private static final Duration DISK_CHECKS = Duration.ofMillis(200);
     private static final long BEHIND_TICKS = 2;
 
+    /** How soon a read notices a new leader or an overdue seal. */
+    private static final Duration TEND_READS = Duration.ofMillis(20);
+
+    /** Only a new replica, or a step of the clock, can bring a seal due unforeseen. */
+    private static final Duration IDLE_POLL = Duration.ofMillis(250);
+
     private final ClusterConfig config;
     private final Plane plane;
-    private final Platform platform;
-    private final Peers peers;
     private final Storage storage;
-    private final Loop loop;
-
-    /** Finds and lists the outcomes of positions that are not simply saved. With one thread, it takes a core at most. */
-    private final Loop refusals;
-
     private final LocalReplicas replicas = new LocalReplicas();
     /** Each shard's newest, or the first that was found damaged. */
     private final Map<Integer, Scratch> scratches = new ConcurrentHashMap<>();
 
     private final Shards shards;
-    private final TickClock clock;
+    private final LogParts parts;
     private final DiskWatch disks;
     private final Forwarder forwarder;
-    private final Proposer proposer;
-    private final LogReads reads;
+    private final List<ShardLeader> leaders;
+    private final VehicleReads vehicleReads;
+    private final PathReader reader;
+    private final PathService service;
+    private final List<Loop.Timer> chores = new CopyOnWriteArrayList<>();
     private volatile Consumer<Set<Integer>> shortOfDisk = _ -> {};
-    private volatile Loop.Timer diskChecks = () -> {};
+    private Loop.Timer nextSeals = () -> {};
 
     public ShardedLog(
             ClusterConfig config,
@@ -75,44 +80,67 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
             VehicleRoom room,
             Storage storage) {
         this.config = config;
-        this.platform = platform;
-        this.peers = peers;
         this.storage = storage;
-        loop = platform.newLoop("log");
-        refusals = platform.newLoop("log-refusals");
         plane = roads.plane();
         shards = new Shards(config.shards(), groups, liveness);
-        this.clock = clock;
-        disks = new DiskWatch(shards, replicas, storage.disk(), platform::nanos);
-        forwarder = new Forwarder(shards, clock, peers, loop, platform::nanos);
-        var parts = new ShardLeader.Parts(shards, clock, replicas, disks, loop, platform::nanos, refusals);
-        List<ShardLeader> leaders = IntStream.range(0, config.shards())
+        Loop loop = platform.newLoop("log");
+        parts = new LogParts(shards, clock, replicas, peers, platform, loop, platform.newLoop("log-refusals"));
+        disks = new DiskWatch(shards, storage.disk(), platform::nanos);
+        forwarder = new Forwarder(parts);
+        leaders = IntStream.range(0, config.shards())
                 .mapToObj(shard -> new ShardLeader(
-                        shard, parts, new ShardAdmission(room, Retention.secondsKept(config), platform::nanos)))
+                        shard, parts, new ShardAdmission(room, Retention.secondsKept(config), platform::nanos), disks))
                 .toList();
-        proposer = new Proposer(leaders, clock, loop);
-        reads = new LogReads(shards, clock, replicas, proposer::barrier, peers, platform, loop, config.window());
+        vehicleReads = new VehicleReads(parts, leaders, config.window());
+        reader = new PathReader(shards, peers, loop);
+        service = new PathService(replicas, clock, platform, loop);
     }
 
     /** A fresh replica of the shard, which is group {@code shard + 1}. It takes the place of any earlier one. */
     public Machine newMachine(int shard) {
         Scratch scratch = storage.scratchOfShard().apply(shard);
         scratches.merge(shard, scratch, (before, _) -> before.damage().isPresent() ? before : scratch);
-        var machine = new ShardMachine(config, plane, scratch, platform, reads::sealed);
+        var machine = new ShardMachine(config, plane, scratch, parts.platform(), service::sealed);
         replicas.put(shard, machine);
         return machine;
     }
 
     public void start() {
-        peers.serve(Topic.SAVE_POSITIONS, (_, request) -> proposer.serve(request));
-
-        reads.start();
-        proposer.start();
+        parts.peers().serve(Topic.SAVE_POSITIONS, (_, message) -> {
+            SaveRequest request = SaveRequest.read(message);
+            return leaders.get(request.shard()).offer(request).thenApply(Outcomes::writeAll);
+        });
+        parts.peers().serve(Topic.READ_PATHS, (_, request) -> service.serve(request));
+        parts.peers().serve(Topic.READ_VEHICLE, (_, request) -> vehicleReads.serve(request));
+        parts.clock().onUnscheduledClose(() -> parts.loop().execute(this::tendSeals));
+        var standby = new Standby(shards, replicas, parts.clock(), parts.platform(), parts.loop());
+        chores.add(parts.loop().every(TEND_READS, () -> {
+            service.review();
+            reader.tend();
+            standby.tend();
+        }));
         // On a loop of its own, since asking a disk can block.
-        diskChecks = platform.newLoop("disk-watch").every(DISK_CHECKS, () -> {
+        chores.add(parts.platform().newLoop("disk-watch").every(DISK_CHECKS, () -> {
             disks.check();
             shortOfDisk.accept(serversShortOfDisk());
-        });
+        }));
+        parts.loop().execute(this::tendSeals);
+    }
+
+    /** Runs at each close, and then often until every replica here is sealed, as it may come to lead meanwhile. */
+    private void tendSeals() {
+        nextSeals.cancel();
+        if (chores.isEmpty()) {
+            return;
+        }
+        long closed = parts.clock().closed();
+        boolean waiting = false;
+        for (ShardLeader leader : leaders) {
+            waiting |= leader.tendSeal(closed);
+        }
+        long pause = Math.clamp(
+                parts.clock().millisUntilCloseOf(closed + 1), 0, (waiting ? Rounds.POLL : IDLE_POLL).toMillis());
+        nextSeals = parts.loop().after(Duration.ofMillis(pause), this::tendSeals);
     }
 
     @Override
@@ -125,32 +153,41 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
         return forwarder
                 .save(save)
                 .thenCompose(outcomes -> CompletableFuture.supplyAsync(
-                        () -> save.answer(outcomes), outcomes.isAllAccepted() ? Runnable::run : refusals));
+                        () -> save.answer(outcomes), outcomes.isAllAccepted() ? Runnable::run : parts.lookups()));
     }
 
     @Override
     public CompletableFuture<List<Saved>> recent(long vehicle) {
-        return reads.recent(vehicle);
+        return vehicleReads.recent(vehicle);
     }
 
     @Override
     public CompletableFuture<byte[]> readPaths(int shard, long tick, byte[] request) {
-        return reads.ask(new PathQuestion(shard, tick, PathQuestion.Kind.PATHS, request));
+        return reader.read(new PathQuestion(shard, tick, PathQuestion.Kind.PATHS, request));
     }
 
     @Override
     public CompletableFuture<Long> firstNotSilent(int shard, long from, long closed) {
-        return reads.ask(PathQuestion.firstNotSilent(shard, from, closed), PathQuestion::tickIn);
+        return ask(PathQuestion.firstNotSilent(shard, from, closed), PathQuestion::tickIn);
     }
 
     @Override
     public CompletableFuture<TickPositions> readTick(int shard, long tick) {
-        return reads.ask(PathQuestion.positions(shard, tick), PathQuestion::positionsIn);
+        return ask(PathQuestion.positions(shard, tick), PathQuestion::positionsIn);
+    }
+
+    /** Cancelling the decoded answer ends the read. */
+    private <T> CompletableFuture<T> ask(PathQuestion question, Function<byte[], T> decode) {
+        CompletableFuture<byte[]> read = reader.read(question);
+        CompletableFuture<T> decoded =
+                read.thenApplyAsync(decode, parts.platform().workers(question.priority()));
+        Futures.when(decoded, (_, _) -> read.cancel(false));
+        return decoded;
     }
 
     @Override
     public long readCpuNanos() {
-        return reads.cpuNanos();
+        return service.cpuNanos();
     }
 
     /** The newest tick that this server's replica has sealed; -1 if none, or if it has no replica of the shard. */
@@ -162,17 +199,18 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
     /** The most vehicles that a replica on this server holds. */
     public int fullestShard() {
         return replicas.open().stream()
-                .mapToInt(ShardMachine::vehicleCount)
+                .mapToInt(machine -> machine.table().vehicleCount())
                 .max()
                 .orElse(0);
     }
 
     /** Whether a replica here has yet to apply ticks that its leader should have sealed a while ago. */
     public boolean isBehind() {
-        long recent = clock.closed() - BEHIND_TICKS;
+        long recent = parts.clock().closed() - BEHIND_TICKS;
         return IntStream.range(0, shards.count())
                 .filter(shards::canCommit)
-                .anyMatch(shard -> shards.replicas(shard).contains(peers.self()) && sealedThrough(shard) < recent);
+                .anyMatch(shard ->
+                        shards.replicas(shard).contains(parts.peers().self()) && sealedThrough(shard) < recent);
     }
 
     /** What an operator should know about positions that are being refused, and about the disk. */
@@ -196,8 +234,11 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
 
     @Override
     public void close() {
-        proposer.close();
-        diskChecks.cancel();
-        reads.close();
+        chores.forEach(Loop.Timer::cancel);
+        chores.clear();
+        parts.loop().execute(() -> {
+            reader.close();
+            service.close();
+        });
     }
 }

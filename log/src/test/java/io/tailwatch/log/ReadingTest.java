@@ -62,7 +62,7 @@ class ReadingTest {
         var follower = (ShardMachine)
                 Objects.requireNonNull(other.servers.get(1).machines.get(0));
         long keyBytes = ArrayBytes.of(follower.paths(), follower.table());
-        assertThat(keyBytes > 12L * follower.vehicleCount()).isEqualTo(ready);
+        assertThat(keyBytes > 12L * follower.table().vehicleCount()).isEqualTo(ready);
 
         long tick = follower.table().sealed();
         byte[] request = Town.allPaths(other.config, 0, tick);

@@ -47,7 +47,8 @@ final class OpenTick {
     }
 
     Column pack() {
-        return new Column(present, PointCode.covering(greatestEdge, greatestOffset), slot -> pages[slot / PAGE][slot % PAGE]);
+        return new Column(
+                present, PointCode.covering(greatestEdge, greatestOffset), slot -> pages[slot / PAGE][slot % PAGE]);
     }
 
     /** An empty tick with the pages that this one needed. New ones would live just long enough for the collector to copy them. */

@@ -82,7 +82,9 @@ public final class PositionTable {
         // Without the lock, since an old column may have to come from the disk.
         try (ticks) {
             for (int i = 0; i < count; i++) {
-                long stored = found[i] == VehicleSlots.ABSENT ? Point.NONE : ticks.column(tick).point(found[i]);
+                long stored = found[i] == VehicleSlots.ABSENT
+                        ? Point.NONE
+                        : ticks.column(tick).point(found[i]);
                 outcomes[i] = (stored == Point.NONE ? Outcome.LATE : OpenTick.repeat(stored, points[i])).code();
             }
         }

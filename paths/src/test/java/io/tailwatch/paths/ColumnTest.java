@@ -23,7 +23,7 @@ class ColumnTest {
                     .toArray()) {
                 long point = random.nextInt(5) == 0 ? widest : widest & random.nextLong();
                 assertThat(tick.store(slot, point) == Outcome.ACCEPTED)
-.isEqualTo(points[slot] == Point.NONE || points[slot] == point);
+                        .isEqualTo(points[slot] == Point.NONE || points[slot] == point);
                 points[slot] = points[slot] == Point.NONE ? point : points[slot];
                 assertThat(tick.point(slot)).isEqualTo(points[slot]);
             }

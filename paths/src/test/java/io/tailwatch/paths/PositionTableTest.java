@@ -81,8 +81,7 @@ class PositionTableTest {
             }
         }
         assertThat(table.vehicleCount()).isEqualTo(100);
-        assertThat(ArrayBytes.of(table, scratch.copies.toArray()))
-                .isLessThan(30_000);
+        assertThat(ArrayBytes.of(table, scratch.copies.toArray())).isLessThan(30_000);
     }
 
     @Test
