@@ -15,13 +15,15 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps sealed ticks, or past results, in mapped files, which the kernel may page out. The files have no name once they
- * are open and are never synced, so every read is {@link CheckedBlocks checked}. Copies expire in the order in which they
+ * are open and nothing waits for their syncs, so every read is {@link CheckedBlocks checked}. Copies expire in the order in which they
  * came, so a file is filled from its start, and is used again when all that it held has gone. Thread-safe, with one
  * writer at a time.
  *
@@ -36,6 +38,10 @@ public final class ScratchFiles implements Scratch {
 
     private static final int COPIES_PER_FILE = 16;
     private static final Logger LOG = LoggerFactory.getLogger(ScratchFiles.class);
+
+    /** Left to itself, the kernel writes hundreds of megabytes at once, and the log's syncs wait seconds behind them. */
+    private static final Executor WRITE_BACK = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().daemon().name("scratch-syncs").factory());
 
     /** Opens a new, empty file that is deleted when it is closed. */
     interface Opener {
@@ -56,6 +62,14 @@ public final class ScratchFiles implements Scratch {
             } catch (IOException e) {
                 channel.close();
                 throw e;
+            }
+        }
+
+        void sync() {
+            try {
+                channel.force(false);
+            } catch (IOException e) {
+                LOG.debug("A scratch file is closed, or its checks will fail", e);
             }
         }
 
@@ -104,6 +118,7 @@ public final class ScratchFiles implements Scratch {
             write(bytes, serial, length, file);
             ByteBuffer blocks = file.mapped.asSlice(file.end, length).asByteBuffer();
             file.end += length;
+            WRITE_BACK.execute(file::sync);
             File holder = file;
             return new CheckedBlocks(blocks, bytes.length, serial, this::noteDamage, () -> release(holder));
         } catch (IOException e) {
