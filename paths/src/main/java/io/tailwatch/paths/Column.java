@@ -5,7 +5,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.BitSet;
-import java.util.function.IntToLongFunction;
 
 /**
  * One tick's positions by slot, as bytes that never change and may lie on the heap or in a mapped file. A slot without a
@@ -24,7 +23,7 @@ final class Column {
     private static final int INDEX_PART_WORDS = 120;
     private static final byte[] MOVED = {};
 
-    static final Column EMPTY = new Column(new BitSet(), PointCode.covering(0, 0), _ -> Point.NONE);
+    static final Column EMPTY = new Column(new BitSet(), PointCode.covering(0, 0), new int[0], new long[0]);
 
     private final PointCode code;
     private final int words;
@@ -34,21 +33,32 @@ final class Column {
     /** The same bytes while they are on the heap. */
     private final byte[] array;
 
-    /** A column on the heap, with a point for each of these slots. */
-    Column(BitSet slots, PointCode code, IntToLongFunction pointOfSlot) {
-        long[] present = slots.toLongArray();
+    /** A column on the heap. The list starts with each of the set's slots, in any order. */
+    Column(BitSet set, PointCode code, int[] slots, long[] points) {
+        long[] present = set.toLongArray();
         this.code = code;
         words = present.length;
-        size = slots.cardinality();
+        size = set.cardinality();
         array = new byte[codesStart() + size * code.bytes() + PointCode.SLACK];
         bytes = new HeapBytes(array);
         for (int word = 0, earlier = 0; word < words; word++) {
-            for (long rest = present[word]; rest != 0; rest &= rest - 1) {
-                long point = pointOfSlot.applyAsLong(word * Long.SIZE + Long.numberOfTrailingZeros(rest));
-                LONGS.set(array, codesStart() + earlier++ * code.bytes(), code.encode(point));
-            }
+            earlier += Long.bitCount(present[word]);
             LONGS.set(array, word * ENTRY_BYTES, present[word]);
             INTS.set(array, (word + 1) * ENTRY_BYTES + Long.BYTES, earlier);
+        }
+        fill(slots, points);
+    }
+
+    private void fill(int[] slots, long[] points) {
+        int start = codesStart();
+        int width = code.bytes();
+        int beyondInt = width - Integer.BYTES;
+        for (int i = 0; i < size; i++) {
+            int at = start + rank(array, (slots[i] >>> 6) * ENTRY_BYTES, slots[i]) * width;
+            long coded = code.encode(points[i]);
+            // Two ints that may overlap cover any width, and leave the neighbours alone without reading them.
+            INTS.set(array, at, (int) coded);
+            INTS.set(array, at + beyondInt, (int) (coded >>> (beyondInt * Byte.SIZE)));
         }
     }
 

@@ -5,56 +5,95 @@ import io.tailwatch.roads.Point;
 import java.util.Arrays;
 import java.util.BitSet;
 
-/** A tick that still takes positions. They lie by slot, in pages that are made as they are needed. */
+/**
+ * A tick that still takes positions, as a list in the order in which they were saved. Vehicles come in random order, so
+ * adding to a list spares the cache miss that a column would cost.
+ */
 final class OpenTick {
-    private static final int PAGE = 256;
+    private static final int PAGE = 512;
+    private static final byte ACCEPTED = Outcome.ACCEPTED.code();
 
-    private final BitSet present = new BitSet();
-    private long[][] pages = {};
+    private int[] slots = {};
+    private long[] points = {};
+    private int size;
+    private long[] present = {};
     private int greatestEdge;
     private int greatestOffset;
 
-    /** The first position of a slot wins, and repeating it is accepted. */
-    Outcome store(int slot, long point) {
-        if (present.get(slot)) {
-            return repeat(point(slot), point);
+    /** By slot, in pages, the place in the list of the first {@link #indexed} positions. Only repeats need it. */
+    private int[][] places = {};
+
+    private int indexed;
+
+    /** The first position of a slot wins. Every slot is below the limit. */
+    void store(int[] newSlots, int slotLimit, long[] newPoints, byte[] outcomes) {
+        if (slotLimit > present.length * Long.SIZE) {
+            present = Arrays.copyOf(present, Math.ceilDiv(slotLimit, Long.SIZE));
         }
-        if (slot / PAGE >= pages.length) {
-            pages = Arrays.copyOf(pages, slot / PAGE + pages.length / 4 + 1);
+        if (size + newSlots.length > slots.length) {
+            slots = Arrays.copyOf(slots, size + size / 4 + newSlots.length);
+            points = Arrays.copyOf(points, slots.length);
         }
-        if (pages[slot / PAGE] == null) {
-            pages[slot / PAGE] = new long[PAGE];
+        Arrays.fill(outcomes, 0, newSlots.length, ACCEPTED);
+        for (int i = 0; (i = claim(newSlots, newPoints, i)) < newSlots.length; i++) {
+            outcomes[i] = repeat(point(newSlots[i]), newPoints[i]);
         }
-        present.set(slot);
-        pages[slot / PAGE][slot % PAGE] = point;
-        greatestEdge = Math.max(greatestEdge, Point.edge(point));
-        greatestOffset = Math.max(greatestOffset, Point.offset(point));
-        return Outcome.ACCEPTED;
     }
 
-    static Outcome repeat(long stored, long offered) {
-        return stored == offered ? Outcome.ACCEPTED : Outcome.CONFLICT;
+    /** Stores the points from this index on, up to the first whose slot has one already, and gives that index. */
+    private int claim(int[] newSlots, long[] newPoints, int from) {
+        int edge = greatestEdge;
+        int offset = greatestOffset;
+        int end = from;
+        for (; end < newSlots.length && (present[newSlots[end] >>> 6] & (1L << newSlots[end])) == 0; end++) {
+            present[newSlots[end] >>> 6] |= 1L << newSlots[end];
+            edge = Math.max(edge, Point.edge(newPoints[end]));
+            offset = Math.max(offset, Point.offset(newPoints[end]));
+        }
+        greatestEdge = edge;
+        greatestOffset = offset;
+        System.arraycopy(newSlots, from, slots, size, end - from);
+        System.arraycopy(newPoints, from, points, size, end - from);
+        size += end - from;
+        return end;
     }
 
-    /** The slots that have a position. Not to be changed. */
+    static byte repeat(long stored, long offered) {
+        return stored == offered ? ACCEPTED : Outcome.CONFLICT.code();
+    }
+
+    /** A new set of the slots that have a position. */
     BitSet slots() {
-        return present;
+        return BitSet.valueOf(present);
     }
 
     /** The slot's point, or {@code Point.NONE}. */
     long point(int slot) {
-        return present.get(slot) ? pages[slot / PAGE][slot % PAGE] : Point.NONE;
+        if (slot >>> 6 >= present.length || (present[slot >>> 6] & (1L << slot)) == 0) {
+            return Point.NONE;
+        }
+        if (places.length <= present.length * Long.SIZE / PAGE) {
+            places = Arrays.copyOf(places, present.length * Long.SIZE / PAGE + 1);
+        }
+        for (; indexed < size; indexed++) {
+            int page = slots[indexed] / PAGE;
+            places[page] = places[page] == null ? new int[PAGE] : places[page];
+            places[page][slots[indexed] % PAGE] = indexed;
+        }
+        return points[places[slot / PAGE][slot % PAGE]];
     }
 
     Column pack() {
-        return new Column(
-                present, PointCode.covering(greatestEdge, greatestOffset), slot -> pages[slot / PAGE][slot % PAGE]);
+        return new Column(slots(), PointCode.covering(greatestEdge, greatestOffset), slots, points);
     }
 
-    /** An empty tick with the pages that this one needed. New ones would live just long enough for the collector to copy them. */
+    /** An empty tick, with this one's list if that was well used. A new one would live just long enough for the collector to copy it. */
     OpenTick successor() {
         var next = new OpenTick();
-        next.pages = Arrays.copyOf(pages, Math.ceilDiv(present.length(), PAGE));
+        if (2 * size >= slots.length) {
+            next.slots = slots;
+            next.points = points;
+        }
         return next;
     }
 }

@@ -85,7 +85,7 @@ public final class PositionTable {
                 long stored = found[i] == VehicleSlots.ABSENT
                         ? Point.NONE
                         : ticks.column(tick).point(found[i]);
-                outcomes[i] = (stored == Point.NONE ? Outcome.LATE : OpenTick.repeat(stored, points[i])).code();
+                outcomes[i] = stored == Point.NONE ? Outcome.LATE.code() : OpenTick.repeat(stored, points[i]);
             }
         }
     }
@@ -260,10 +260,7 @@ public final class PositionTable {
         if (open.putIfAbsent(tick, spare) == null) {
             spare = new OpenTick();
         }
-        OpenTick positions = Objects.requireNonNull(open.get(tick));
-        for (int i = 0; i < found.length; i++) {
-            outcomes[i] = positions.store(found[i], points[i]).code();
-        }
+        Objects.requireNonNull(open.get(tick)).store(found, slots.limit(), points, outcomes);
         vehicleCount = slots.size();
     }
 
