@@ -81,11 +81,12 @@ public final class PositionTable {
         }
         // Without the lock, since an old column may have to come from the disk.
         try (ticks) {
+            // Under overload most are late, and this spares them a checked read each.
+            BitSet saved = ticks.reporting(tick, tick);
             for (int i = 0; i < count; i++) {
-                long stored = found[i] == VehicleSlots.ABSENT
-                        ? Point.NONE
-                        : ticks.column(tick).point(found[i]);
-                outcomes[i] = stored == Point.NONE ? Outcome.LATE.code() : OpenTick.repeat(stored, points[i]);
+                outcomes[i] = found[i] != VehicleSlots.ABSENT && saved.get(found[i])
+                        ? OpenTick.repeat(ticks.column(tick).point(found[i]), points[i])
+                        : Outcome.LATE.code();
             }
         }
     }

@@ -22,8 +22,7 @@ class ColumnTest {
             for (int slot : random.ints(random.nextInt(2 * points.length), 0, points.length)
                     .toArray()) {
                 long point = random.nextInt(5) == 0 ? widest : widest & random.nextLong();
-                assertThat(accepts(tick, slot, point))
-                        .isEqualTo(points[slot] == Point.NONE || points[slot] == point);
+                assertThat(accepts(tick, slot, point)).isEqualTo(points[slot] == Point.NONE || points[slot] == point);
                 points[slot] = points[slot] == Point.NONE ? point : points[slot];
                 assertThat(tick.point(slot)).isEqualTo(points[slot]);
             }

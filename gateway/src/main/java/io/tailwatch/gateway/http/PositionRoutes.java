@@ -1,22 +1,22 @@
 package io.tailwatch.gateway.http;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
-import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.PositionBatchCodec;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.Snapper;
 import io.tailwatch.runtime.Priority;
 import io.vertx.ext.web.RoutingContext;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -38,11 +38,6 @@ final class PositionRoutes {
 
     /** An invalid position's detail, and its place in the reply. It may have been two bytes of the body. */
     private static final int INVALID_BYTES = 300;
-
-    record Receipt(long tick, int accepted, List<Rejection> rejected) {}
-
-    @JsonInclude(JsonInclude.Include.NON_NULL)
-    record Rejection(int index, String reason, @Nullable String detail) {}
 
     @JsonInclude(JsonInclude.Include.NON_NULL)
     record SavedPosition(
@@ -122,7 +117,7 @@ final class PositionRoutes {
                 .thenApplyAsync(
                         outcomes -> {
                             acknowledgement.record(Duration.ofNanos(System.nanoTime() - startNanos));
-                            return Json.write(receipt(body.tick(), positions, outcomes));
+                            return receipt(body.tick(), positions, outcomes);
                         },
                         bodies.executor(positions.size() > SMALL_REPLY_POSITIONS, Priority.SAVING));
     }
@@ -154,23 +149,36 @@ final class PositionRoutes {
                 : schedule.tickAt(parts.liveness().nowMillis());
     }
 
-    private Receipt receipt(long tick, CheckedPositions positions, byte[] outcomes) {
+    /** Written by hand: under overload most positions are listed, and Jackson's reflection took more than saving them. */
+    private byte[] receipt(long tick, CheckedPositions positions, byte[] outcomes) {
         int[] counts = new int[byOutcome.length];
-        List<Rejection> rejected = new ArrayList<>();
+        var rejected = new StringBuilder();
         String now = "the current tick is " + currentTick();
         byte accepted = Outcome.ACCEPTED.code();
         for (int i = 0; i < outcomes.length; i++) {
-            counts[outcomes[i]]++;
             if (outcomes[i] != accepted) {
+                counts[outcomes[i]]++;
                 Outcome outcome = Outcome.ofCode(outcomes[i]);
-                boolean wrongTime = outcome == Outcome.EARLY || outcome == Outcome.EXPIRED;
-                rejected.add(new Rejection(i, outcome.reason(), wrongTime ? now : positions.detail(i)));
+                rejected.append(rejected.isEmpty() ? "{\"index\":" : ",{\"index\":")
+                        .append(i);
+                rejected.append(",\"reason\":\"").append(outcome.reason());
+                String detail = switch (outcome) {
+                    case EARLY, EXPIRED -> now;
+                    case INVALID -> positions.detail(i);
+                    default -> null;
+                };
+                if (detail != null) {
+                    JsonStringEncoder.getInstance().quoteAsString(detail, rejected.append("\",\"detail\":\""));
+                }
+                rejected.append("\"}");
             }
         }
+        counts[accepted] = outcomes.length - Arrays.stream(counts).sum();
         for (int code = 0; code < counts.length; code++) {
             byOutcome[code].increment(counts[code]);
         }
-        return new Receipt(tick, counts[accepted], rejected);
+        return ("{\"tick\":" + tick + ",\"accepted\":" + counts[accepted] + ",\"rejected\":[" + rejected + "]}")
+                .getBytes(StandardCharsets.UTF_8);
     }
 
     private SavedPosition describe(PositionLog.Saved saved, boolean coordinates) {

@@ -126,12 +126,15 @@ public record SimulatedGateway(
                         : CompletableFuture.failedFuture(failure));
     }
 
-    private static PositionRoutes.Receipt receipt(long tick, byte[] outcomes) {
-        List<PositionRoutes.Rejection> rejected = IntStream.range(0, outcomes.length)
+    private record Receipt(long tick, int accepted, List<Rejection> rejected) {}
+
+    private record Rejection(int index, String reason) {}
+
+    private static Receipt receipt(long tick, byte[] outcomes) {
+        List<Rejection> rejected = IntStream.range(0, outcomes.length)
                 .filter(i -> outcomes[i] != Outcome.ACCEPTED.code())
-                .mapToObj(i -> new PositionRoutes.Rejection(
-                        i, Outcome.ofCode(outcomes[i]).reason(), null))
+                .mapToObj(i -> new Rejection(i, Outcome.ofCode(outcomes[i]).reason()))
                 .toList();
-        return new PositionRoutes.Receipt(tick, outcomes.length - rejected.size(), rejected);
+        return new Receipt(tick, outcomes.length - rejected.size(), rejected);
     }
 }
