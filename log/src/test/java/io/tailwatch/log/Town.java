@@ -34,7 +34,7 @@ final class Town {
     static byte[] allPaths(ClusterConfig config, int shard, long tick) {
         var window = new Window(config.window());
         var want = new RegionView(tick, window.epochOf(tick), RegionMap.even(1, new int[] {0}));
-        return new PathRoster(window, config.shards(), 0, 1).request(shard, want);
+        return new PathRoster(window, config.shards(), 0).request(shard, want);
     }
 
     static List<Outcome> outcomes(byte[] codes) {

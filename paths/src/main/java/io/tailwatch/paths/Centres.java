@@ -1,14 +1,13 @@
 package io.tailwatch.paths;
 
 import io.tailwatch.roads.distance.Plane;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongFunction;
 
-/** Works out the curve keys of all of a shard's live paths, locating each position once. */
+/** Follows all of a shard's paths tick by tick, locating each position once, so that an epoch's curve keys need only be added up. */
 final class Centres {
-    private static final long SILENT = -1;
+    private static final int[] NO_SLOTS = {};
 
     private interface Batch {
         void run(int from, int count, byte[] buffer);
@@ -19,105 +18,124 @@ final class Centres {
     private final int period;
     private final int periods;
 
-    /**
-     * By a period's first tick, the mean place of each slot that reported in that period. The period is filled from the
-     * trip of those positions, which is the current trip while they are in the window, so the mean serves every epoch.
-     */
-    private final Memo<Long, long[]> periodMeans;
+    /** The ticks that have been added. At first there are none. */
+    private long firstTick = Long.MAX_VALUE;
 
-    private @Nullable PeriodSums underWay;
+    private long lastTick = Long.MAX_VALUE;
+
+    // By slot: its latest point, and its places' sums in the period under way. They mean nothing while it is not live.
+    private long[] latest = {};
+    private long[] xSums = {};
+    private long[] ySums = {};
+
+    /** A ring of the last whole periods, with each slot's mean place. An epoch's last tick ends one more than its keys need. */
+    private final long[][] means;
 
     Centres(Window window, PathKeys keys, Workers workers) {
         this.keys = keys;
         this.workers = workers;
         period = window.period();
         periods = window.keyTicks() / period;
-        periodMeans = new Memo<>(periods + 2);
+        means = new long[periods + 1][0];
     }
 
-    /** By slot, the key of each of the slots that are live at the tick, as an unsigned int. */
-    int[] keys(SealedTicks ticks, BitSet live, long tick, long epoch) {
+    /**
+     * By slot, the key of each of the slots that are live at the tick, as an unsigned int.
+     *
+     * @param starting the slots whose trips start in a tick
+     */
+    int[] keys(SealedTicks ticks, BitSet live, long tick, long epoch, LongFunction<int[]> starting) {
         long firstKeyTick = epoch - (long) periods * period;
-        long[][] means = new long[periods][];
-        for (int i = 0; i < periods; i++) {
-            long firstTick = firstKeyTick + (long) i * period;
-            means[i] = periodMeans.get(
-                    firstTick,
-                    () -> sumsThrough(ticks, firstTick, firstTick + period - 1).means());
+        follow(ticks, tick, starting);
+        if (periods > 0 && (lastTick != tick || firstTick > firstKeyTick)) {
+            startOver(ticks, SealedTicks.toArray(live), firstKeyTick, tick);
         }
-        int[] slots = SealedTicks.toArray(live);
+        long[][] keyMeans = new long[periods][];
+        Arrays.setAll(keyMeans, i -> meansOf(firstKeyTick + (long) i * period));
         int[] keyBySlot = new int[ticks.slotLimit()];
-        inBatches(slots.length, (from, count, buffer) -> {
-            long[] places = new long[count];
-            long[] standing = new long[count];
-            long[] xSums = new long[count];
-            long[] ySums = new long[count];
-            int[] batch = Arrays.copyOfRange(slots, from, from + count);
-            Arrays.fill(standing, SILENT);
-            for (int i = 0; i < periods; i++) {
-                for (int n = 0; n < count; n++) {
-                    places[n] = batch[n] < means[i].length ? means[i][batch[n]] : SILENT;
+        inBatches(live.length(), (from, count, _) -> {
+            for (int slot = from; slot < from + count; slot++) {
+                long x = 0;
+                long y = 0;
+                for (long[] mean : keyMeans) {
+                    x += Plane.x(mean[slot]);
+                    y += Plane.y(mean[slot]);
                 }
-                placeSilent(ticks, batch, firstKeyTick + (long) i * period, tick, places, standing, buffer);
-                add(places, xSums, ySums, 0);
-            }
-            for (int n = 0; n < count; n++) {
-                keyBySlot[slots[from + n]] = (int) keys.key(keys.centreOfSums(xSums[n], ySums[n]));
+                keyBySlot[slot] = (int) keys.key(keys.centreOfSums(x, y));
             }
         });
         return keyBySlot;
     }
 
-    /** Adds the tick to its period's sums. Done at every tick, that leaves little for the handover to wait for. */
-    void workAhead(SealedTicks ticks, long tick) {
-        if (periods > 0) {
-            underWay = sumsThrough(ticks, keys.window().epochOf(tick), tick);
+    /** Adds the ticks up to this one, if they lead on from the last. A slot is sure to keep its vehicle only while its positions are open. */
+    void follow(SealedTicks ticks, long tick, LongFunction<int[]> starting) {
+        while (lastTick < tick && ticks.reachesBackTo(lastTick - keys.window().size() + 1)) {
+            add(ticks, lastTick + 1, starting.apply(lastTick + 1));
         }
     }
 
-    /**
-     * A path stands still through a period without a report, so its place at the start is its mean, and serves until it
-     * reports again.
-     *
-     * @param standing those places as of the period before, or {@link #SILENT} for a path that reported in it
-     */
-    private void placeSilent(
-            SealedTicks ticks, int[] slots, long firstTick, long tick, long[] places, long[] standing, byte[] buffer) {
-        IntArrayList stopped = new IntArrayList();
-        for (int n = 0; n < slots.length; n++) {
-            if (places[n] != SILENT) {
-                standing[n] = SILENT;
-            } else if (standing[n] == SILENT) {
-                stopped.add(n);
-            } else {
-                places[n] = standing[n];
-            }
-        }
-        int count = stopped.size();
-        if (count > 0) {
-            int[] stoppedSlots = new int[count];
-            Arrays.setAll(stoppedSlots, i -> slots[stopped.getInt(i)]);
+    /** Within its window a live path is on one trip, so no trip starts in the ticks that are added here. */
+    private void startOver(SealedTicks ticks, int[] live, long from, long tick) {
+        makeRoom(ticks);
+        Arrays.fill(xSums, 0);
+        Arrays.fill(ySums, 0);
+        inBatches(live.length, (first, count, buffer) -> {
             long[] points = new long[count];
-            long[] located = new long[count];
-            ticks.pointsAt(stoppedSlots, 0, count, firstTick, tick, points, buffer);
-            keys.plane().locate(points, count, located);
+            ticks.pointsAt(live, first, count, from, tick, points, buffer);
             for (int i = 0; i < count; i++) {
-                standing[stopped.getInt(i)] = located[i];
-                places[stopped.getInt(i)] = located[i];
+                latest[live[first + i]] = points[i];
             }
+        });
+        firstTick = from;
+        for (long next = from; next <= tick; next++) {
+            add(ticks, next, NO_SLOTS);
         }
     }
 
-    private PeriodSums sumsThrough(SealedTicks ticks, long firstTick, long lastTick) {
-        PeriodSums sums = underWay != null && underWay.firstTick == firstTick ? underWay : new PeriodSums(firstTick);
-        sums.addThrough(ticks, lastTick);
-        return sums;
+    private void add(SealedTicks ticks, long tick, int[] starting) {
+        makeRoom(ticks);
+        Column column = ticks.column(tick);
+        long passed = Math.floorMod(tick, period);
+        // A trip's first position fills all of the window before it.
+        for (int slot : starting) {
+            long place = keys.plane().locate(column.point(slot));
+            xSums[slot] = passed * Plane.x(place);
+            ySums[slot] = passed * Plane.y(place);
+            for (long[] mean : means) {
+                mean[slot] = place;
+            }
+        }
+        long[] mean = meansOf(tick);
+        inBatches(ticks.slotLimit(), (from, count, buffer) -> {
+            long[] points = Arrays.copyOfRange(latest, from, from + Math.ceilDiv(count, Long.SIZE) * Long.SIZE);
+            long[] places = new long[count];
+            column.overwrite(from / Long.SIZE, points, buffer);
+            System.arraycopy(points, 0, latest, from, count);
+            keys.plane().locate(points, count, places);
+            for (int i = 0; i < count; i++) {
+                xSums[from + i] += Plane.x(places[i]);
+                ySums[from + i] += Plane.y(places[i]);
+            }
+            for (int slot = from; passed == period - 1 && slot < from + count; slot++) {
+                mean[slot] = PathKeys.mean(xSums[slot], ySums[slot], period);
+                xSums[slot] = 0;
+                ySums[slot] = 0;
+            }
+        });
+        lastTick = tick;
     }
 
-    private static void add(long[] places, long[] xSums, long[] ySums, int from) {
-        for (int n = 0; n < places.length; n++) {
-            xSums[from + n] += places[n] >>> Integer.SIZE;
-            ySums[from + n] += places[n] & 0xFFFF_FFFFL;
+    private long[] meansOf(long tick) {
+        return means[Math.floorMod(Math.floorDiv(tick, period), means.length)];
+    }
+
+    private void makeRoom(SealedTicks ticks) {
+        if (latest.length < ticks.slotLimit()) {
+            int room = Math.ceilDiv(ticks.slotLimit() + ticks.slotLimit() / 16, Long.SIZE) * Long.SIZE;
+            latest = Arrays.copyOf(latest, room);
+            xSums = Arrays.copyOf(xSums, room);
+            ySums = Arrays.copyOf(ySums, room);
+            Arrays.setAll(means, i -> Arrays.copyOf(means[i], room));
         }
     }
 
@@ -129,70 +147,5 @@ final class Centres {
                 batch.run(from, Math.min(SealedTicks.BATCH, slots - from), buffer);
             }
         });
-    }
-
-    /** Each slot's places in one period, added up so far. The sums of a slot that has not reported mean nothing. */
-    private final class PeriodSums {
-        final long firstTick;
-        private final BitSet reported = new BitSet();
-        private long nextTick;
-        private long[] latest = {};
-        private long[] xTotals = {};
-        private long[] yTotals = {};
-
-        PeriodSums(long firstTick) {
-            this.firstTick = firstTick;
-            nextTick = firstTick;
-        }
-
-        /** Goes through runs of consecutive slots, whose positions lie side by side. */
-        void addThrough(SealedTicks ticks, long lastTick) {
-            if (lastTick < nextTick) {
-                return;
-            }
-            reported.or(ticks.reporting(firstTick, firstTick));
-            BitSet lateStarters = SealedTicks.without(ticks.reporting(nextTick, lastTick), reported);
-            reported.or(lateStarters);
-            if (latest.length < reported.length()) {
-                int room = (reported.length() + reported.length() / 16) / Long.SIZE * Long.SIZE + Long.SIZE;
-                latest = Arrays.copyOf(latest, room);
-                xTotals = Arrays.copyOf(xTotals, room);
-                yTotals = Arrays.copyOf(yTotals, room);
-            }
-            inBatches(reported.length(), (from, count, buffer) -> {
-                start(ticks, SealedTicks.toArray(lateStarters.get(from, from + count)), from, lastTick, buffer);
-                long[] points = Arrays.copyOfRange(latest, from, from + Math.ceilDiv(count, Long.SIZE) * Long.SIZE);
-                long[] places = new long[count];
-                for (long tick = nextTick; tick <= lastTick; tick++) {
-                    ticks.column(tick).overwrite(from / Long.SIZE, points, buffer);
-                    keys.plane().locate(points, count, places);
-                    add(places, xTotals, yTotals, from);
-                }
-                System.arraycopy(points, 0, latest, from, count);
-            });
-            nextTick = lastTick + 1;
-        }
-
-        /** Until its first report in the period, a path stands at the point that it has for the period's first tick. */
-        private void start(SealedTicks ticks, int[] late, int from, long lastTick, byte[] buffer) {
-            if (late.length > 0) {
-                Arrays.setAll(late, i -> from + late[i]);
-                long[] points = new long[late.length];
-                ticks.pointsAt(late, 0, late.length, firstTick, lastTick, points, buffer);
-                for (int i = 0; i < late.length; i++) {
-                    long place = keys.plane().locate(points[i]);
-                    latest[late[i]] = points[i];
-                    xTotals[late[i]] = (nextTick - firstTick) * Plane.x(place);
-                    yTotals[late[i]] = (nextTick - firstTick) * Plane.y(place);
-                }
-            }
-        }
-
-        long[] means() {
-            long[] means = new long[reported.length()];
-            Arrays.setAll(
-                    means, slot -> reported.get(slot) ? PathKeys.mean(xTotals[slot], yTotals[slot], period) : SILENT);
-            return means;
-        }
     }
 }

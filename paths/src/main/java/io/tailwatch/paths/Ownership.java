@@ -101,7 +101,7 @@ final class Ownership {
     }
 
     void workAhead(SealedTicks ticks, long tick) {
-        centres.workAhead(ticks, tick);
+        centres.follow(ticks, tick, each -> turnover(ticks, each).slots);
     }
 
     /** A share of at most so many paths, which stays small even if a fleet is only just arriving. */
@@ -114,7 +114,8 @@ final class Ownership {
         return epochs.get(epoch, known -> known.tick <= tick && isOpen(ticks, known), () -> {
             BitSet slots = live(ticks, tick);
             KeyIndex earlier = latest != null && isOpen(ticks, latest) ? latest.index : null;
-            latest = new Keyed(tick, new KeyIndex(ticks, slots, centres.keys(ticks, slots, tick, epoch), earlier));
+            int[] keyBySlot = centres.keys(ticks, slots, tick, epoch, each -> turnover(ticks, each).slots);
+            latest = new Keyed(tick, new KeyIndex(ticks, slots, keyBySlot, earlier));
             return latest;
         });
     }

@@ -30,8 +30,8 @@ record PathReply(
         List<Steps> steps,
         byte[] windows) {
 
-    /** The first byte of every reply. It is never 0, which leaves that for a refusal. */
-    private static final int VERSION = 4;
+    /** The first byte of every reply, which leaves 0 for a refusal. */
+    private static final int MARK = 1;
 
     static long digestOf(long vehicle) {
         return HashCommon.murmurHash3(vehicle + 1);
@@ -43,7 +43,7 @@ record PathReply(
 
     byte[] encode() {
         ByteWriter out = new ByteWriter(80 + 3 * departures.length + 9 * arrivals.length);
-        out.unsigned(VERSION)
+        out.unsigned(MARK)
                 .signed(tick)
                 .signed(epoch - tick)
                 .signed(mapNumber)
@@ -68,11 +68,7 @@ record PathReply(
     }
 
     static PathReply decode(byte[] bytes) {
-        ByteReader in = new ByteReader(bytes);
-        long version = in.unsigned();
-        if (version != VERSION) {
-            throw new IllegalArgumentException("a path reply has version " + version + ", not " + VERSION);
-        }
+        ByteReader in = new ByteReader(bytes, 1);
         long tick = in.signed();
         long epoch = tick + in.signed();
         long mapNumber = in.signed();

@@ -11,50 +11,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param held nothing for a reader's first request
  */
-record PathRequest(
-        long readerId, int server, long mapNumber, @Nullable Share held, Share want) {
-
-    private static final int VERSION = 3;
-    private static final int HOLDS_NOTHING = 0;
-    private static final int HOLDS_SAME_RANGES = 1;
-    private static final int HOLDS_OTHER_RANGES = 2;
-
+record PathRequest(int server, long mapNumber, @Nullable Share held, Share want) {
     byte[] encode() {
-        ByteWriter out = new ByteWriter(64).unsigned(VERSION);
-        out.signed(readerId).signed(server).signed(mapNumber);
-        out.signed(want.tick()).signed(want.epoch() - want.tick());
-        writeBounds(want.bounds(), out);
-        if (held == null) {
-            return out.unsigned(HOLDS_NOTHING).toArray();
-        }
-        boolean sameRanges = held.bounds().equals(want.bounds());
-        out.unsigned(sameRanges ? HOLDS_SAME_RANGES : HOLDS_OTHER_RANGES);
-        out.signed(held.tick() - want.tick()).signed(held.epoch() - want.tick());
-        if (!sameRanges) {
-            writeBounds(held.bounds(), out);
+        ByteWriter out = new ByteWriter(64).signed(server).signed(mapNumber);
+        want.write(out);
+        if (held != null) {
+            held.write(out);
         }
         return out.toArray();
     }
 
     static PathRequest decode(byte[] bytes) {
         ByteReader in = new ByteReader(bytes);
-        long version = in.unsigned();
-        if (version != VERSION) {
-            throw new IllegalArgumentException("a path request has version " + version + ", not " + VERSION);
-        }
-        long readerId = in.signed();
         int server = Math.toIntExact(in.signed());
         long mapNumber = in.signed();
-        long tick = in.signed();
-        Share want = new Share(tick, tick + in.signed(), readBounds(in));
-        int holds = in.unsignedInt();
-        Share held = holds == HOLDS_NOTHING
-                ? null
-                : new Share(
-                        tick + in.signed(),
-                        tick + in.signed(),
-                        holds == HOLDS_SAME_RANGES ? want.bounds() : readBounds(in));
-        return new PathRequest(readerId, server, mapNumber, held, want);
+        Share want = Share.read(in);
+        return new PathRequest(server, mapNumber, in.hasMore() ? Share.read(in) : null, want);
     }
 
     /** Throws unless one load can lead from the held share to the wanted one. */
@@ -78,24 +50,5 @@ record PathRequest(
     /** How many new points each path that stays needs. */
     long steps() {
         return want.tick() - heldTick();
-    }
-
-    private static void writeBounds(List<Cut> bounds, ByteWriter out) {
-        out.unsigned(bounds.size());
-        long previous = 0;
-        for (Cut cut : bounds) {
-            out.unsigned(cut.key() - previous).unsigned(cut.vehicle());
-            previous = cut.key();
-        }
-    }
-
-    private static List<Cut> readBounds(ByteReader in) {
-        List<Cut> bounds = new ArrayList<>();
-        long key = 0;
-        for (int left = in.unsignedInt(); left > 0; left--) {
-            key += in.unsigned();
-            bounds.add(new Cut(key, in.unsigned()));
-        }
-        return bounds;
     }
 }

@@ -28,7 +28,6 @@ public final class PathRoster {
 
     private final Window window;
     private final int server;
-    private final long readerId;
     private final ShardRoster[] shards;
 
     /** The last request that was loaded. */
@@ -36,11 +35,9 @@ public final class PathRoster {
 
     private long migrated;
 
-    /** The reader id tells apart one server's rosters. It only guides the shards' caches. */
-    public PathRoster(Window window, int shards, int server, long readerId) {
+    public PathRoster(Window window, int shards, int server) {
         this.window = window;
         this.server = server;
-        this.readerId = readerId;
         this.shards = new ShardRoster[shards];
         Arrays.setAll(this.shards, _ -> new ShardRoster(window.size()));
     }
@@ -114,7 +111,7 @@ public final class PathRoster {
 
     private PathRequest asking(RegionView want) {
         Share held = answered == null ? null : answered.want();
-        PathRequest request = new PathRequest(readerId, server, want.map().number(), held, Share.of(want, server));
+        PathRequest request = new PathRequest(server, want.map().number(), held, Share.of(want, server));
         request.check(window);
         return request;
     }

@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  * any replica gives the same bytes, as often as it is asked. It answers one request at a time, and shares out only the large parts of that.
  */
 public final class PathServer {
-    private record Reader(long id, int server) {}
-
     /** A share's slots in order of vehicle id, which is the order of the reader's roster. */
     private record Members(Share share, int[] slots, long digest) {
         static Members none(Share share) {
@@ -28,11 +26,6 @@ public final class PathServer {
 
     /** What a request comes to, before any point is read. */
     private record Change(PathRequest asked, Members now, int[] departures, int[] staying, int[] arrivals) {}
-
-    /** Both ends of a reader's last request, for its next one starts from one of them, and what was sealed then. */
-    private record Asked(List<Members> ends, long sealed) {}
-
-    private static final int MAX_READERS = 4096;
 
     /** A reader that has not asked for this long has gone. If it comes back, its share is worked out again. */
     private static final int REMEMBERED_TICKS = PathRoster.MOST_STEPS;
@@ -44,7 +37,9 @@ public final class PathServer {
     private final Window window;
     private final Workers workers;
     private final Ownership ownership;
-    private final Map<Reader, Asked> lastAsked = new HashMap<>();
+
+    /** By server, both ends of its last request, for its next one starts from one of them. */
+    private final Map<Integer, List<Members>> lastAsked = new HashMap<>();
 
     /** The ticks that the last reader stepped through. Others are about to. */
     private final NavigableMap<Long, Column> onHeap = new TreeMap<>();
@@ -52,8 +47,6 @@ public final class PathServer {
     private @Nullable Share standbyShare;
     /** Only between {@link #expect} and {@link #rest}. */
     private @Nullable EncodedWindows expected;
-
-    private long forgotAt = -1;
 
     public PathServer(PositionTable table, Window window, Plane plane) {
         this(table, window, plane, Workers.INLINE);
@@ -92,7 +85,7 @@ public final class PathServer {
                     ? new Share(tick, epoch, held.bounds())
                     : ownership.first(ticks, tick, epoch, STANDBY_PATHS);
         }
-        answer(new PathRequest(-1, -1, 0, held, standbyShare));
+        answer(new PathRequest(-1, 0, held, standbyShare));
         rest(tick);
     }
 
@@ -128,6 +121,7 @@ public final class PathServer {
      */
     public synchronized void rest(long tick) {
         expected = null;
+        lastAsked.values().removeIf(ends -> ends.getLast().share.tick() < tick - REMEMBERED_TICKS);
         try (SealedTicks ticks = table.read(tick, tick)) {
             ownership.workAhead(ticks, tick);
         }
@@ -143,9 +137,7 @@ public final class PathServer {
         asked.check(window);
         Share heldShare = asked.held();
         Share want = asked.want();
-        Reader reader = new Reader(asked.readerId(), asked.server());
-        Asked last = lastAsked.get(reader);
-        List<Members> known = last == null ? List.of() : last.ends;
+        List<Members> known = lastAsked.getOrDefault(asked.server(), List.of());
         Members held = heldShare == null ? Members.none(want) : members(ticks, heldShare, known);
         Members now = find(want, known).orElseGet(() -> {
             int[] slots = heldShare != null && want.sameOwnership(heldShare)
@@ -153,7 +145,7 @@ public final class PathServer {
                     : ownership.slots(ticks, want);
             return after(held, ticks, want, slots);
         });
-        remember(reader, heldShare == null ? List.of(now) : List.of(held, now));
+        lastAsked.put(asked.server(), heldShare == null ? List.of(now) : List.of(held, now));
         RosterChange leaving = new RosterChange(
                 ticks, held.slots, ownership.unbroken(ticks, now.slots, asked.heldTick(), want.tick()));
         int[] staying = leaving.staying();
@@ -212,15 +204,5 @@ public final class PathServer {
     private static Members after(Members before, SealedTicks ticks, Share share, int[] slots) {
         long digest = before.digest + new RosterChange(ticks, before.slots, slots).digestChange();
         return new Members(share, slots, digest);
-    }
-
-    private void remember(Reader reader, List<Members> ends) {
-        long sealed = table.sealed();
-        if (sealed > forgotAt || lastAsked.size() >= MAX_READERS) {
-            boolean all = lastAsked.size() >= MAX_READERS;
-            lastAsked.values().removeIf(asked -> all || asked.sealed < sealed - REMEMBERED_TICKS);
-            forgotAt = sealed;
-        }
-        lastAsked.put(reader, new Asked(ends, sealed));
     }
 }

@@ -1,5 +1,8 @@
 package io.tailwatch.paths;
 
+import java.util.Arrays;
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
 import java.util.List;
 
 /**
@@ -11,6 +14,19 @@ import java.util.List;
 record Share(long tick, long epoch, List<Cut> bounds) {
     static Share of(RegionView holding, int server) {
         return new Share(holding.tick(), holding.epoch(), holding.map().boundsOf(server));
+    }
+
+    void write(ByteWriter out) {
+        out.signed(tick).signed(epoch - tick).unsigned(bounds.size());
+        bounds.forEach(cut -> out.unsigned(cut.key()).unsigned(cut.vehicle()));
+    }
+
+    static Share read(ByteReader in) {
+        long tick = in.signed();
+        long epoch = tick + in.signed();
+        Cut[] bounds = new Cut[in.unsignedInt()];
+        Arrays.setAll(bounds, _ -> new Cut(in.unsigned(), in.unsigned()));
+        return new Share(tick, epoch, List.of(bounds));
     }
 
     boolean owns(long key, long vehicle) {

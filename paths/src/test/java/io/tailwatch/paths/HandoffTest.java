@@ -89,7 +89,7 @@ class HandoffTest {
             keyings.addAndGet(count);
             Workers.INLINE.run(count, task);
         });
-        PathRoster roster = new PathRoster(window, 1, 0, 1);
+        PathRoster roster = new PathRoster(window, 1, 0);
         // Every map gives this server the same paths, by other bounds.
         LongFunction<RegionView> view = tick -> new RegionView(
                 tick,
@@ -163,7 +163,7 @@ class HandoffTest {
                 long tick = Math.max(0, table.sealed());
                 readThrough.set(tick);
                 RegionView want = new RegionView(tick, window.epochOf(tick), RegionMap.even(0, new int[] {0}));
-                PathRoster roster = new PathRoster(window, 1, 0, checked);
+                PathRoster roster = new PathRoster(window, 1, 0);
                 ListSink sink = new ListSink();
                 if (tick > 0 && loadUnlessExpired(server, roster, want, sink)) {
                     assertThat(sink.paths()).hasSize(300 + 20 * (int) Math.min(tick, window.size() - 1));
@@ -304,7 +304,7 @@ class HandoffTest {
         Region(World world, int server) {
             this.world = world;
             this.server = server;
-            roster = new PathRoster(world.window, SHARDS, server, world.random.nextInt(2));
+            roster = new PathRoster(world.window, SHARDS, server);
         }
 
         byte[][] ask(RegionView want) {

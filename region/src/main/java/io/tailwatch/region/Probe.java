@@ -1,5 +1,6 @@
 package io.tailwatch.region;
 
+import java.util.Arrays;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.WindowCodec;
@@ -11,7 +12,8 @@ record Probe(long query, int k, long[] leftOut, long limitDm, long[] riderPoints
                 .unsigned(query)
                 .unsigned(k)
                 .unsigned(limitDm);
-        writeSteps(leftOut, out);
+        out.unsigned(leftOut.length);
+        Arrays.stream(leftOut).forEach(out::unsigned);
         WindowCodec.write(riderPoints, 0, riderPoints.length, 0, out.unsigned(riderPoints.length));
         return out.toArray();
     }
@@ -21,28 +23,10 @@ record Probe(long query, int k, long[] leftOut, long limitDm, long[] riderPoints
         long query = in.unsigned();
         int k = in.unsignedInt();
         long limitDm = in.unsigned();
-        long[] leftOut = readSteps(in);
+        long[] leftOut = new long[in.unsignedInt()];
+        Arrays.setAll(leftOut, _ -> in.unsigned());
         long[] riderPoints = new long[in.unsignedInt()];
         WindowCodec.read(in, riderPoints);
         return new Probe(query, k, leftOut, limitDm, riderPoints);
-    }
-
-    private static void writeSteps(long[] values, ByteWriter out) {
-        out.unsigned(values.length);
-        long previous = 0;
-        for (long value : values) {
-            out.signed(value - previous);
-            previous = value;
-        }
-    }
-
-    private static long[] readSteps(ByteReader in) {
-        long[] values = new long[in.unsignedInt()];
-        long value = 0;
-        for (int i = 0; i < values.length; i++) {
-            value += in.signed();
-            values[i] = value;
-        }
-        return values;
     }
 }

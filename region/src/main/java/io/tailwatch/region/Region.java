@@ -42,15 +42,14 @@ public final class Region {
     private @Nullable RegionView held;
     private @Nullable Cover cover;
 
-    /** The reader id tells this region's requests from all others', so that shards can remember what it holds. */
-    public Region(RoadIndex roads, Window window, int shards, int server, long readerId) {
+    public Region(RoadIndex roads, Window window, int shards, int server) {
         this.window = window;
         this.server = server;
         plane = roads.plane();
         distances = roads.newDistances();
         engine = new PredictingEngine(roads, window);
         keys = new PathKeys(window, plane);
-        roster = new PathRoster(window, shards, server, readerId);
+        roster = new PathRoster(window, shards, server);
         homes = new LocalQueries(engine, keys);
         watches = new Watches(engine);
     }

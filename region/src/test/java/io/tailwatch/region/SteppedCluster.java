@@ -28,7 +28,6 @@ final class SteppedCluster {
     private final List<PositionTable> tables = new ArrayList<>();
     private final List<PathServer> shards = new ArrayList<>();
     private final Map<Integer, Region> regions = new TreeMap<>();
-    private long readers;
     private int probes;
 
     SteppedCluster(RoadIndex roads, Window window) {
@@ -65,7 +64,7 @@ final class SteppedCluster {
     void load(RegionView want) {
         regions.keySet().retainAll(Arrays.stream(want.map().servers()).boxed().toList());
         for (int server : want.map().servers()) {
-            Region region = regions.computeIfAbsent(server, _ -> new Region(roads, window, SHARDS, server, readers++));
+            Region region = regions.computeIfAbsent(server, _ -> new Region(roads, window, SHARDS, server));
             byte[][] replies = new byte[SHARDS][];
             Arrays.setAll(replies, shard -> shards.get(shard).answer(region.request(shard, want)));
             region.load(want, replies, Workers.INLINE);

@@ -57,7 +57,7 @@ final class Contestant {
         this.engine = engine;
         this.plane = plane;
         this.window = window;
-        roster = new PathRoster(window, TimedLoad.SHARDS, 0, id);
+        roster = new PathRoster(window, TimedLoad.SHARDS, 0);
         meter = new Cpu(threads);
     }
 

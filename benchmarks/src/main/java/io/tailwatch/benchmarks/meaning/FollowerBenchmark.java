@@ -74,7 +74,7 @@ public final class FollowerBenchmark {
             table.seal(tick);
         }
         RegionView everything = new RegionView(last, WINDOW.epochOf(last), RegionMap.even(1, new int[] {0}));
-        PathRoster roster = new PathRoster(WINDOW, 1, 0, 0);
+        PathRoster roster = new PathRoster(WINDOW, 1, 0);
         byte[] reply = new PathServer(table, WINDOW, index.plane()).answer(roster.request(0, everything));
         Engine engine = new PredictingEngine(index, WINDOW);
         engine.beginLoad(last);

@@ -71,7 +71,7 @@ final class ByHash implements Design {
         engines = new Engine[shards.count()];
         rosters = new PathRoster[shards.count()];
         Arrays.setAll(engines, _ -> new PredictingEngine(roads, window));
-        Arrays.setAll(rosters, _ -> new PathRoster(window, 1, 0, 0));
+        Arrays.setAll(rosters, _ -> new PathRoster(window, 1, 0));
     }
 
     @Override

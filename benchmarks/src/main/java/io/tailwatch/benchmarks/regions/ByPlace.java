@@ -50,7 +50,7 @@ final class ByPlace implements Design {
         this.shards = shards;
         this.byCount = byCount;
         regions = new Region[servers];
-        Arrays.setAll(regions, server -> new Region(roads, window, shards.count(), server, server));
+        Arrays.setAll(regions, server -> new Region(roads, window, shards.count(), server));
         mapFrom.put(0L, RegionMap.even(1, IntStream.range(0, servers).toArray()));
     }
 

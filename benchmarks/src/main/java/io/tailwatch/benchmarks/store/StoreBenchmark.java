@@ -56,7 +56,7 @@ public final class StoreBenchmark {
         servers = new PathServer[shards];
         forgetCaches();
         rosters = new PathRoster[regions];
-        Arrays.setAll(rosters, server -> new PathRoster(WINDOW, shards, server, server));
+        Arrays.setAll(rosters, server -> new PathRoster(WINDOW, shards, server));
     }
 
     public static void main(String[] args) {

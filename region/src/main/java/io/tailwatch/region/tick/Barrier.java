@@ -21,21 +21,20 @@ import java.util.concurrent.CompletableFuture;
  * cluster of any size. It only saves results: leaving early makes others' incomplete, never wrong.
  */
 final class Barrier {
-    private static final byte[] GO = {1};
-    private static final byte[] ASK_AGAIN = {0};
+    private static final byte[] GO = {};
 
-    private record Meeting(int[] servers, Map<Integer, CompletableFuture<byte[]>> arrived, long sinceNanos) {}
+    private record Arrival(RegionVersion version, int[] servers, CompletableFuture<byte[]> reply) {}
 
     private final Peers peers;
     private final Liveness liveness;
-    private final Platform platform;
     private final Loop loop;
-    private final Map<RegionVersion, Meeting> hosted = new LinkedHashMap<>();
+
+    /** By server, for the ticks that this one hosts. A region waits at one barrier at a time. */
+    private final Map<Integer, Arrival> waiting = new TreeMap<>();
 
     Barrier(TickParts parts, Loop loop) {
         peers = parts.peers();
         liveness = parts.liveness();
-        platform = parts.platform();
         this.loop = loop;
     }
 
@@ -53,10 +52,8 @@ final class Barrier {
 
     private void ask(int host, byte[] request, CompletableFuture<Void> released) {
         if (!released.isDone()) {
-            CompletableFuture<byte[]> asked = peers.call(host, Topic.REGION_DONE, request, Timing.HOLD.multipliedBy(2))
-                    .exceptionally(_ -> ASK_AGAIN);
-            loop.then(asked, reply -> {
-                if (Arrays.equals(reply, GO)) {
+            loop.when(peers.call(host, Topic.REGION_DONE, request, Timing.BARRIER), (_, failure) -> {
+                if (failure == null) {
                     released.complete(null);
                 } else {
                     loop.after(Timing.RECHECK, () -> ask(host, request, released));
@@ -69,25 +66,20 @@ final class Barrier {
         RegionVersion version = RegionVersion.read(in);
         int[] servers = new int[in.unsignedInt()];
         Arrays.setAll(servers, _ -> in.unsignedInt());
-        Meeting meeting = hosted.computeIfAbsent(version, _ -> new Meeting(servers, new TreeMap<>(), platform.nanos()));
-        CompletableFuture<byte[]> earlier = meeting.arrived.put(server, reply);
-        if (earlier != null) {
-            earlier.complete(ASK_AGAIN);
-        }
+        waiting.put(server, new Arrival(version, servers, reply));
         review();
     }
 
-    /** Ends the meetings that nobody is missing from, and the old ones. */
+    /** Lets the regions go that nobody is missing for. */
     void review() {
-        hosted.entrySet().removeIf(entry -> {
-            Meeting meeting = entry.getValue();
-            boolean whole = Arrays.stream(meeting.servers)
-                    .allMatch(server -> meeting.arrived.containsKey(server) || hasPassed(server, entry.getKey()));
-            boolean ends = whole || platform.nanos() - meeting.sinceNanos > Timing.HOLD.toNanos();
-            if (ends) {
-                meeting.arrived.values().forEach(reply -> reply.complete(whole ? GO : ASK_AGAIN));
-            }
-            return ends;
+        waiting.values().stream().filter(this::isWhole).forEach(arrival -> arrival.reply.complete(GO));
+        waiting.values().removeIf(arrival -> arrival.reply.isDone());
+    }
+
+    private boolean isWhole(Arrival arrival) {
+        return Arrays.stream(arrival.servers).allMatch(server -> {
+            Arrival other = waiting.get(server);
+            return (other != null && other.version.equals(arrival.version)) || hasPassed(server, arrival.version);
         });
     }
 

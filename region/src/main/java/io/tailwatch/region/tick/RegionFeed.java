@@ -41,8 +41,7 @@ final class RegionFeed {
                     parts.roads(),
                     parts.window(),
                     parts.config().shards(),
-                    parts.peers().self(),
-                    loop.random().nextLong(Long.MAX_VALUE));
+                    parts.peers().self());
         }
         return region;
     }

@@ -137,7 +137,7 @@ final class SearchRound {
                 .write(new ByteWriter(probes.length + 32))
                 .block(probes)
                 .toArray();
-        loop.when(parts.peers().callRepeatable(batch.server(), Topic.PROBE, request, Timing.CALL), (reply, failure) -> {
+        loop.when(parts.peers().callRepeatable(batch.server(), Topic.PROBE, request, Timing.PROBE), (reply, failure) -> {
             if (failure != null) {
                 loop.after(Timing.RECHECK, () -> send(batch));
                 return;

@@ -7,11 +7,11 @@ record Timing(long tickMillis) {
     /** Between looks at what sends no event, such as heartbeats' news, and between tries of a call that failed. */
     static final Duration RECHECK = Duration.ofMillis(50);
 
-    /** How long an arrival at the barrier is held for its caller. The caller then asks again. */
-    static final Duration HOLD = Duration.ofSeconds(5);
+    /** A region that has waited this long at the barrier asks again, in case its call or the reply was lost. */
+    static final Duration BARRIER = Duration.ofSeconds(5);
 
     /** Only for a reply that is lost with its connection still open. An answer itself has no time limit. */
-    static final Duration CALL = HOLD.multipliedBy(12);
+    static final Duration PROBE = Duration.ofMinutes(1);
 
     /** How long a region searches before it sends its probes. A shorter time costs more messages. */
     Duration slice() {

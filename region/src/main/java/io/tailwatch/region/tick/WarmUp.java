@@ -56,7 +56,7 @@ public final class WarmUp {
         table = new PositionTable(window);
         shard = new PathServer(table, window, roads.plane());
         regions = IntStream.range(0, SERVERS)
-                .mapToObj(server -> new Region(roads, window, 1, server, server))
+                .mapToObj(server -> new Region(roads, window, 1, server))
                 .toList();
         queries = new QuerySet(LongStream.range(0, vehicles / VEHICLES_PER_QUERY)
                 .mapToObj(id -> Query.of(id, id, Query.DEFAULT_K))
