@@ -1,8 +1,8 @@
 package io.tailwatch.paths;
 
-import java.util.Arrays;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import java.util.Arrays;
 import java.util.List;
 
 /**

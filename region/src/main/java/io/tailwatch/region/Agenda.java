@@ -18,7 +18,7 @@ public final class Agenda {
     /** Merging replies finishes queries that are paid for already. */
     private static final int MERGING = -1;
 
-    private static final int[] RUN_BY_RANK = {64, 16, 16, 4, 1};
+    private static final int[] RUN_BY_RANK = {64, 16, 4, 1};
 
     private record Step(int turn, long serial, Runnable job) {}
 

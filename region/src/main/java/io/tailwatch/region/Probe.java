@@ -1,9 +1,9 @@
 package io.tailwatch.region;
 
-import java.util.Arrays;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.WindowCodec;
+import java.util.Arrays;
 
 /** Asks another region for its k best matches that score at most the limit. It needs nothing from earlier ticks. */
 record Probe(long query, int k, long[] leftOut, long limitDm, long[] riderPoints) {

@@ -9,7 +9,7 @@ import io.tailwatch.paths.Window;
  * path again and the watches look at every newcomer, which only a large imbalance repays.
  */
 public final class Cadence {
-    static final int TICKS_PER_REPORT = 5;
+    public static final int TICKS_PER_REPORT = 5;
 
     /** Reports come this long before a multiple of the above: time for them to be gathered and a map announced. */
     private static final int REPORT_LEAD_TICKS = 4;

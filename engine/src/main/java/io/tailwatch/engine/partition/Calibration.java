@@ -13,7 +13,8 @@ final class Calibration {
     private static final double MIN_GAIN = 0.1;
 
     private static final double MAX_GAIN = 0.6;
-    private static final double GAIN_PER_ERROR = 2;
+    private static final double GAIN_PER_ERROR = 4;
+    private static final double NOISE = 0.05;
     private static final double MAX_ERROR = 2;
     private static final double MAX_SLOWNESS = 5;
 
@@ -53,7 +54,7 @@ final class Calibration {
             // cut short. Neither says much about how the server would do with a fair share.
             double share = part * fresh.size();
             double trust = Math.pow(Math.min(share, 1 / share), 2);
-            double gain = Math.clamp(GAIN_PER_ERROR * Math.abs(error), MIN_GAIN, MAX_GAIN);
+            double gain = Math.clamp(GAIN_PER_ERROR * (Math.abs(error) - NOISE), MIN_GAIN, MAX_GAIN);
             slowness.put(server, slowness(server) * Math.exp(error * gain * trust));
         });
         // Only ratios matter. Without this they could all drift to a limit together.

@@ -201,7 +201,7 @@ class BalancerTest {
             city.adopt(city.balance(city.profiles(city.map), ids));
             assertThat(city.map.servers()).isEqualTo(ids);
         }
-        city.settled();
+        city.settled().settled();
         assertThat(city.busiest()).isLessThan(1.08);
         assertThat(Arrays.stream(city.loads(city.map)).limit(40).min().orElseThrow())
                 .isGreaterThan(0.7 * city.mean());

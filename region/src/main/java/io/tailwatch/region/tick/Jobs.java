@@ -7,6 +7,7 @@ import io.tailwatch.runtime.Priority;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -21,7 +22,8 @@ final class Jobs {
     private AtomicBoolean cancelled = new AtomicBoolean();
     private @Nullable Runnable waiting;
     private int running;
-    private long busyNanos;
+    private final LongAdder wallNanos = new LongAdder();
+    private final LongAdder cpuNanos = new LongAdder();
 
     /** Every job is followed by {@code onEnd}. */
     Jobs(Platform platform, Loop loop, Runnable onEnd) {
@@ -53,18 +55,21 @@ final class Jobs {
     /** The job is given a flag that asks it to end early. Its outcome comes back on the loop. */
     <T> void start(Function<BooleanSupplier, T> job, Consumer<T> then) {
         AtomicBoolean flag = cancelled;
-        long startNanos = platform.nanos();
-        start(Priority.MATCHING, () -> job.apply(flag::get), outcome -> {
-            busyNanos += platform.nanos() - startNanos;
-            then.accept(outcome);
-        });
+        start(Priority.MATCHING, () -> timed(() -> job.apply(flag::get)), then);
     }
 
-    /** How long such jobs have kept each thread busy since the last call, their waits for a core included. */
-    long takeBusyNanos() {
-        long taken = busyNanos;
-        busyNanos = 0;
-        return taken / platform.width(Priority.MATCHING);
+    private <T> T timed(Supplier<T> job) {
+        long wall = platform.nanos();
+        long cpu = platform.threadCpuNanos();
+        T outcome = job.get();
+        cpuNanos.add(platform.threadCpuNanos() - cpu);
+        wallNanos.add(platform.nanos() - wall);
+        return outcome;
+    }
+
+    /** How many times their CPU time such jobs have taken since the last call, as they shared their cores with other work. */
+    double takeStretch() {
+        return (wallNanos.sumThenReset() + 1.0) / (cpuNanos.sumThenReset() + 1.0);
     }
 
     /** The same for a short job that must not wait for a matching thread. */

@@ -137,14 +137,15 @@ final class SearchRound {
                 .write(new ByteWriter(probes.length + 32))
                 .block(probes)
                 .toArray();
-        loop.when(parts.peers().callRepeatable(batch.server(), Topic.PROBE, request, Timing.PROBE), (reply, failure) -> {
-            if (failure != null) {
-                loop.after(Timing.RECHECK, () -> send(batch));
-                return;
-            }
-            awaited.remove(batch);
-            Objects.requireNonNull(search).accept(batch, reply);
-            onNews.run();
-        });
+        loop.when(
+                parts.peers().callRepeatable(batch.server(), Topic.PROBE, request, Timing.PROBE), (reply, failure) -> {
+                    if (failure != null) {
+                        loop.after(Timing.RECHECK, () -> send(batch));
+                        return;
+                    }
+                    awaited.remove(batch);
+                    Objects.requireNonNull(search).accept(batch, reply);
+                    onNews.run();
+                });
     }
 }

@@ -249,7 +249,7 @@ public final class TickDriver implements AutoCloseable {
         boolean nextIsWaiting = isNextWaiting(now);
         standing.finished(now, shortOfTime);
         meter.searched(
-                new TickMeter.Timeline(loadedMs, parts.clock().millisSinceClose(now.tick()), jobs.takeBusyNanos()));
+                new TickMeter.Timeline(loadedMs, parts.clock().millisSinceClose(now.tick()), jobs.takeStretch()));
         handoverMillis = parts.clock().manual()
                 ? 0
                 : Math.min(

@@ -7,6 +7,7 @@ import io.tailwatch.region.Region;
 import io.tailwatch.runtime.Priority;
 import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -15,10 +16,10 @@ import java.util.function.Consumer;
 final class TickMeter {
     private static final int KEPT_TICKS = 120;
 
-    /** A region's speed is the median of at least so many searches under one map. The first is cold, and any may meet a pause. */
-    private static final int LEAST_TIMED = 3;
+    /** The stretch is the median of so many ticks', since any may meet a pause or a burst of the compiler. */
+    private static final int STRETCH_TICKS = 15;
 
-    private static final int MOST_TIMED = 7;
+    private static final int LEAST_TIMED_TICKS = 4;
     private static final double NANOS_PER_MILLI = 1e6;
 
     private record Totals(long lookups, long migrated, long matchNanos, long readNanos, long processNanos) {}
@@ -26,15 +27,14 @@ final class TickMeter {
     private final TickParts parts;
     private final Consumer<CostProfile> reports;
     private final ArrayDeque<TickStats> recent = new ArrayDeque<>();
-    private final ArrayDeque<Long> searchNanos = new ArrayDeque<>();
-    private long timedMap;
+    private final ArrayDeque<Double> stretches = new ArrayDeque<>();
     private Totals last;
     private long lastTick = Long.MIN_VALUE;
     private WeakReference<Region> counted = new WeakReference<>(null);
     private volatile Timeline timeline = new Timeline(0, 0, 0);
 
     /** Of the tick that is measured next: see {@link TickStats}. */
-    record Timeline(long loadedMs, long searchedMs, long busyNanos) {}
+    record Timeline(long loadedMs, long searchedMs, double stretch) {}
 
     TickMeter(TickParts parts, Consumer<CostProfile> reports) {
         this.parts = parts;
@@ -69,28 +69,32 @@ final class TickMeter {
         // A region that skips ticks needs a better map more than any.
         boolean skipped = held.tick() > lastTick + 1 && !rebuilt;
         lastTick = held.tick();
-        time(held.map().number(), times.busyNanos());
+        stretches.add(times.stretch());
+        if (stretches.size() > STRETCH_TICKS) {
+            stretches.remove();
+        }
         if (Cadence.reportsAfter(held.tick()) || skipped) {
-            reports.accept(
-                    region.profile(usualNanos(), parts.config().partition().equals("count")));
+            reports.accept(region.profile(
+                    nanosPerTick(held.map().number()),
+                    parts.config().partition().equals("count")));
         }
     }
 
-    private void time(long map, long nanos) {
-        if (map != timedMap) {
-            searchNanos.clear();
-        } else if (nanos > 0) {
-            searchNanos.add(nanos);
-        }
-        timedMap = map;
-        if (searchNanos.size() > MOST_TIMED) {
-            searchNanos.remove();
-        }
-    }
-
-    private long usualNanos() {
-        int count = searchNanos.size();
-        return count < LEAST_TIMED ? 0 : searchNanos.stream().sorted().toList().get(count / 2);
+    /** The time that this server needs for a tick of that map, with all of its threads; 0 if it is too early to say. */
+    private long nanosPerTick(long map) {
+        // An epoch's worth if there is one, since planning falls on a few of its ticks.
+        DoubleSummaryStatistics cpuMs = recent().reversed().stream()
+                .limit(Math.max(parts.window().period(), Cadence.TICKS_PER_REPORT))
+                .filter(stats -> stats.map() == map)
+                .mapToDouble(TickStats::matchCpuMs)
+                .summaryStatistics();
+        double stretch = stretches.stream().sorted().toList().get(stretches.size() / 2);
+        return cpuMs.getCount() < LEAST_TIMED_TICKS
+                ? 0
+                : (long) (cpuMs.getAverage()
+                        * NANOS_PER_MILLI
+                        * stretch
+                        / parts.platform().width(Priority.MATCHING));
     }
 
     synchronized List<TickStats> recent() {
