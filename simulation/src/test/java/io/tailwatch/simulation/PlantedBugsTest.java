@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -73,10 +74,16 @@ class PlantedBugsTest {
 
     @Test
     void resultsThatAreKeptOnOneServer() {
-        Seams bug = plant(
-                Peers.class,
-                "call",
-                (_, _, arguments, real) -> arguments[1] == Topic.RESULT_COPY ? new CompletableFuture<>() : real.get());
+        // A store keeps the first copy that it is sent, and only acknowledges the rest.
+        Seams bug = plant(Peers.class, "serve", (_, _, arguments, real) -> {
+            if (arguments[0] == Topic.RESULT_COPY) {
+                Peers.Handler keeping = (Peers.Handler) arguments[1];
+                AtomicReference<CompletableFuture<byte[]>> receipt = new AtomicReference<>();
+                arguments[1] = (Peers.Handler) (from, copy) ->
+                        receipt.updateAndGet(first -> first == null ? keeping.handle(from, copy) : first);
+            }
+            return real.get();
+        });
         assertCaught(
                 bug, outcome -> !outcome.scenario().manual() && outcome.broken().contains(Rule.INCOMPLETE_RESUME));
     }

@@ -27,7 +27,8 @@ class SingleFaultTest {
             Scenario scenario = new Scenario(seed, seed % 2 == 0 ? 5 : 3, 3, 12, false, 20, (crew, injector) -> {
                 crew.world.run(12_000);
                 long before = crew.tick() - 3;
-                injector.inject(Fault.BLACKOUT, crew.cluster.server(0), 9000);
+                // Of all, since those that a drawn majority spares may hold every result.
+                crew.cluster.servers().forEach(server -> injector.inject(Fault.POWER_CUT, server, 9000));
                 crew.world.run(14_000);
                 Clients.lookBack(crew, before - 2, before);
             });
