@@ -29,9 +29,13 @@ final class Endpoint {
     private volatile boolean suspect;
 
     Endpoint(URI url, int servers) {
-        connections = new Turnstile(Math.max(LEAST_IN_FLIGHT, Math.min(MAX_IN_FLIGHT_TO_ALL / servers, MAX_IN_FLIGHT)));
+        connections = new Turnstile(mostInFlight(servers));
         openings = new Turnstile(Math.max(MAX_OPENING_TO_ALL / servers, LEAST_OPENING));
         this.url = url;
+    }
+
+    static int mostInFlight(int servers) {
+        return Math.max(LEAST_IN_FLIGHT, Math.min(MAX_IN_FLIGHT_TO_ALL / servers, MAX_IN_FLIGHT));
     }
 
     void answered() {

@@ -36,6 +36,7 @@ final class Router implements AutoCloseable {
     /** A server gives up on a shard without a leader before this. */
     private static final Duration LONGEST_ELECTION = Duration.ofSeconds(2);
 
+    private static final int SERVERS_FOR_EACH_IN_A_RUN = 4;
     private static final int REPLIES_REMEMBERED = 32;
     private static final Duration SLOWEST_USUAL_REPLY = Duration.ofSeconds(2);
 
@@ -45,6 +46,7 @@ final class Router implements AutoCloseable {
     final ClientOptions options;
     private final List<Endpoint> endpoints;
     private final AtomicInteger turn = new AtomicInteger();
+    private final AtomicInteger requests = new AtomicInteger();
     private final AtomicLong usualReplyNanos = new AtomicLong();
     private final ExecutorService threads = NewerJava.threadPerTask();
     private volatile long lastReplyNanos = System.nanoTime();
@@ -80,19 +82,32 @@ final class Router implements AutoCloseable {
 
     /** The next server in turn that is neither suspect nor among these. */
     Optional<Endpoint> healthy(Collection<Endpoint> except) {
+        return healthy(except, turn.getAndIncrement());
+    }
+
+    private Optional<Endpoint> healthy(Collection<Endpoint> except, int number) {
         List<Endpoint> choices = endpoints.stream()
                 .filter(endpoint -> !endpoint.isSuspect() && !except.contains(endpoint))
                 .toList();
-        return choices.isEmpty() ? Optional.empty() : Optional.of(inTurn(choices));
+        return choices.isEmpty() ? Optional.empty() : Optional.of(choices.get(Math.floorMod(number, choices.size())));
     }
 
     /** A healthy server if there is one, otherwise any. */
     Endpoint best() {
-        return healthy(List.of()).orElseGet(() -> inTurn(endpoints));
+        return best(turn.getAndIncrement());
     }
 
-    private Endpoint inTurn(List<Endpoint> choices) {
-        return choices.get(Math.floorMod(turn.getAndIncrement(), choices.size()));
+    private Endpoint best(int number) {
+        return healthy(List.of(), number).orElseGet(() -> endpoints.get(Math.floorMod(number, endpoints.size())));
+    }
+
+    /**
+     * A server that holds any positions at the end of a round calls every shard, however few they are. So in a large cluster
+     * each gets a run of requests, of at most half as many as it has connections.
+     */
+    private Endpoint bestForRequest() {
+        int run = Math.min(endpoints.size() / SERVERS_FOR_EACH_IN_A_RUN, Endpoint.mostInFlight(endpoints.size()) / 2);
+        return best(requests.getAndIncrement() / Math.max(1, run));
     }
 
     /** Avoids a server until it answers again. */
@@ -188,7 +203,7 @@ final class Router implements AutoCloseable {
         long patienceNanos = options.patience().toNanos();
         long triedNanos = 0;
         try {
-            for (Optional<Endpoint> next = Optional.of(best()); ; ) {
+            for (Optional<Endpoint> next = Optional.of(bestForRequest()); ; ) {
                 if (next.isPresent()) {
                     Endpoint endpoint = next.get();
                     tried.add(endpoint);

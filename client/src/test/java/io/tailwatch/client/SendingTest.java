@@ -169,6 +169,26 @@ class SendingTest {
     }
 
     @Test
+    void eachServerOfALargeClusterGetsAnEqualRunOfRequests() throws IOException {
+        List<Integer> asked = new CopyOnWriteArrayList<>();
+        FakeServer[] servers = new FakeServer[12];
+        for (int i = 0; i < servers.length; i++) {
+            int server = i;
+            servers[i] = new FakeServer((_, exchange) -> {
+                asked.add(server);
+                reply(exchange, 200, ALL_ACCEPTED);
+            });
+        }
+        try (TailwatchClient client = new TailwatchClient(options(servers).withPatience(Duration.ofMinutes(1)))) {
+            IntStream.range(0, 36).forEach(_ -> client.send(FOUR).join());
+            assertThat(asked)
+                    .isEqualTo(IntStream.range(0, 36).mapToObj(i -> i / 3).toList());
+        } finally {
+            List.of(servers).forEach(FakeServer::close);
+        }
+    }
+
+    @Test
     void leavesAServerWithoutAMajority() throws IOException {
         try (FakeServer cutOff = new FakeServer((_, exchange) -> reply(exchange, 503, "{}"));
                 FakeServer healthy = new FakeServer((_, exchange) -> reply(exchange, 200, ALL_ACCEPTED))) {

@@ -40,7 +40,7 @@ final class VehicleSlots {
                 slots[i] = hash(ids[i]);
             }
             for (int i = from; i < to; i++) {
-                fetched[i - from] = buckets[slots[i] & mask] | buckets[(slots[i] + 2) & mask];
+                fetched[i - from] = buckets[slots[i] & mask];
             }
             for (int i = from; i < to; i++) {
                 slots[i] = slotIn(nextAlike(slots[i], slots[i]));
