@@ -18,21 +18,13 @@ final class Ownership {
     /** The trips that start in a tick, in order of vehicle id, and those that have ended by it. */
     private record Turnover(int[] slots, long[] vehicles, long[] keys, BitSet ended) {
         int[] stillLive(int[] members) {
-            if (ended.isEmpty()) {
-                return members;
+            int[] staying = new int[members.length];
+            int count = 0;
+            for (int slot : members) {
+                staying[count] = slot;
+                count += ended.get(slot) ? 0 : 1;
             }
-            IntArrayList gone = new IntArrayList();
-            for (int i = 0; i < members.length; i++) {
-                if (ended.get(members[i])) {
-                    gone.add(i);
-                }
-            }
-            if (gone.isEmpty()) {
-                return members;
-            }
-            int[] staying = new int[members.length - gone.size()];
-            RosterChange.copyWithout(gone.toIntArray(), members, members.length, staying);
-            return staying;
+            return count == members.length ? members : Arrays.copyOf(staying, count);
         }
     }
 

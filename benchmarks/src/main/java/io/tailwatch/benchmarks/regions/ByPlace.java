@@ -128,7 +128,7 @@ final class ByPlace implements Design {
             profiles.put(server, regions[server].profile(measured, byCount));
         });
         RegionMap map = mapAt(tick + 1);
-        long from = Cadence.firstTick(window, tick + LEAD_TICKS);
+        long from = Cadence.firstTick(window, tick + LEAD_TICKS, false);
         balancer.next(map, profiles, map.servers(), Cadence.toleratedStrain(window, from))
                 .ifPresent(next -> mapFrom.put(from, next));
         profiles.forEach((server, profile) -> predictions.add(new Prediction(

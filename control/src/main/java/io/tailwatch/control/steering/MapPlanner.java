@@ -32,7 +32,7 @@ final class MapPlanner {
     /** A server that keeps coming and going must not drag paths to and fro. */
     static final Duration JOIN_AFTER = Duration.ofSeconds(2);
 
-    /** While results are on time, a server has this long to replay its log and compile its code before it gets a region. */
+    /** While results are at stake, a server has this long to replay its log and compile its code before it gets a region. */
     static final Duration SETTLING = Duration.ofSeconds(10);
 
     /** Ticks from the last closed one to a planned map's first: enough for every region to hear of it and prepare. */
@@ -92,18 +92,18 @@ final class MapPlanner {
         if (!silent.isEmpty()) {
             return Optional.empty();
         }
-        long fromTick = Cadence.firstTick(window, tick + LEAD_TICKS);
-        Duration settling = joinsAtOnce(settled) ? JOIN_AFTER : SETTLING;
+        Duration settling = clock.manual() || MapMaker.isEmpty(settled.map(), reports) ? JOIN_AFTER : SETTLING;
         int[] wanted = Arrays.stream(up)
                 .filter(server -> !layout.membership().retiring().contains(server)
                         && (settled.includes(server) || hasBeenUp(server, settling, nowNanos)))
                 .toArray();
+        boolean same = Arrays.equals(wanted, settled.map().servers());
         if (settled.fromTick() > tick
                 || wanted.length == 0
-                || (Arrays.equals(wanted, settled.map().servers())
-                        && !(takeFreshReports(settled) && hasSpareTime(settled.map())))) {
+                || (same && !(takeFreshReports(settled) && hasSpareTime(settled.map())))) {
             return Optional.empty();
         }
+        long fromTick = Cadence.firstTick(window, tick + LEAD_TICKS, !same && settling.equals(SETTLING));
         Map<Integer, CostProfile> known = new TreeMap<>(reports);
         return Optional.of(() -> maker.balance(settled.map(), known, wanted, Cadence.toleratedStrain(window, fromTick))
                 .flatMap(map -> plan(layout, fromTick, map, false)));
@@ -137,16 +137,13 @@ final class MapPlanner {
                 .collect(Collectors.toSet());
     }
 
-    /** With nothing at stake, or results stale already, waiting would only hold up balancing. */
-    private boolean joinsAtOnce(MapPlan inForce) {
-        return clock.manual()
-                || MapMaker.isEmpty(inForce.map(), reports)
-                || Progress.countOverloaded(liveness, inForce.map()) > 0;
-    }
-
     /** With most regions overloaded there is nowhere to move work to, and what moves has to be searched afresh. */
     private boolean hasSpareTime(RegionMap map) {
-        return 2 * Progress.countOverloaded(liveness, map) <= map.servers().length;
+        return 2
+                        * Arrays.stream(map.servers())
+                                .filter(server -> Progress.of(liveness, server).overloaded())
+                                .count()
+                <= map.servers().length;
     }
 
     private boolean hasBeenUp(int server, Duration time, long nowNanos) {

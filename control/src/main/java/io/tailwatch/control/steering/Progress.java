@@ -3,7 +3,6 @@ package io.tailwatch.control.steering;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
-import io.tailwatch.paths.RegionMap;
 import io.tailwatch.transport.Liveness;
 import java.util.Arrays;
 import java.util.stream.LongStream;
@@ -38,12 +37,6 @@ public record Progress(long tick, long map, boolean overloaded) {
                 .flatMapToInt(plan -> Arrays.stream(plan.map().servers()))
                 .mapToObj(server -> of(liveness, server))
                 .mapToLong(progress -> state.isSuperseded(progress.map) ? -1 : progress.tick - 1);
-    }
-
-    static long countOverloaded(Liveness liveness, RegionMap map) {
-        return Arrays.stream(map.servers())
-                .filter(server -> of(liveness, server).overloaded())
-                .count();
     }
 
     public static Progress of(Liveness liveness, int server) {

@@ -4,6 +4,7 @@ import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.HostedGroups;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.Command;
+import io.tailwatch.control.MapPlan;
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.engine.partition.CostProfile;
 import io.tailwatch.log.TickClock;
@@ -68,8 +69,6 @@ public final class Steering {
     /** Reports are repeated, so one that is lost needs no handling. */
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-    private static final CompletableFuture<byte[]> NOTED = CompletableFuture.completedFuture(new byte[0]);
-
     private final Parts parts;
     private final Loop loop;
     private final MapPlanner maps;
@@ -80,7 +79,10 @@ public final class Steering {
         this.parts = parts;
         loop = parts.platform.newLoop("steering");
         maps = new MapPlanner(parts.liveness, new MapMaker(parts.roads, parts.window), parts.window, parts.clock);
-        parts.peers.serve(Topic.REGION_REPORT, (server, report) -> note(() -> maps.report(server, report)));
+        parts.peers.serve(Topic.REGION_REPORT, (server, report) -> {
+            loop.execute(() -> maps.report(server, report));
+            return CompletableFuture.completedFuture(new byte[0]);
+        });
     }
 
     public void start() {
@@ -91,7 +93,9 @@ public final class Steering {
     /** Every voter gets the report, so that one which takes over from a dead leader can share out its region well. */
     public void report(CostProfile report) {
         byte[] message = report.encode();
-        parts.groups.replicas(Groups.CONTROL).forEach(voter -> tell(voter, Topic.REGION_REPORT, message));
+        for (int voter : parts.groups.replicas(Groups.CONTROL)) {
+            var _ = parts.peers.call(voter, Topic.REGION_REPORT, message, TIMEOUT);
+        }
     }
 
     /** Manual clock: has the regions go back to a tick that a subscriber is waiting for and no store has. For any thread. */
@@ -119,7 +123,7 @@ public final class Steering {
     }
 
     private void lead(ClusterState layout) {
-        attend(Duty.MAPS, () -> maps.next(layout, nanos()).map(this::makeMap));
+        attend(Duty.MAPS, () -> maps.next(layout, parts.platform.nanos()).map(this::makeMap));
         attend(Duty.TICKS, () -> nextTick(layout).map(this::commit));
         attend(Duty.MEMBERS, () -> retired(layout).map(this::commit));
     }
@@ -173,18 +177,12 @@ public final class Steering {
 
     private CompletableFuture<Void> commit(Command command) {
         return Futures.after(parts.commit.apply(command), (_, failure) -> {
-            if (failure == null) {
-                committed(command);
+            if (failure == null && command instanceof Command.Plan(MapPlan plan, boolean recovery) && recovery) {
+                LOG.info(
+                        "Regions are now on servers {}",
+                        Arrays.toString(plan.map().servers()));
             }
         });
-    }
-
-    private void committed(Command command) {
-        if (command instanceof Command.Plan plan && plan.recovery()) {
-            LOG.info(
-                    "Regions are now on servers {}",
-                    Arrays.toString(plan.plan().map().servers()));
-        }
     }
 
     /** A retiring server is removed once it has no replica, and no region that anyone may still probe. */
@@ -200,20 +198,7 @@ public final class Steering {
                 .map(Command.RemoveMember::new);
     }
 
-    private CompletableFuture<byte[]> note(Runnable news) {
-        loop.execute(news);
-        return NOTED;
-    }
-
-    private void tell(int server, Topic topic, byte[] message) {
-        var _ = parts.peers.call(server, topic, message, TIMEOUT);
-    }
-
     private ClusterState layout() {
         return parts.layout.get();
-    }
-
-    private long nanos() {
-        return parts.platform.nanos();
     }
 }

@@ -97,15 +97,8 @@ class SteeringTest {
         assertThat(latest().includes(2)).isFalse();
         cluster.advance(200);
         assertThat(latest().includes(2)).isTrue();
-        assertThat(latest().fromTick()).isBetween(cluster.closedTick() + 2, cluster.closedTick() + 4);
-    }
-
-    @Test
-    void anOverloadedClusterDoesNotWaitForAServerToSettle() {
-        loseAndRegain(2);
-        cluster.progress = server -> new Progress(cluster.closedTick() + 1, 1, server == 1);
-        cluster.advance(MapPlanner.JOIN_AFTER.toMillis() + 100);
-        assertThat(latest().includes(2)).isTrue();
+        assertThat(latest().fromTick()).isBetween(cluster.closedTick() + 2, cluster.closedTick() + 11);
+        assertThat(latest().fromTick() % 10).as("its place in the epoch").isZero();
     }
 
     @Test

@@ -15,6 +15,7 @@ public final class Cadence {
     private static final int REPORT_LEAD_TICKS = 4;
 
     private static final int MAX_WAIT_TICKS = 2;
+    private static final int MAX_PATIENT_WAIT_TICKS = 10;
 
     /** A map that starts in mid-epoch costs the servers that it fills about this many ticks' matching, all at once. */
     private static final double MID_EPOCH_MOVE_TICKS = 7;
@@ -26,9 +27,10 @@ public final class Cadence {
         return Math.floorMod(tick + REPORT_LEAD_TICKS, TICKS_PER_REPORT) == 0;
     }
 
-    /** The first tick for a map that cannot start before the given one. */
-    public static long firstTick(Window window, long earliest) {
-        return Math.max(earliest, window.epochOf(earliest + MAX_WAIT_TICKS));
+    /** The first tick for a map that cannot start before the given one. A change of servers is patient, as no report would be fresher. */
+    public static long firstTick(Window window, long earliest, boolean patient) {
+        long epoch = window.epochOf(earliest + window.period() - 1);
+        return epoch - earliest <= (patient ? MAX_PATIENT_WAIT_TICKS : MAX_WAIT_TICKS) ? epoch : earliest;
     }
 
     /** The epoch in which a map made from this holding's profile will start, or the next if it is later still. */

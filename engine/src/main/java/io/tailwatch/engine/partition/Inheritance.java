@@ -21,10 +21,9 @@ final class Inheritance {
                 .limit((long) HEIRS_PER_SERVER * lostServers)
                 .toList();
         // Equal parts whatever the heirs hold now: the load is urgent, and ends when the slowest heir has its part.
-        int parts = heirs.size();
         double given = 0;
-        for (int i = 0; i < parts; i++) {
-            double due = i == parts - 1 ? Double.POSITIVE_INFINITY : estate * (i + 1) / parts;
+        for (int i = 0; i < heirs.size(); i++) {
+            double due = i == heirs.size() - 1 ? Double.POSITIVE_INFINITY : estate * (i + 1) / heirs.size();
             for (Run orphan : orphans(draft).toList()) {
                 Run part = draft.end(orphan, true, due - given);
                 draft.give(part, heirs.get(i));

@@ -100,7 +100,7 @@ class BalancerTest {
         Window window = new Window(60);
         assertThat(LongStream.range(20, 30)
                         .filter(Cadence::reportsAfter)
-                        .map(tick -> Cadence.firstTick(window, tick + 2)))
+                        .map(tick -> Cadence.firstTick(window, tick + 2, false)))
                 .containsExactly(23L, 30L);
         City city = new City(5, 10).settled();
         city.heat(20_000, 200, 1.7);

@@ -5,9 +5,11 @@ import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.region.Region;
 import io.tailwatch.runtime.Loop;
+import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,7 +21,7 @@ import org.slf4j.LoggerFactory;
 final class RegionFeed {
     private static final Logger LOG = LoggerFactory.getLogger(RegionFeed.class);
 
-    private record Read(RegionView want, ShardReads<byte[]> replies) {}
+    private record Read(RegionView want, CompletableFuture<List<byte[]>> replies) {}
 
     private final TickParts parts;
     private final Loop loop;
@@ -27,7 +29,7 @@ final class RegionFeed {
     private @Nullable Region region;
     private @Nullable Read read;
     private volatile boolean misfit;
-    private @Nullable ShardReads<Long> rollCall;
+    private @Nullable CompletableFuture<?> rollCall;
 
     RegionFeed(TickParts parts, Loop loop, Runnable onReplies) {
         this.parts = parts;
@@ -53,12 +55,10 @@ final class RegionFeed {
     boolean shardsHaveStarted() {
         if (rollCall == null) {
             long closed = parts.clock().closed();
-            rollCall = new ShardReads<>(
-                    IntStream.range(0, parts.config().shards()),
-                    shard -> parts.log().firstNotSilent(shard, Math.max(0, closed), closed));
-            rollCall.whenEnded(loop, onReplies);
+            rollCall = parts.askShards(shard -> parts.log().firstNotSilent(shard, Math.max(0, closed), closed));
+            loop.when(rollCall, (_, _) -> onReplies.run());
         }
-        return rollCall.ended();
+        return rollCall.isDone();
     }
 
     boolean canReach(long tick) {
@@ -73,28 +73,28 @@ final class RegionFeed {
     /** Asks for what the region lacks of that view, if anything. */
     void read(RegionView want) {
         Region holder = region();
-        IntStream shards =
-                IntStream.range(0, holder.holds(want) ? 0 : parts.config().shards());
         read = new Read(
                 want,
-                new ShardReads<>(
-                        shards, shard -> parts.log().readPaths(shard, want.tick(), holder.request(shard, want))));
-        read.replies.whenEnded(loop, onReplies);
+                holder.holds(want)
+                        ? CompletableFuture.completedFuture(List.of())
+                        : parts.askShards(
+                                shard -> parts.log().readPaths(shard, want.tick(), holder.request(shard, want))));
+        loop.when(read.replies, (_, _) -> onReplies.run());
     }
 
     boolean hasReplies() {
-        return read != null && read.replies.ended() && !read.replies.failed();
+        return read != null && read.replies.state() == Future.State.SUCCESS;
     }
 
     /** Whether the region cannot go on from what it holds. A read fails only if the held or the wanted tick has left the log. */
     boolean isStranded() {
-        return misfit || (read != null && read.replies.failed());
+        return misfit || (read != null && read.replies.isCompletedExceptionally());
     }
 
     /** What applies the replies, for a job that has the region to itself. */
     Consumer<Workers> takeLoad() {
         RegionView want = Objects.requireNonNull(read).want;
-        byte[][] replies = read.replies.replies().toArray(byte[][]::new);
+        byte[][] replies = read.replies.resultNow().toArray(byte[][]::new);
         read = null;
         Region holder = region();
         return holder.holds(want)
@@ -111,7 +111,7 @@ final class RegionFeed {
 
     void cancel() {
         if (read != null) {
-            read.replies.cancel();
+            read.replies.cancel(false);
             read = null;
         }
     }

@@ -3,7 +3,6 @@ package io.tailwatch.region.tick;
 import io.tailwatch.control.ControlView;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.runtime.Loop;
-import java.util.stream.IntStream;
 
 /**
  * The stretches of manual ticks with no query or no live vehicle. They are skipped, so that a close far ahead costs nothing. No
@@ -59,11 +58,9 @@ final class Silences {
     private void survey(long tick, long closed) {
         int window = parts.config().window();
         nextSurvey = Long.MAX_VALUE;
-        ShardReads<Long> firsts = new ShardReads<>(
-                IntStream.range(0, parts.config().shards()),
-                shard -> parts.log().firstNotSilent(shard, Math.max(0, tick - window + 1), closed));
-        firsts.whenEnded(loop, () -> {
-            long until = firsts.failed() ? tick : firsts.replies().stream().reduce(closed, Math::min);
+        long from = Math.max(0, tick - window + 1);
+        loop.when(parts.askShards(shard -> parts.log().firstNotSilent(shard, from, closed)), (firsts, failure) -> {
+            long until = failure != null ? tick : firsts.stream().reduce(closed, Math::min);
             nextSurvey = until > tick ? until : until + window;
             if (until > tick) {
                 parts.results().addSilence(tick, until);

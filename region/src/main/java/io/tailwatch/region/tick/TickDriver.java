@@ -48,10 +48,6 @@ public final class TickDriver implements AutoCloseable {
     private Found found = new Found(-1, List.of());
     private CompletableFuture<Void> released = new CompletableFuture<>();
     private boolean shortOfTime;
-
-    /** How many searches in a row had all of their time and did not end. One may be a fault's doing. */
-    private int overruns;
-
     private long loadedMs;
     private long handoverMillis;
     private long alarmMillis;
@@ -221,7 +217,6 @@ public final class TickDriver implements AutoCloseable {
             return phase;
         }
         shortOfTime = own.isShortOfTime();
-        overruns = answersAreOver(now.tick()) ? overruns + 1 : 0;
         own.conclude(!own.ended() || answersAreOver(now.tick()), results -> found = new Found(now.tick(), results));
         return finish(now);
     }
@@ -234,7 +229,7 @@ public final class TickDriver implements AutoCloseable {
 
     /** Without time for a turn, the tick after it would be too slow for ordinary riders as well. */
     private boolean makesWayForTurn(RegionView now, SearchRound own) {
-        return overruns >= 2
+        return standing.isOverloaded()
                 && feed.region().turnsAfter(now.tick())
                 && hasCome(parts.clock().afterClose(now.tick(), parts.timing().searchBeforeTurnMillis()))
                 && own.hasOnlyCostlyLeft();

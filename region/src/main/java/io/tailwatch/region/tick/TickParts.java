@@ -6,10 +6,15 @@ import io.tailwatch.log.TickClock;
 import io.tailwatch.paths.Window;
 import io.tailwatch.region.results.ResultStore;
 import io.tailwatch.roads.distance.RoadIndex;
+import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Peers;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** What the tick driver needs from the rest of its server. */
 public record TickParts(
@@ -25,6 +30,15 @@ public record TickParts(
 
     Window window() {
         return new Window(config.window());
+    }
+
+    /** Asks every shard, and gives the replies in their order. Cancelling it cancels the questions. */
+    <T> CompletableFuture<List<T>> askShards(IntFunction<CompletableFuture<T>> question) {
+        List<CompletableFuture<T>> asked =
+                IntStream.range(0, config.shards()).mapToObj(question).toList();
+        CompletableFuture<List<T>> all = Futures.all(asked);
+        Futures.when(all, (_, _) -> asked.forEach(each -> each.cancel(false)));
+        return all;
     }
 
     Timing timing() {
