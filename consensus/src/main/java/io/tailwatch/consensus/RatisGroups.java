@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -110,18 +109,8 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     }
 
     @Override
-    public void setRetiring(Set<Integer> servers) {
-        layout.setRetiring(servers);
-    }
-
-    @Override
-    public void setAvoided(Set<Integer> servers) {
-        layout.setAvoided(servers);
-    }
-
-    @Override
-    public void setWarmingUp(Set<Integer> servers) {
-        layout.setWarmingUp(servers);
+    public void spare(Spared servers) {
+        layout.spare(servers);
     }
 
     @Override

@@ -77,8 +77,7 @@ final class ReplicaMover {
         // The control group's leader has no more work than its followers, so it stays wherever it is elected.
         boolean misplaced = group != Groups.CONTROL
                 && successor.equals(OptionalInt.of(wanted.getFirst()))
-                && !layout.isWarmingUp(wanted.getFirst())
-                && layout.isTooManyLeads(local.self(), directory.shardsLedBy(local.self()));
+                && layout.wantsLeadMoved(local.self(), directory.shardsLedBy(local.self()), wanted.getFirst());
         boolean leaving = surplus.equals(Optional.of(local.self()));
         if (successor.isPresent() && (misplaced || leaving)) {
             begin(replica.handOver(successor));

@@ -1,5 +1,6 @@
 package io.tailwatch.consensus;
 
+import io.tailwatch.consensus.HostedGroups.Spared;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
 import java.util.ArrayList;
@@ -7,7 +8,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 
 /** The {@link Placement} for the servers that are available now. */
@@ -15,9 +15,7 @@ final class TargetPlacement {
     private final LocalServer local;
     private final Map<Integer, Long> upAt = new HashMap<>();
     private List<List<Integer>> placedFor = List.of();
-    private volatile Set<Integer> retiring = Set.of();
-    private volatile Set<Integer> avoided = Set.of();
-    private volatile Set<Integer> warmingUp = Set.of();
+    private volatile Spared spared = Spared.NONE;
     private volatile List<List<Integer>> groups;
 
     TargetPlacement(LocalServer local) {
@@ -32,27 +30,16 @@ final class TargetPlacement {
                 List.of());
     }
 
-    void setRetiring(Set<Integer> retiring) {
-        this.retiring = Set.copyOf(retiring);
+    void spare(Spared servers) {
+        spared = servers;
     }
 
-    void setAvoided(Set<Integer> avoided) {
-        this.avoided = Set.copyOf(avoided);
-    }
-
-    void setWarmingUp(Set<Integer> warmingUp) {
-        this.warmingUp = Set.copyOf(warmingUp);
-    }
-
-    boolean isWarmingUp(int server) {
-        return warmingUp.contains(server);
-    }
-
-    /** Whether a server that leads so many shards should give one up. Every change of leader costs a little, so few do. */
-    boolean isTooManyLeads(int server, long leads) {
+    /** Whether a server that leads so many shards should give one to another. Every change of leader costs a little, so few do. */
+    boolean wantsLeadMoved(int from, long leads, int to) {
         Map<Integer, Long> wanted =
                 groups.stream().skip(1).collect(Collectors.groupingBy(List::getFirst, Collectors.counting()));
-        return avoided.contains(server) || leads > Collections.max(wanted.values());
+        return !spared.warmingUp().contains(to)
+                && (spared.avoided().contains(from) || leads > Collections.max(wanted.values()));
     }
 
     /** The servers that should hold the group, with its leader first. */
@@ -70,11 +57,11 @@ final class TargetPlacement {
                 upAt.put(server, now);
             }
             long silent = now - upAt.computeIfAbsent(server, _ -> now);
-            if (!retiring.contains(server)) {
+            if (!spared.retiring().contains(server)) {
                 (silent < local.tuning().replaceAfter().toMillis() ? up : down).add(server);
             }
         }
-        List<Integer> unwanted = up.stream().filter(avoided::contains).toList();
+        List<Integer> unwanted = up.stream().filter(spared.avoided()::contains).toList();
         // Among three they keep their replicas, but give up the lead. Among more, all shards would crowd onto one.
         if (up.size() - unwanted.size() >= (up.size() > Placement.SHARD_REPLICAS ? Placement.SHARD_REPLICAS : 1)) {
             up.removeAll(unwanted);

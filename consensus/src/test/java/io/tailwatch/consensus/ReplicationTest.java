@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import io.tailwatch.consensus.HostedGroups.Spared;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -240,7 +241,7 @@ class ReplicationTest {
             cluster.stop(1);
             awaitLayout(cluster, List.of(0, 2, 3, 4), List.of(1));
             cluster.start(1);
-            cluster.all().forEach(server -> server.setRetiring(Set.of(0)));
+            cluster.all().forEach(server -> server.spare(new Spared(Set.of(0), Set.of(), Set.of())));
             awaitLayout(cluster, List.of(1, 2, 3, 4), List.of());
             await("server 0 is drained", () -> !cluster.get(1).holdsReplicas(0));
             await(
@@ -291,10 +292,12 @@ class ReplicationTest {
             cluster.startAll();
             awaitLayout(cluster, List.of(0, 1, 2, 3), List.of());
 
-            IntStream.range(0, 4).forEach(server -> cluster.get(server).setAvoided(Set.of(1)));
+            IntStream.range(0, 4)
+                    .forEach(server -> cluster.get(server).spare(new Spared(Set.of(), Set.of(1), Set.of())));
             awaitLayout(cluster, List.of(0, 2, 3), List.of(1));
 
-            IntStream.range(0, 4).forEach(server -> cluster.get(server).setAvoided(Set.of(1, 2)));
+            IntStream.range(0, 4)
+                    .forEach(server -> cluster.get(server).spare(new Spared(Set.of(), Set.of(1, 2), Set.of())));
             awaitLayout(cluster, List.of(0, 1, 2, 3), List.of());
         }
     }

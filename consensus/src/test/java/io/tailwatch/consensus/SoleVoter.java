@@ -4,7 +4,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -67,13 +66,7 @@ public final class SoleVoter implements HostedGroups {
     }
 
     @Override
-    public void setRetiring(Set<Integer> servers) {}
-
-    @Override
-    public void setAvoided(Set<Integer> servers) {}
-
-    @Override
-    public void setWarmingUp(Set<Integer> servers) {}
+    public void spare(Spared servers) {}
 
     @Override
     public boolean holdsReplicas(int server) {

@@ -1,7 +1,6 @@
 package io.tailwatch.control;
 
 import io.tailwatch.consensus.Groups;
-import io.tailwatch.model.Query;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.runtime.Priority;
@@ -72,9 +71,9 @@ public final class ControlView implements AutoCloseable {
         return new QuerySet(shown.queries(), tick);
     }
 
-    /** The queries that cover a tick; final once it is fixed. */
-    public List<Query> queriesAt(long tick) {
-        return shown.queries().all(tick);
+    /** Final once the tick is fixed. */
+    public boolean hasNoQueriesAt(long tick) {
+        return shown.queries().isEmptyAt(tick);
     }
 
     /** No query starts or ends between this tick and the one returned, as far as is known. */

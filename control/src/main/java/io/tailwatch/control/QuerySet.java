@@ -1,63 +1,31 @@
 package io.tailwatch.control;
 
 import io.tailwatch.model.Query;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
 
 /** The queries that cover a tick, by rider. Immutable. */
 public final class QuerySet {
-    /** The queries of many ticks. Immutable, and of two of one class the later knows what the earlier did. */
-    public interface History {
-        List<Query> ofRider(long rider, long tick);
-
-        /** A rider may come more than once. */
-        void forEachRider(long tick, LongConsumer riders);
-
-        /** Visits at least those whose queries differ between a tick and a later one. False if it no longer knows. */
-        boolean forEachRiderChanged(long fromTick, long toTick, LongConsumer riders);
-    }
-
-    private record Listed(Long2ObjectMap<List<Query>> byRider) implements History {
-        static Listed of(List<Query> queries) {
-            Long2ObjectMap<List<Query>> byRider = new Long2ObjectOpenHashMap<>(queries.size());
-            for (Query query : queries) {
-                byRider.computeIfAbsent(query.rider(), _ -> new ArrayList<>(1)).add(query);
-            }
-            return new Listed(byRider);
-        }
-
-        @Override
-        public List<Query> ofRider(long rider, long tick) {
-            return byRider.getOrDefault(rider, List.of());
-        }
-
-        @Override
-        public void forEachRider(long tick, LongConsumer riders) {
-            byRider.keySet().forEach(riders);
-        }
-
-        @Override
-        public boolean forEachRiderChanged(long fromTick, long toTick, LongConsumer riders) {
-            return false;
-        }
-    }
+    /** The tick of a set that is no part of the cluster's history. */
+    private static final long NO_TICK = -1;
 
     public static final QuerySet EMPTY = new QuerySet(List.of());
 
-    private final History history;
+    private final QueryTable table;
     private final long tick;
 
+    /** Their ids must differ. */
     public QuerySet(List<Query> queries) {
-        this(Listed.of(queries), 0);
+        this(
+                new QueryTable(queries.stream()
+                        .map(query -> StoredQuery.of(query, 0, NO_TICK, Query.FOREVER, false))
+                        .toList()),
+                NO_TICK);
     }
 
-    public QuerySet(History history, long tick) {
-        this.history = history;
+    QuerySet(QueryTable table, long tick) {
+        this.table = table;
         this.tick = tick;
     }
 
@@ -66,22 +34,21 @@ public final class QuerySet {
     }
 
     public List<Query> ofRider(long vehicle) {
-        return history.ofRider(vehicle, tick);
+        return table.ofRider(vehicle, tick);
     }
 
-    /** At least the riders whose queries are not the same in both. Between ticks of one history, about only those. */
+    /** At least the riders whose queries are not the same in both. Between ticks of one cluster, about only those. */
     public LongSet ridersChangedSince(QuerySet other) {
         LongSet riders = new LongLinkedOpenHashSet();
         if (equals(other)) {
             return riders;
         }
-        // Only the history of the later tick is sure to be from after both were fixed.
+        // Only the table of the later tick is sure to be from after both were fixed.
         QuerySet earlier = other.tick <= tick ? other : this;
         QuerySet later = other.tick <= tick ? this : other;
-        if (history.getClass() != other.history.getClass()
-                || !later.history.forEachRiderChanged(earlier.tick, later.tick, riders::add)) {
-            history.forEachRider(tick, riders::add);
-            other.history.forEachRider(other.tick, riders::add);
+        if (earlier.tick == NO_TICK || !later.table.forEachRiderChanged(earlier.tick, later.tick, riders::add)) {
+            table.forEachRider(tick, riders::add);
+            other.table.forEachRider(other.tick, riders::add);
         }
         return riders;
     }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * The queries that stand, or ended so lately that their results can still be resumed. Immutable, so that readers and
  * checkpoints need no lock. A change, and every read that is not of all queries, costs what it touches.
  */
-final class QueryTable implements QuerySet.History {
+final class QueryTable {
     static final int MAX_IDS = 2_000_000;
 
     /**
@@ -38,7 +38,7 @@ final class QueryTable implements QuerySet.History {
     private static final Comparator<StoredQuery> BY_END =
             (a, b) -> thenById(Long.compare(a.lastTick(), b.lastTick()), a, b);
 
-    static final QueryTable EMPTY = new QueryTable(List.of(), -1, NO_TICK, NO_TICK);
+    static final QueryTable EMPTY = new QueryTable(List.of());
 
     // Assigned only in a copy that nobody else has seen yet.
     private SortedTree<StoredQuery> byId;
@@ -56,6 +56,10 @@ final class QueryTable implements QuerySet.History {
     private long forgetting;
     /** No query that ended after this tick has been forgotten. */
     private long forgottenThrough;
+
+    QueryTable(List<StoredQuery> all) {
+        this(all, -1, NO_TICK, NO_TICK);
+    }
 
     /** The lives of one id must be adjacent. */
     private QueryTable(List<StoredQuery> all, long fixedThrough, long forgetting, long forgottenThrough) {
@@ -140,10 +144,8 @@ final class QueryTable implements QuerySet.History {
         return found;
     }
 
-    List<Query> all(long tick) {
-        return select(byId, _ -> 0, query -> query.covers(tick)).stream()
-                .map(StandingQuery::query)
-                .toList();
+    boolean isEmptyAt(long tick) {
+        return byId.scan(_ -> 0, query -> !query.covers(tick));
     }
 
     /** The first tick after this one at which a query starts or has just ended; the largest long if there is none. */
@@ -160,8 +162,7 @@ final class QueryTable implements QuerySet.History {
         return next[0];
     }
 
-    @Override
-    public List<Query> ofRider(long rider, long tick) {
+    List<Query> ofRider(long rider, long tick) {
         List<Query> found = new ArrayList<>(0);
         byRider.forEachIn(query -> Long.compare(query.rider(), rider), query -> {
             if (query.covers(tick)) {
@@ -172,13 +173,11 @@ final class QueryTable implements QuerySet.History {
     }
 
     boolean hasRider(long rider) {
-        var found = new ArrayList<StoredQuery>(0);
-        byRider.forEachIn(query -> Long.compare(query.rider(), rider), found::add);
-        return !found.isEmpty();
+        return byRider.lastIn(query -> Long.compare(query.rider(), rider)) != null;
     }
 
-    @Override
-    public void forEachRider(long tick, LongConsumer riders) {
+    /** A rider may come more than once. */
+    void forEachRider(long tick, LongConsumer riders) {
         byRider.forEachIn(_ -> 0, query -> {
             if (query.covers(tick)) {
                 riders.accept(query.rider());
@@ -186,8 +185,8 @@ final class QueryTable implements QuerySet.History {
         });
     }
 
-    @Override
-    public boolean forEachRiderChanged(long fromTick, long toTick, LongConsumer riders) {
+    /** Visits at least those whose queries differ between a tick and a later one. False if it no longer knows. */
+    boolean forEachRiderChanged(long fromTick, long toTick, LongConsumer riders) {
         if (fromTick <= forgottenThrough) {
             return false;
         }

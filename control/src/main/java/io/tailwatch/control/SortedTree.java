@@ -100,9 +100,9 @@ final class SortedTree<T> {
         });
     }
 
-    /** Visits a range in order, for as long as the visitor returns true. */
-    void scan(ToIntFunction<T> range, Predicate<T> visitor) {
-        scan(root, range, visitor);
+    /** Visits a range in order, for as long as the visitor returns true. True if that took it to the last item of all. */
+    boolean scan(ToIntFunction<T> range, Predicate<T> visitor) {
+        return scan(root, range, visitor);
     }
 
     private boolean scan(Node node, ToIntFunction<T> range, Predicate<T> visitor) {

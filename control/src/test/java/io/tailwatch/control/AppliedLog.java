@@ -6,6 +6,7 @@ import io.tailwatch.model.wire.Json;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** One copy of the control state, to which a test applies commands directly. */
@@ -57,7 +58,12 @@ final class AppliedLog {
     }
 
     List<Query> at(long tick) {
-        return state.queries().all(tick);
+        var all = new TreeMap<Long, Query>();
+        state.queries()
+                .forEachRider(
+                        tick,
+                        rider -> state.queries().ofRider(rider, tick).forEach(query -> all.put(query.id(), query)));
+        return List.copyOf(all.values());
     }
 
     AppliedLog restored() {

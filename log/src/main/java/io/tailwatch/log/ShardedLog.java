@@ -20,7 +20,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -42,7 +41,6 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
     }
 
     private static final Duration DISK_CHECKS = Duration.ofMillis(200);
-    private static final long BEHIND_TICKS = 2;
 
     /** How soon a read notices a new leader or an overdue seal. */
     private static final Duration TEND_READS = Duration.ofMillis(20);
@@ -66,7 +64,7 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
     private final PathReader reader;
     private final PathService service;
     private final List<Loop.Timer> chores = new CopyOnWriteArrayList<>();
-    private volatile Consumer<Set<Integer>> shortOfDisk = _ -> {};
+
     private Loop.Timer nextSeals = () -> {};
 
     public ShardedLog(
@@ -120,10 +118,7 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
             standby.tend();
         }));
         // On a loop of its own, since asking a disk can block.
-        chores.add(parts.platform().newLoop("disk-watch").every(DISK_CHECKS, () -> {
-            disks.check();
-            shortOfDisk.accept(serversShortOfDisk());
-        }));
+        chores.add(parts.platform().newLoop("disk-watch").every(DISK_CHECKS, disks::check));
         parts.loop().execute(this::tendSeals);
     }
 
@@ -204,15 +199,6 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
                 .orElse(0);
     }
 
-    /** Whether a replica here has yet to apply ticks that its leader should have sealed a while ago. */
-    public boolean isBehind() {
-        long recent = parts.clock().closed() - BEHIND_TICKS;
-        return IntStream.range(0, shards.count())
-                .filter(shards::canCommit)
-                .anyMatch(shard ->
-                        shards.replicas(shard).contains(parts.peers().self()) && sealedThrough(shard) < recent);
-    }
-
     /** What an operator should know about positions that are being refused, and about the disk. */
     public List<String> problems() {
         Stream<String> leaderless = IntStream.range(0, shards.count())
@@ -225,11 +211,6 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
     /** Servers whose disks are nearly full or lately were, and so should hold no replicas. */
     public Set<Integer> serversShortOfDisk() {
         return disks.serversShortOfDisk();
-    }
-
-    /** Tells the listener {@link #serversShortOfDisk} several times a second. */
-    public void onShortOfDisk(Consumer<Set<Integer>> listener) {
-        shortOfDisk = listener;
     }
 
     @Override

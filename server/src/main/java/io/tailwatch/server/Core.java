@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.HostedGroups;
+import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.Command;
 import io.tailwatch.control.Control;
 import io.tailwatch.control.ControlView;
@@ -37,6 +38,7 @@ import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Peers;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -44,7 +46,6 @@ import java.util.stream.Stream;
 public final class Core implements Admin, AutoCloseable {
     private static final Duration ACCOUNTING_PAUSE = Duration.ofMillis(250);
 
-    private final int self;
     private final Liveness liveness;
     private final HostedGroups groups;
     private final Control control;
@@ -73,7 +74,7 @@ public final class Core implements Admin, AutoCloseable {
             ShardedLog.Storage storage,
             ResultSpace resultSpace,
             MeterRegistry registry) {
-        self = peers.self();
+
         this.liveness = liveness;
         this.groups = groups;
         control = new Control(platform, config, peers, liveness, groups);
@@ -85,7 +86,7 @@ public final class Core implements Admin, AutoCloseable {
         view.onChange(() -> clock.advance(view.closed(), view.published()));
         var room = new VehicleRoom(memory::shardVehicles, view::isRider, memory::refusedAVehicle);
         log = new ShardedLog(config, roads, platform, peers, liveness, groups, clock, room, storage);
-        log.onShortOfDisk(groups::setAvoided);
+
         steering = new Steering(new Steering.Parts(
                 platform,
                 clock,
@@ -120,13 +121,7 @@ public final class Core implements Admin, AutoCloseable {
         steering.start();
         ticks.start();
         liveness.onVerdict(this::ready);
-        accounting.every(ACCOUNTING_PAUSE, this::ready);
-        accounting.every(
-                ACCOUNTING_PAUSE,
-                () -> memory.update(
-                        log.fullestShard(),
-                        view.queryLoad(),
-                        view.layout().membership().retiring()));
+        accounting.every(ACCOUNTING_PAUSE, this::review);
     }
 
     public PositionLog log() {
@@ -160,10 +155,8 @@ public final class Core implements Admin, AutoCloseable {
     /** Whether this server has caught up since it last gained a majority. From then on it lags only when others are in trouble. */
     public synchronized boolean ready() {
         caughtUp = liveness.hasMajority()
-                && (caughtUp
-                        || (groups.ready()
-                                && !isReplaying()
-                                && !view.layout().plans().isEmpty()));
+                && (caughtUp || (groups.ready() && !view.layout().plans().isEmpty()));
+
         if (caughtUp) {
             firstReady.complete(null);
         }
@@ -203,13 +196,14 @@ public final class Core implements Admin, AutoCloseable {
     private void applyMembership() {
         Membership membership = view.layout().membership();
         liveness.setMembers(membership.version(), membership.members());
-        groups.setRetiring(membership.retiring());
-        groups.setWarmingUp(view.layout().withoutRegion());
     }
 
-    /** A returning server has its log well before it has applied it, and answers positions slowly meanwhile. */
-    private boolean isReplaying() {
-        return view.layout().withoutRegion().contains(self) && log.isBehind();
+    private void review() {
+        ClusterState layout = view.layout();
+        Set<Integer> retiring = layout.membership().retiring();
+        memory.update(log.fullestShard(), view.queryLoad(), retiring);
+        groups.spare(new HostedGroups.Spared(retiring, log.serversShortOfDisk(), layout.withoutRegion()));
+        ready();
     }
 
     /** Its loops stop with the platform. */

@@ -82,6 +82,7 @@ public final class Server implements AutoCloseable {
         if (isNew && !config.schedule().manual()) {
             FirstTouch.growHeap(config, roads.graph());
         }
+
         CompletableFuture<?> warm = isNew
                 ? warmUp.get().completeOnTimeout(0L, WARM_UP_SECONDS, TimeUnit.SECONDS)
                 : CompletableFuture.completedFuture(0);

@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -28,9 +27,7 @@ final class SimulatedGroups implements HostedGroups {
     private final LeaderDirectory directory;
     private final Map<Integer, Long> upMillis = new HashMap<>();
     private IntFunction<Machine> newMachine;
-    private Set<Integer> retiring = Set.of();
-    private Set<Integer> avoided = Set.of();
-    private Set<Integer> warmingUp = Set.of();
+    private Spared spared = Spared.NONE;
     private List<List<Integer>> placement;
 
     SimulatedGroups(SimulatedConsensus consensus, Jvm jvm, Liveness liveness) {
@@ -85,18 +82,8 @@ final class SimulatedGroups implements HostedGroups {
     }
 
     @Override
-    public void setRetiring(Set<Integer> servers) {
-        retiring = servers;
-    }
-
-    @Override
-    public void setAvoided(Set<Integer> servers) {
-        avoided = servers;
-    }
-
-    @Override
-    public void setWarmingUp(Set<Integer> servers) {
-        warmingUp = servers;
+    public void spare(Spared servers) {
+        spared = servers;
     }
 
     @Override
@@ -123,7 +110,7 @@ final class SimulatedGroups implements HostedGroups {
     }
 
     boolean isWarmingUp(int server) {
-        return warmingUp.contains(server);
+        return spared.warmingUp().contains(server);
     }
 
     /** The servers that should hold the group, with its leader first. */
@@ -150,8 +137,8 @@ final class SimulatedGroups implements HostedGroups {
                 upMillis.put(member.id(), now);
             }
             boolean gone = now - upMillis.computeIfAbsent(member.id(), _ -> now) > consensus.replaceAfterMillis;
-            if (!retiring.contains(member.id())) {
-                (gone || avoided.contains(member.id()) ? down : up).add(member.id());
+            if (!spared.retiring().contains(member.id())) {
+                (gone || spared.avoided().contains(member.id()) ? down : up).add(member.id());
             }
         }
         if (!up.isEmpty()) {

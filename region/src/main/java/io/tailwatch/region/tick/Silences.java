@@ -47,7 +47,7 @@ final class Silences {
         if (turn - tick <= parts.config().window()) {
             return tick;
         }
-        if (control.queriesAt(tick).isEmpty()) {
+        if (control.hasNoQueriesAt(tick)) {
             return turn;
         }
         queriedTick = tick;
