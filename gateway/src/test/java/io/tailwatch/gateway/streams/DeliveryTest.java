@@ -108,7 +108,7 @@ class DeliveryTest {
         gateway.restart(1100, 1, 2);
         Client afterTwo = gateway.feed("b", START + 1);
         gateway.pass(5);
-        assertThat(afterTwo.statuses()).matches("[li]{1500}").matches("(l*i){499,501}l*");
+        assertThat(afterTwo.statuses()).matches("[li]{1500}").matches("(l*i){450,550}l*");
     }
 
     @Test

@@ -35,7 +35,7 @@ record PackedResults(Scratch.Copy bytes) {
             long hash = HashCommon.murmurHash3(result.query());
             int slot = home(hash, slots.length);
             while (slots[slot] != 0) {
-                slot = (slot + 1) % slots.length;
+                slot = next(slot, slots.length);
             }
             slots[slot] = start << Integer.SIZE | (hash & HASH_BITS) | (records.size() - start);
         }
@@ -49,16 +49,28 @@ record PackedResults(Scratch.Copy bytes) {
         return (int) (((hash >>> Integer.SIZE) * slots) >>> Integer.SIZE);
     }
 
+    private static int next(int slot, int slots) {
+        return slot + 1 == slots ? 0 : slot + 1;
+    }
+
+    /** Which of a search's parts has the query, by other bits of its hash. */
+    static int partOf(long id, int parts) {
+        return (char) HashCommon.murmurHash3(id) * parts / (1 << Character.SIZE);
+    }
+
     /** Copies out the records of the wanted queries, each behind its length. */
-    void select(long[] wanted, ByteWriter out) {
+    void select(long[] wanted, Part.Label label, ByteWriter out) {
         int slots = (int) bytes.longAt(bytes.length() - Long.BYTES);
         int table = bytes.length() - (slots + 1) * Long.BYTES;
         for (long id : wanted) {
+            if (partOf(id, label.count()) != label.index()) {
+                continue;
+            }
             long hash = HashCommon.murmurHash3(id);
             long entry;
             for (int slot = home(hash, slots);
                     (entry = bytes.longAt(table + slot * Long.BYTES)) != 0;
-                    slot = (slot + 1) % slots) {
+                    slot = next(slot, slots)) {
                 if (((entry ^ hash) & HASH_BITS) == 0) {
                     byte[] record = new byte[(char) entry];
                     bytes.read((int) (entry >>> Integer.SIZE), record, 0, record.length);

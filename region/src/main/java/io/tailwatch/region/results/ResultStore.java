@@ -1,5 +1,6 @@
 package io.tailwatch.region.results;
 
+import java.util.stream.Stream;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.RegionMap;
@@ -80,10 +81,9 @@ public final class ResultStore {
         Coverage coverage =
                 complete ? new Coverage(map.number(), searched.epoch(), map.servers().length) : Coverage.NONE;
         int count = copies.partsFor(results);
-        List<PackedResults> packed = IntStream.range(0, count)
-                .mapToObj(i ->
-                        PackedResults.of(results.subList(i * results.size() / count, (i + 1) * results.size() / count)))
-                .toList();
+        List<List<Result>> split = Stream.<List<Result>>generate(ArrayList::new).limit(count).toList();
+        results.forEach(result -> split.get(PackedResults.partOf(result.query(), count)).add(result));
+        List<PackedResults> packed = split.stream().map(PackedResults::of).toList();
         loop.execute(() -> {
             long search = loop.random().nextLong();
             for (int i = 0; i < count; i++) {
@@ -175,8 +175,9 @@ public final class ResultStore {
             long[] wanted = waiter.request.ids();
             for (int i = 0; i < parts.size(); i++) {
                 int start = out.size();
+                Part.Label label = parts.get(i).label;
                 try {
-                    results.get(i).select(wanted, parts.get(i).label.write(out));
+                    results.get(i).select(wanted, label, label.write(out));
                     out.unsigned(0);
                 } catch (Scratch.DamagedException lost) {
                     out.truncate(start);
