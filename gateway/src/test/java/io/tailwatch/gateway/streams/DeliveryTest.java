@@ -1,5 +1,8 @@
 package io.tailwatch.gateway.streams;
 
+import java.util.Map;
+import java.util.HashMap;
+import it.unimi.dsi.fastutil.HashCommon;
 import static io.tailwatch.gateway.streams.SteppedGateway.MAP;
 import static io.tailwatch.gateway.streams.SteppedGateway.REGIONS;
 import static io.tailwatch.gateway.streams.SteppedGateway.START;
@@ -109,6 +112,23 @@ class DeliveryTest {
         Client afterTwo = gateway.feed("b", START + 1);
         gateway.pass(5);
         assertThat(afterTwo.statuses()).matches("[li]{1500}").matches("(l*i){450,550}l*");
+    }
+
+    @Test
+    void queriesWhoseKeysCollideGetTheirOwnResults() {
+        Map<Integer, Long> byKey = new HashMap<>();
+        long id = 0;
+        while (byKey.putIfAbsent((int) HashCommon.murmurHash3(id += REGIONS) & Integer.MAX_VALUE, id) == null) {}
+        long other = byKey.get((int) HashCommon.murmurHash3(id) & Integer.MAX_VALUE);
+        gateway.add("a", 2, LongStream.of(other, id));
+        gateway.begin(1);
+        Client single = gateway.single(id, START);
+        gateway.pass(5);
+        Client feed = gateway.feed("a", START);
+        gateway.pass(5);
+        assertThat(single.events.getFirst().results()).map(Result::query).containsExactly(id);
+        assertThat(feed.events.getFirst().results()).map(Result::query).containsExactly(other, id);
+        assertThat(single.statuses() + feed.statuses()).isEqualTo("eee");
     }
 
     @Test

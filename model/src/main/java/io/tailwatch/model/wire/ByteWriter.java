@@ -69,6 +69,13 @@ public final class ByteWriter {
         return this;
     }
 
+    /** Adds so many bytes for the caller to fill, and says where in {@link #array} they start. */
+    public int extend(int length) {
+        reserve(length);
+        size += length;
+        return size - length;
+    }
+
     /** Takes back all that was written after this many bytes. */
     public void truncate(int newSize) {
         size = Math.min(size, newSize);

@@ -12,11 +12,11 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Results that can be found by query id without being decoded: {@link ResultCodec} records, then a half-empty hash
- * table with linear probing, then its number of slots. A slot is 0, or else this little-endian int64:
+ * Results that can be found without being decoded: {@link ResultCodec} records, then a half-empty
+ * hash table with linear probing, then its number of slots. A slot is 0, or else this little-endian int64:
  *
  * <pre>
- * 32 bits where the record starts | 16 bits of its id's hash | 16 bits its length
+ * 32 bits where the record starts | 16 bits of its query's key | 16 bits its length
  * </pre>
  *
  * @param bytes on the heap or in a mapped file
@@ -24,7 +24,11 @@ import java.util.List;
 record PackedResults(Scratch.Copy bytes) {
     private static final int USUAL_RECORD_BYTES = 144;
     private static final int FIXED_BYTES = 512;
-    private static final long HASH_BITS = 0xFFFF_0000L;
+
+    /** Gateways ask by key, which halves a request. They ignore the rare record of another query with the same key. */
+    static int keyOf(long query) {
+        return (int) HashCommon.murmurHash3(query) & Integer.MAX_VALUE;
+    }
 
     static PackedResults of(List<Result> results) {
         long[] slots = new long[2 * results.size() + 1];
@@ -32,12 +36,12 @@ record PackedResults(Scratch.Copy bytes) {
         for (Result result : results) {
             long start = records.size();
             ResultCodec.write(result, records);
-            long hash = HashCommon.murmurHash3(result.query());
-            int slot = home(hash, slots.length);
+            int key = keyOf(result.query());
+            int slot = home(key, slots.length);
             while (slots[slot] != 0) {
                 slot = next(slot, slots.length);
             }
-            slots[slot] = start << Integer.SIZE | (hash & HASH_BITS) | (records.size() - start);
+            slots[slot] = start << Integer.SIZE | (long) (char) key << Character.SIZE | (records.size() - start);
         }
         byte[] whole = Arrays.copyOf(records.array(), records.size() + (slots.length + 1) * Long.BYTES);
         ByteBuffer table = ByteBuffer.wrap(whole).position(records.size()).order(ByteOrder.LITTLE_ENDIAN);
@@ -45,39 +49,25 @@ record PackedResults(Scratch.Copy bytes) {
         return new PackedResults(new HeapBytes(whole));
     }
 
-    private static int home(long hash, int slots) {
-        return (int) (((hash >>> Integer.SIZE) * slots) >>> Integer.SIZE);
+    private static int home(int key, int slots) {
+        return (int) (((long) key * slots) >>> (Integer.SIZE - 1));
     }
 
     private static int next(int slot, int slots) {
         return slot + 1 == slots ? 0 : slot + 1;
     }
 
-    /** Which of a search's parts has the query, by other bits of its hash. */
-    static int partOf(long id, int parts) {
-        return (char) HashCommon.murmurHash3(id) * parts / (1 << Character.SIZE);
-    }
-
-    /** Copies out the records of the wanted queries, each behind its length. */
-    void select(long[] wanted, Part.Label label, ByteWriter out) {
+    /** Copies out the records with these keys, each behind its length. */
+    void select(int[] keys, ByteWriter out) {
         int slots = (int) bytes.longAt(bytes.length() - Long.BYTES);
         int table = bytes.length() - (slots + 1) * Long.BYTES;
-        for (long id : wanted) {
-            if (partOf(id, label.count()) != label.index()) {
-                continue;
-            }
-            long hash = HashCommon.murmurHash3(id);
+        for (int key : keys) {
             long entry;
-            for (int slot = home(hash, slots);
-                    (entry = bytes.longAt(table + slot * Long.BYTES)) != 0;
-                    slot = next(slot, slots)) {
-                if (((entry ^ hash) & HASH_BITS) == 0) {
-                    byte[] record = new byte[(char) entry];
-                    bytes.read((int) (entry >>> Integer.SIZE), record, 0, record.length);
-                    if (ResultCodec.queryOf(record) == id) {
-                        out.block(record);
-                        break;
-                    }
+            for (int at = home(key, slots); (entry = bytes.longAt(table + at * Long.BYTES)) != 0; at = next(at, slots)) {
+                if ((char) (entry >>> Character.SIZE) == (char) key) {
+                    int length = (char) entry;
+                    int start = out.unsigned(length).extend(length);
+                    bytes.read((int) (entry >>> Integer.SIZE), out.array(), start, length);
                 }
             }
         }

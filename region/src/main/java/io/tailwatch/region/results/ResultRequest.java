@@ -1,5 +1,9 @@
 package io.tailwatch.region.results;
 
+import java.util.Arrays;
+import java.util.stream.Stream;
+import java.util.stream.LongStream;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import java.nio.ByteBuffer;
@@ -11,17 +15,21 @@ import java.nio.ByteBuffer;
  * @param queries as {@link #encodeQueries} gives them, since one list goes to every store
  */
 record ResultRequest(long fromTick, int ticks, int seenParts, long waitMillis, byte[] queries) {
-    /** Plain 64-bit words, which cost next to nothing to read. Sparse ids would be no shorter in any other form. */
-    static byte[] encodeQueries(long[] risingIds) {
-        ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES * risingIds.length);
-        bytes.asLongBuffer().put(risingIds);
-        return bytes.array();
+    static byte[] encodeQueries(long[] ids) {
+        ByteBuffer keys = ByteBuffer.allocate(Integer.BYTES * ids.length);
+        LongStream.of(ids).forEach(id -> keys.putInt(PackedResults.keyOf(id)));
+        return keys.array();
     }
 
-    long[] ids() {
-        long[] ids = new long[queries.length / Long.BYTES];
-        ByteBuffer.wrap(queries).asLongBuffer().get(ids);
-        return ids;
+    /** The keys of the wanted queries, for each of so many parts of a search. */
+    int[][] keysByPart(int parts) {
+        IntArrayList[] keys = new IntArrayList[parts];
+        Arrays.setAll(keys, _ -> new IntArrayList());
+        for (ByteBuffer in = ByteBuffer.wrap(queries); in.hasRemaining(); ) {
+            int key = in.getInt();
+            keys[key % parts].add(key);
+        }
+        return Stream.of(keys).map(IntArrayList::toIntArray).toArray(int[][]::new);
     }
 
     byte[] encode() {

@@ -1,5 +1,6 @@
 package io.tailwatch.region.results;
 
+import java.util.HashMap;
 import java.util.stream.Stream;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.wire.ByteWriter;
@@ -82,7 +83,7 @@ public final class ResultStore {
                 complete ? new Coverage(map.number(), searched.epoch(), map.servers().length) : Coverage.NONE;
         int count = copies.partsFor(results);
         List<List<Result>> split = Stream.<List<Result>>generate(ArrayList::new).limit(count).toList();
-        results.forEach(result -> split.get(PackedResults.partOf(result.query(), count)).add(result));
+        results.forEach(result -> split.get(PackedResults.keyOf(result.query()) % count).add(result));
         List<PackedResults> packed = split.stream().map(PackedResults::of).toList();
         loop.execute(() -> {
             long search = loop.random().nextLong();
@@ -172,12 +173,13 @@ public final class ResultStore {
         waiter.timer.cancel();
         archive.read(parts, results -> {
             ByteWriter out = new ByteWriter(4096);
-            long[] wanted = waiter.request.ids();
+            Map<Integer, int[][]> keys = new HashMap<>();
             for (int i = 0; i < parts.size(); i++) {
                 int start = out.size();
                 Part.Label label = parts.get(i).label;
                 try {
-                    results.get(i).select(wanted, label, label.write(out));
+                    int[] wanted = keys.computeIfAbsent(label.count(), waiter.request::keysByPart)[label.index()];
+results.get(i).select(wanted, label.write(out));
                     out.unsigned(0);
                 } catch (Scratch.DamagedException lost) {
                     out.truncate(start);

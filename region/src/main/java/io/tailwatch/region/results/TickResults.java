@@ -54,7 +54,7 @@ public final class TickResults {
     /** Takes a {@link ResultCodec} record. One that a region gave up yields to any other. */
     public void add(byte[] record) {
         int place = Arrays.binarySearch(queries, ResultCodec.queryOf(record));
-        if (!answered.get(place)) {
+        if (place >= 0 && !answered.get(place)) {
             records[place] = record;
             givenUp.set(place, ResultCodec.statusOf(record) == Status.INCOMPLETE);
             answered.set(place, !givenUp.get(place));
