@@ -138,7 +138,7 @@ final class TestCluster implements AutoCloseable {
             if (members.size() > config.members().size()) {
                 network.liveness().setMembers(members.size(), List.copyOf(members));
             }
-            Peers peers = new MutablePeers(network.peers());
+            Peers peers = new MutablePeers(network);
             RatisGroups groups =
                     new RatisGroups(config, member, networks.dataDir(server), peers, network.liveness(), tuning);
             groups.start(group -> {

@@ -102,14 +102,14 @@ final class LogCluster implements AutoCloseable {
     void start(int id) {
         Member self = config.members().get(id);
         Network network = networks.start(config, self);
-        var groups = new RatisGroups(config, self, networks.dataDir(id), network.peers(), network.liveness());
+        var groups = new RatisGroups(config, self, networks.dataDir(id), network, network.liveness());
         var clock = new TickClock(config.schedule(), network.liveness());
         var free = new AtomicLong(DISK_BYTES);
         var log = new ShardedLog(
                 config,
                 Town.ROADS,
                 platform,
-                network.peers(),
+                network,
                 network.liveness(),
                 groups,
                 clock,

@@ -23,6 +23,7 @@ import io.tailwatch.transport.Network;
 import io.tailwatch.transport.Peers;
 import io.vertx.core.Vertx;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -88,8 +89,8 @@ public final class Server implements AutoCloseable {
                 : CompletableFuture.completedFuture(0);
         Vertx vertx = Network.newVertx();
         onClose(() -> vertx.close().await());
-        Network network = own(Network.start(vertx, config, self, data, graph, identity.keys()));
-        Peers peers = network.peers();
+        Network network = own(new Network(vertx, config, self, data, graph, identity.keys(), InstantSource.system()));
+        Peers peers = network;
         Liveness liveness = network.liveness();
 
         RatisGroups groups = own(new RatisGroups(config, self, data, peers, liveness));

@@ -1,57 +1,39 @@
 package io.tailwatch.transport;
 
-import io.vertx.core.Vertx;
+import io.vertx.core.Context;
 import io.vertx.core.net.NetSocket;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The connections that other servers have opened to this one, and the answers sent on them. Network thread only. */
-final class Callers {
-    private record Lane(int server, boolean bulk) {}
-
+final class Callers implements Connection.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Callers.class);
     private static final int MAX_REMEMBERED_OBJECTIONS = 256;
 
-    private final Vertx vertx;
-    private final Executor networkThread;
+    private final Context thread;
     private final Hello hello;
-    private final Handlers handlers;
     private final FailureDetector detector;
-    private final Map<Lane, Connection> open = new HashMap<>();
+    private final Handlers handlers;
+    private final Map<Connection, Hello> open = new HashMap<>();
     private final Set<String> objections = new HashSet<>();
 
-    Callers(Vertx vertx, Executor networkThread, Hello hello, Handlers handlers, FailureDetector detector) {
-        this.vertx = vertx;
-        this.networkThread = networkThread;
-        this.hello = hello;
+    Callers(Context thread, Hello hello, Handlers handlers, FailureDetector detector) {
         this.handlers = handlers;
+        this.thread = thread;
+        this.hello = hello;
         this.detector = detector;
     }
 
     void accept(NetSocket socket) {
-        var connection = new Connection(socket);
-        long timer = vertx.setTimer(Hello.TIMEOUT_MILLIS, _ -> connection.close());
-        connection.onFrame(frame -> {
-            Hello theirs = Hello.read(frame);
-            // Answered even when refused, so that the caller can log the reason too.
-            connection.send(hello.frame(theirs.bulk()));
-            Optional<String> objection = hello.objectionTo(theirs);
-            if (objection.isPresent()) {
-                connection.onFrame(_ -> connection.close());
-                logOnce("Refusing server " + theirs.server() + ", which called this one: " + objection.get());
-            } else {
-                vertx.cancelTimer(timer);
-                admit(new Lane(theirs.server(), theirs.bulk()), connection);
-            }
-        });
+        var _ = new Connection(thread.owner(), socket, hello, this);
     }
 
     void handshakeFailed(Throwable failure) {
@@ -62,21 +44,34 @@ final class Callers {
     }
 
     void closeAll() {
-        List.copyOf(open.values()).forEach(Connection::close);
+        List.copyOf(open.keySet()).forEach(Connection::close);
     }
 
-    private void admit(Lane lane, Connection connection) {
-        connection.trust();
-        connection.onFrame(frame -> receive(lane.server(), frame, connection));
-        connection.onClose(() -> open.remove(lane, connection));
-        // A connection abandoned during a partition is never seen to close from this side.
-        Connection abandoned = open.put(lane, connection);
-        if (abandoned != null) {
-            abandoned.close();
+    /** A caller that is refused stays connected for a moment, so that it can log the reason too. */
+    @Override
+    public boolean greeted(Connection connection, Hello theirs) {
+        Optional<String> objection = hello.objectionTo(theirs);
+        if (objection.isPresent()) {
+            logOnce("Refusing server " + theirs.server() + ", which called this one: " + objection.get());
+            return false;
         }
+        // A connection abandoned during a partition is never seen to close from this side.
+        open.keySet().stream()
+                .filter(old -> theirs.equals(open.get(old)))
+                .findAny()
+                .ifPresent(Connection::close);
+        open.put(connection, theirs);
+        return true;
     }
 
-    private void receive(int caller, Frame frame, Connection from) {
+    @Override
+    public void closed(Connection connection) {
+        open.remove(connection);
+    }
+
+    @Override
+    public void receive(Connection from, Frame frame) {
+        int caller = Objects.requireNonNull(open.get(from)).server();
         if (frame.kind() != Frame.Kind.REQUEST) {
             detector.receive(caller, frame.body());
             return;
@@ -84,23 +79,16 @@ final class Callers {
         // The reply must not keep a large request alive while its handler waits.
         Frame header = frame.answer(frame.kind(), new byte[0]);
         var _ = handlers.handle(caller, frame.topic(), frame.body())
-                .whenCompleteAsync(
-                        (answer, failure) -> {
-                            from.send(
-                                    failure == null
-                                            ? header.answer(Frame.Kind.REPLY, answer)
-                                            : failed(header, failure));
-                            if (from.congested()) {
-                                from.pauseUntilDrained();
-                            }
-                        },
-                        networkThread);
+                .whenComplete((answer, failure) -> thread.runOnContext(_ -> {
+                    from.send(failure == null ? header.answer(Frame.Kind.REPLY, answer) : failed(header, failure));
+                    from.pauseIfCongested();
+                }));
     }
 
     private static Frame failed(Frame request, Throwable failure) {
         return request.answer(
                 failure instanceof NotSentException ? Frame.Kind.UNSERVED : Frame.Kind.FAILED,
-                String.valueOf(failure.getMessage()).getBytes(StandardCharsets.UTF_8));
+                String.valueOf(Failures.cause(failure).getMessage()).getBytes(StandardCharsets.UTF_8));
     }
 
     private void logOnce(String objection) {

@@ -4,15 +4,26 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.flush.FlushConsolidationHandler;
+import io.tailwatch.model.wire.Json;
+import io.vertx.core.Timer;
+import io.vertx.core.Vertx;
 import io.vertx.core.internal.net.NetSocketInternal;
 import io.vertx.core.net.NetSocket;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Frames over one socket, each copied once between the socket's buffers and its array. Network thread only. */
 final class Connection {
+    interface Listener {
+        /** Whether the other side may go on to send frames. */
+        boolean greeted(Connection connection, Hello theirs);
+
+        void receive(Connection connection, Frame frame);
+
+        void closed(Connection connection);
+    }
+
     static final int MAX_BODY_BYTES = 1 << 30;
 
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
@@ -25,14 +36,16 @@ final class Connection {
     private final NetSocketInternal socket;
     private final ByteBuf header =
             Unpooled.wrappedBuffer(new byte[Frame.HEADER_BYTES]).clear();
-    private Consumer<Frame> onFrame = _ -> {};
-    private Runnable onClose = () -> {};
+    private final Listener listener;
+    private final Timer greeting;
     private @Nullable Frame partial;
     private int filled;
     private boolean trusted;
     private boolean closed;
 
-    Connection(NetSocket netSocket) {
+    /** Greets the other side, and closes unless its greeting is accepted in time. */
+    Connection(Vertx timers, NetSocket netSocket, Hello own, Listener listener) {
+        this.listener = listener;
         socket = (NetSocketInternal) netSocket;
         socket.setWriteQueueMaxSize(MAX_UNSENT_BYTES);
         // Frames that are sent in one turn of the loop share a TLS record, a system call and a segment.
@@ -41,23 +54,9 @@ final class Connection {
         socket.messageHandler(message -> read((ByteBuf) message));
         socket.exceptionHandler(_ -> close());
         socket.closeHandler(_ -> close());
-    }
-
-    void onFrame(Consumer<Frame> handler) {
-        onFrame = handler;
-    }
-
-    void onClose(Runnable handler) {
-        onClose = handler;
-    }
-
-    /** The handshake has passed, so the other side may send large frames. */
-    void trust() {
-        trusted = true;
-    }
-
-    boolean trusted() {
-        return trusted;
+        greeting = timers.timer(Hello.TIMEOUT_MILLIS);
+        greeting.onSuccess(_ -> close());
+        send(Frame.note(Frame.Kind.HELLO, Json.write(own)));
     }
 
     boolean congested() {
@@ -65,13 +64,11 @@ final class Connection {
     }
 
     /** Reads nothing more until what was written has drained. */
-    void pauseUntilDrained() {
-        socket.pause();
-        socket.drainHandler(_ -> socket.resume());
-    }
-
-    String remoteAddress() {
-        return String.valueOf(socket.remoteAddress());
+    void pauseIfCongested() {
+        if (congested()) {
+            socket.pause();
+            socket.drainHandler(_ -> socket.resume());
+        }
     }
 
     @SuppressWarnings("EnumOrdinal")
@@ -93,7 +90,7 @@ final class Connection {
         if (!closed) {
             closed = true;
             var _ = socket.channelHandlerContext().close();
-            onClose.run();
+            listener.closed(this);
         }
     }
 
@@ -108,7 +105,7 @@ final class Connection {
                 }
             }
         } catch (RuntimeException e) {
-            LOG.warn("Closing the connection with {}: {}", remoteAddress(), e.toString());
+            LOG.warn("Closing the connection with {}: {}", socket.remoteAddress(), e.toString());
             close();
         } finally {
             in.release();
@@ -133,9 +130,14 @@ final class Connection {
         int length = Math.min(frame.body().length - filled, in.readableBytes());
         in.readBytes(frame.body(), filled, length);
         filled += length;
-        if (filled == frame.body().length) {
-            partial = null;
-            onFrame.accept(frame);
+        if (filled < frame.body().length) {
+            return;
+        }
+        partial = null;
+        if (trusted) {
+            listener.receive(this, frame);
+        } else {
+            trusted = listener.greeted(this, Json.read(frame.body(), Hello.class)) && greeting.cancel();
         }
     }
 }

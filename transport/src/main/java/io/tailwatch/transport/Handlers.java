@@ -13,10 +13,6 @@ final class Handlers {
         this.self = self;
     }
 
-    static NotSentException unserved(int server, Topic topic) {
-        return new NotSentException("server " + server + " does not serve " + topic + " yet");
-    }
-
     void put(Topic topic, Peers.Handler handler) {
         byTopic.put(topic, handler);
     }
@@ -28,25 +24,14 @@ final class Handlers {
     CompletableFuture<byte[]> handle(int caller, Topic topic, byte[] request) {
         Peers.Handler handler = byTopic.get(topic);
         if (handler == null) {
-            return CompletableFuture.failedFuture(unserved(self, topic));
+            return CompletableFuture.failedFuture(
+                    new NotSentException("server " + self + " does not serve " + topic + " yet"));
         }
-        var reply = new CompletableFuture<byte[]>();
-        try {
-            var _ = handler.handle(caller, request).whenComplete((answer, failure) -> {
-                if (failure == null) {
-                    reply.complete(answer);
-                } else {
-                    reply.completeExceptionally(failed(topic, failure));
-                }
-            });
-        } catch (RuntimeException e) {
-            reply.completeExceptionally(failed(topic, e));
-        }
-        return reply;
-    }
-
-    private CallFailedException failed(Topic topic, Throwable failure) {
-        Throwable cause = Failures.cause(failure);
-        return new CallFailedException(topic + " failed on server " + self + ": " + cause, cause);
+        return CompletableFuture.completedFuture(request)
+                .thenCompose(bytes -> handler.handle(caller, bytes))
+                .exceptionally(failure -> {
+                    Throwable cause = Failures.cause(failure);
+                    throw new CallFailedException(topic + " failed on server " + self + ": " + cause, cause);
+                });
     }
 }

@@ -1,6 +1,5 @@
 package io.tailwatch.transport;
 
-import io.tailwatch.model.wire.Json;
 import java.util.Optional;
 
 /**
@@ -18,13 +17,8 @@ record Hello(int protocol, String clusterId, String graph, String settings, int 
         return new Hello(PROTOCOL, config.clusterId(), graph, settings, server, false);
     }
 
-    static Hello read(Frame frame) {
-        return Json.read(frame.body(), Hello.class);
-    }
-
-    Frame frame(boolean bulkConnection) {
-        return Frame.note(
-                Frame.Kind.HELLO, Json.write(new Hello(protocol, clusterId, graph, settings, server, bulkConnection)));
+    Hello onLane(boolean isBulk) {
+        return new Hello(protocol, clusterId, graph, settings, server, isBulk);
     }
 
     /** Why this server must not work with the other. */

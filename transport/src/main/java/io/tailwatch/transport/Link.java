@@ -1,8 +1,6 @@
 package io.tailwatch.transport;
 
 import io.netty.channel.ConnectTimeoutException;
-import io.vertx.core.Vertx;
-import io.vertx.core.net.NetClient;
 import io.vertx.core.net.SocketAddress;
 import java.net.ConnectException;
 import java.nio.charset.StandardCharsets;
@@ -10,7 +8,6 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -21,15 +18,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One outgoing connection to a server, dialled again when it breaks, and the calls on it. Network thread only. */
-final class Link {
-    /** What all of a server's links share. */
-    record Dialler(Vertx vertx, NetClient client, Hello hello, FailureDetector detector, Deadlines deadlines) {}
-
-    /** A request and whoever waits for its reply. */
-    private record Call(
-            Frame request,
-            CompletableFuture<byte[]> reply,
-            @Nullable Runnable copy) {}
+final class Link implements Connection.Listener {
+    /** @param copy sends the call by a detour, if it may go by one */
+    private record Call(Frame request, long deadlineNanos, CompletableFuture<byte[]> reply, Runnable copy) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(Link.class);
     private static final long MAX_OUTSTANDING_BYTES = 64 << 20;
@@ -37,14 +28,17 @@ final class Link {
     private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
     private static final long REDIAL_AFTER_OBJECTION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private final Dialler dialler;
+    private final Links links;
     private final Member peer;
     private final PeerAddress address;
-    private final boolean bulk;
+    private final Hello hello;
+
     /** All sent if the link is open, and none sent otherwise. */
     private final Map<Integer, Call> calls = new LinkedHashMap<>();
 
+    /** Only once it has been greeted. */
     private @Nullable Connection connection;
+
     private boolean dialling;
     private boolean refused;
     private boolean retired;
@@ -55,19 +49,15 @@ final class Link {
     private int nextCall;
     private String lastObjection = "";
 
-    Link(Dialler dialler, Member peer, PeerAddress address, boolean bulk) {
-        this.address = address;
-        this.dialler = dialler;
+    Link(Links links, Member peer, PeerAddress address, Hello hello) {
+        this.links = links;
         this.peer = peer;
-        this.bulk = bulk;
-    }
-
-    Member peer() {
-        return peer;
+        this.address = address;
+        this.hello = hello;
     }
 
     boolean isOpen() {
-        return connection != null && connection.trusted();
+        return connection != null;
     }
 
     boolean isQuietFor(long nanos) {
@@ -84,19 +74,18 @@ final class Link {
             SocketAddress target = address.forDialling();
             if (target != null) {
                 dialling = true;
-                dialler.client().connect(target).onComplete(socket -> greet(new Connection(socket)), this::dialFailed);
+                links.dial(target, hello, this).onFailure(this::dialFailed);
             }
         }
     }
 
     void note(Frame frame) {
-        if (connection != null && connection.trusted() && !connection.congested()) {
+        if (connection != null && !connection.congested()) {
             connection.send(frame);
         }
     }
 
-    /** {@code copy} sends the call by a detour, if it may go by one. */
-    void call(Topic topic, byte[] request, Duration timeout, CompletableFuture<byte[]> reply, @Nullable Runnable copy) {
+    void call(Topic topic, byte[] request, Duration timeout, CompletableFuture<byte[]> reply, Runnable copy) {
         keepOpen();
         if (connection == null && !dialling) {
             reply.completeExceptionally(new NotSentException("server " + peer.id() + " cannot be reached"));
@@ -106,28 +95,34 @@ final class Link {
                 || (connection != null && connection.congested())) {
             reply.completeExceptionally(new NotSentException("too much is waiting for server " + peer.id()));
         } else {
-            int id = nextCall++;
-            var frame = new Frame(Frame.Kind.REQUEST, topic, id, request);
-            calls.put(id, new Call(frame, reply, copy));
+            var frame = new Frame(Frame.Kind.REQUEST, topic, nextCall++, request);
+            calls.put(frame.call(), new Call(frame, System.nanoTime() + timeout.toNanos(), reply, copy));
             outstandingBytes += request.length;
-            dialler.deadlines().add(() -> !calls.containsKey(id), timeout, () -> expire(id));
-            if (connection != null && connection.trusted()) {
+            if (connection != null) {
                 connection.send(frame);
             }
         }
     }
 
+    /** Time limits are nearly always met, so they are looked through at each step. A timer each would wake the thread. */
+    void expireCalls(long nowNanos) {
+        for (Call call : calls.isEmpty() ? List.<Call>of() : List.copyOf(calls.values())) {
+            if (nowNanos - call.deadlineNanos() >= 0) {
+                links.detector.doubt(peer.id());
+                String message = "server " + peer.id() + " did not answer "
+                        + call.request().topic() + " in time";
+                fail(call, isOpen() ? new TimeoutException(message) : new NotSentException(message));
+            }
+        }
+    }
+
     void copyUnanswered() {
-        calls.values().stream()
-                .map(Call::copy)
-                .filter(Objects::nonNull)
-                .toList()
-                .forEach(Runnable::run);
+        List.copyOf(calls.values()).forEach(call -> call.copy().run());
     }
 
     /** Replaces a connection that has been open for at least this long. */
     void reopenIfOlderThan(long nanos) {
-        if (connection != null && connection.trusted() && System.nanoTime() - openedNanos > nanos) {
+        if (connection != null && System.nanoTime() - openedNanos > nanos) {
             connection.close();
         }
     }
@@ -141,50 +136,36 @@ final class Link {
     }
 
     private void dialFailed(Throwable cause) {
-        dialling = false;
         refused = cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException);
-        nextDialNanos = System.nanoTime() + REDIAL_NANOS;
         if (Failures.isTlsRefusal(cause) && cause.getCause() instanceof SSLException handshake) {
             complain("TLS failed: " + handshake.getMessage());
         }
-        failCalls(new NotSentException("server " + peer.id() + " cannot be reached: " + cause.getMessage()));
+        endDial(cause.getMessage());
     }
 
-    private void greet(Connection fresh) {
+    private void endDial(@Nullable String why) {
         dialling = false;
-        connection = fresh;
-        long timer = dialler.vertx().setTimer(Hello.TIMEOUT_MILLIS, _ -> fresh.close());
-        fresh.onClose(() -> {
-            dialler.vertx().cancelTimer(timer);
-            closed(fresh.trusted());
-        });
-        fresh.onFrame(frame -> {
-            dialler.vertx().cancelTimer(timer);
-            greeted(fresh, Hello.read(frame));
-        });
-        if (retired) {
-            fresh.close();
-        }
-        fresh.send(dialler.hello().frame(bulk));
+        nextDialNanos = Math.max(nextDialNanos, System.nanoTime() + REDIAL_NANOS);
+        failCalls(new NotSentException("server " + peer.id() + " cannot be reached: " + why));
     }
 
-    private void greeted(Connection fresh, Hello theirs) {
-        Optional<String> objection = dialler.hello()
-                .objectionTo(theirs)
+    @Override
+    public boolean greeted(Connection fresh, Hello theirs) {
+        Optional<String> objection = hello.objectionTo(theirs)
                 .or(() -> Optional.of("server " + theirs.server() + " answers at its address")
                         .filter(_ -> theirs.server() != peer.id()));
-        if (objection.isPresent()) {
-            refused = true;
-            complain(objection.get());
+        objection.ifPresent(this::complain);
+        refused = objection.isPresent();
+        if (refused || retired) {
             fresh.close();
-            return;
+            return false;
         }
-        refused = false;
+        connection = fresh;
+        dialling = false;
         lastObjection = "";
         openedNanos = System.nanoTime();
-        fresh.trust();
-        fresh.onFrame(this::receive);
         List.copyOf(calls.values()).forEach(call -> fresh.send(call.request()));
+        return true;
     }
 
     private void complain(String objection) {
@@ -195,57 +176,49 @@ final class Link {
         }
     }
 
-    private void closed(boolean wasOpen) {
-        connection = null;
-        dialler.detector().doubt(peer.id());
-        String message = "the connection to server " + peer.id() + " broke";
-        if (!wasOpen) {
-            nextDialNanos = Math.max(nextDialNanos, System.nanoTime() + REDIAL_NANOS);
+    /** That alone proves nothing: a live peer drops our connection when we pause. A refusal of the next comes at once. */
+    @Override
+    public void closed(Connection closed) {
+        links.detector.doubt(peer.id());
+        if (connection == null) {
+            endDial("there was no greeting");
+            return;
         }
-        // A closed connection alone proves nothing: a live peer drops ours when we pause. A refusal comes at once.
-        failCalls(wasOpen ? new CallFailedException(message, null) : new NotSentException(message));
+        connection = null;
+        failCalls(new CallFailedException("the connection to server " + peer.id() + " broke", null));
         keepOpen();
     }
 
-    private void receive(Frame frame) {
+    @Override
+    public void receive(Connection from, Frame frame) {
         repliedNanos = System.nanoTime();
-        dialler.detector().answered(peer.id());
-        Call call = remove(frame.call());
-        if (call == null) {
-            return;
-        }
-        switch (frame.kind()) {
-            case REPLY -> call.reply().complete(frame.body());
-            case UNSERVED -> call.reply().completeExceptionally(Handlers.unserved(peer.id(), frame.topic()));
-            default ->
-                call.reply()
-                        .completeExceptionally(
-                                new CallFailedException(new String(frame.body(), StandardCharsets.UTF_8), null));
-        }
-    }
-
-    private void expire(int id) {
-        Call call = remove(id);
-        if (call != null) {
-            dialler.detector().doubt(peer.id());
-            String message =
-                    "server " + peer.id() + " did not answer " + call.request().topic() + " in time";
-            call.reply()
-                    .completeExceptionally(isOpen() ? new TimeoutException(message) : new NotSentException(message));
+        links.detector.answered(peer.id());
+        Call call = calls.get(frame.call());
+        if (call != null && frame.kind() == Frame.Kind.REPLY) {
+            forget(call);
+            call.reply().complete(frame.body());
+        } else if (call != null) {
+            String message = new String(frame.body(), StandardCharsets.UTF_8);
+            fail(
+                    call,
+                    frame.kind() == Frame.Kind.UNSERVED
+                            ? new NotSentException(message)
+                            : new CallFailedException(message, null));
         }
     }
 
-    private void failCalls(RuntimeException failure) {
-        List<Call> failed = List.copyOf(calls.values());
-        failed.forEach(call -> remove(call.request().call()));
-        failed.forEach(call -> call.reply().completeExceptionally(failure));
+    private void failCalls(Exception failure) {
+        List.copyOf(calls.values()).forEach(call -> fail(call, failure));
     }
 
-    private @Nullable Call remove(int id) {
-        Call call = calls.remove(id);
-        if (call != null) {
+    private void fail(Call call, Exception failure) {
+        forget(call);
+        call.reply().completeExceptionally(failure);
+    }
+
+    private void forget(Call call) {
+        if (calls.remove(call.request().call()) != null) {
             outstandingBytes -= call.request().body().length;
         }
-        return call;
     }
 }

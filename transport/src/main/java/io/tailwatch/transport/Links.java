@@ -1,79 +1,55 @@
 package io.tailwatch.transport;
 
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.net.NetClient;
+import io.vertx.core.net.SocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 
-/** This server's two links to every other member. Network thread only. */
+/** This server's way to every other member. Network thread only. */
 final class Links implements NoteLinks {
-    /** Bulk replies never queue in front of heartbeats and saves. */
-    record Pair(Link urgent, Link bulk, Detour detour) {
-        Link of(Topic topic) {
-            return topic.bulk() ? bulk : urgent;
-        }
+    final FailureDetector detector;
 
-        void keepOpen() {
-            urgent.keepOpen();
-            if (urgent.isOpen()) {
-                bulk.keepOpen();
-            }
-        }
-
-        boolean isQuietFor(long nanos) {
-            return urgent.isQuietFor(nanos) && bulk.isQuietFor(nanos);
-        }
-
-        void retire() {
-            urgent.retire();
-            bulk.retire();
-        }
-    }
-
-    private final Supplier<Link.Dialler> diallers;
-    private final Map<Integer, Pair> byServer = new HashMap<>();
+    private final Vertx vertx;
+    private final NetClient client;
+    private final Hello hello;
+    private final Map<Integer, Way> byServer = new HashMap<>();
     private final Set<Integer> overdue = ConcurrentHashMap.newKeySet();
     private List<Member> members = List.of();
 
-    /** The dialler is made after the detector, which is made after these links. */
-    Links(Supplier<Link.Dialler> diallers) {
-        this.diallers = diallers;
+    Links(Vertx vertx, NetClient client, Hello hello, Function<NoteLinks, FailureDetector> newDetector) {
+        this.vertx = vertx;
+        this.client = client;
+        this.hello = hello;
+        detector = newDetector.apply(this);
     }
 
     @Override
     public void send(int server, byte[] note) {
-        Pair pair = to(server);
-        if (pair != null) {
-            pair.urgent().note(Frame.note(Frame.Kind.BEAT, note));
-        }
+        to(server).ifPresent(way -> way.urgent.note(Frame.note(Frame.Kind.BEAT, note)));
     }
 
     @Override
     public boolean refuses(int server) {
-        Pair pair = to(server);
-        return pair != null && pair.urgent().refused();
+        return to(server).filter(way -> way.urgent.refused()).isPresent();
     }
 
     @Override
     public boolean tryDetour(int server) {
-        Pair pair = to(server);
-        if (pair != null) {
-            pair.detour().suspect();
-        }
-        return pair != null && pair.detour().isOpen();
+        to(server).ifPresent(Way::suspect);
+        return to(server).filter(Way::hasDetour).isPresent();
     }
 
     @Override
     public void redial(int server) {
-        Pair pair = to(server);
-        if (pair != null) {
-            pair.urgent().reopenIfOlderThan(DetectorTimes.LEASE);
-            pair.bulk().reopenIfOlderThan(DetectorTimes.LEASE);
-        }
+        to(server).ifPresent(Way::redial);
     }
 
     /** On any thread. It wakes none, since callers repeat it many times a tick. */
@@ -81,34 +57,27 @@ final class Links implements NoteLinks {
         overdue.add(server);
     }
 
-    void step(FailureDetector detector) {
+    void step() {
         follow(detector.members());
-        byServer.forEach((server, pair) -> {
-            pair.keepOpen();
-            if (pair.detour().isSuspected()) {
-                detector.doubt(server);
-                pair.detour().scout();
-            }
-            if (overdue.remove(server) && detector.isUp(server)) {
-                pair.detour().suspect();
-            }
-        });
+        long now = System.nanoTime();
+        byServer.forEach((server, way) -> way.step(now, overdue.remove(server) && detector.isUp(server)));
     }
 
-    @Nullable
-    Pair to(int server) {
-        return byServer.get(server);
+    Optional<Way> to(int server) {
+        return Optional.ofNullable(byServer.get(server));
     }
 
-    private int anyResponsive() {
-        int[] servers = byServer.entrySet().stream()
-                .filter(other -> diallers.get().detector().isUp(other.getKey())
-                        && !other.getValue().detour().isSuspected())
-                .mapToInt(Map.Entry::getKey)
-                .toArray();
-        return servers.length == 0
-                ? Detour.NOBODY
-                : servers[ThreadLocalRandom.current().nextInt(servers.length)];
+    Future<Connection> dial(SocketAddress target, Hello own, Link link) {
+        return client.connect(target).map(socket -> new Connection(vertx, socket, own, link));
+    }
+
+    Optional<Way> anyResponsive() {
+        List<Way> ways = byServer.values().stream()
+                .filter(way -> detector.isUp(way.peer.id()) && !way.isSuspected())
+                .toList();
+        return ways.stream()
+                .skip(ThreadLocalRandom.current().nextInt(Math.max(1, ways.size())))
+                .findFirst();
     }
 
     void follow(List<Member> current) {
@@ -116,22 +85,13 @@ final class Links implements NoteLinks {
             return;
         }
         members = current;
-        Link.Dialler dialler = diallers.get();
-        List<Pair> gone = byServer.values().stream()
-                .filter(pair -> !current.contains(pair.urgent().peer()))
+        List<Way> gone = byServer.values().stream()
+                .filter(way -> !current.contains(way.peer))
                 .toList();
         byServer.values().removeAll(gone);
-        for (Member member : current) {
-            if (member.id() != dialler.hello().server()) {
-                var address = new PeerAddress(member);
-                byServer.computeIfAbsent(
-                        member.id(),
-                        _ -> new Pair(
-                                new Link(dialler, member, address, false),
-                                new Link(dialler, member, address, true),
-                                new Detour(member.id(), this::to, this::anyResponsive)));
-            }
-        }
-        gone.forEach(Pair::retire);
+        current.stream()
+                .filter(member -> member.id() != hello.server())
+                .forEach(member -> byServer.computeIfAbsent(member.id(), _ -> new Way(this, member, hello)));
+        gone.forEach(Way::retire);
     }
 }

@@ -28,8 +28,8 @@ class DetourTest {
         networks = new LocalNetworks(folder);
         config.members().forEach(member -> networks.start(relays.seenBy(member.id(), config), member));
         networks.awaitAllUp();
-        peers = networks.get(0).peers();
-        networks.get(1).peers().serve(Topic.RESULTS, (caller, request) -> {
+        peers = networks.get(0);
+        networks.get(1).serve(Topic.RESULTS, (caller, request) -> {
             callers.add(caller);
             return CompletableFuture.completedFuture(request);
         });

@@ -62,7 +62,7 @@ public final class LocalNetworks implements AutoCloseable {
     }
 
     public Network start(ClusterConfig config, Member self, String graph, @Nullable Keys keys, InstantSource wall) {
-        Network network = Network.start(vertx(self.id()), config, self, dataDir(self.id()), graph, keys, wall);
+        Network network = new Network(vertx(self.id()), config, self, dataDir(self.id()), graph, keys, wall);
         running.put(self.id(), network);
         return network;
     }

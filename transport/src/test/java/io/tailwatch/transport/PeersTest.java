@@ -186,7 +186,7 @@ class PeersTest {
             random.nextBytes(request);
             requests.add(request);
             Topic topic = i % 2 == 0 ? Topic.PROBE : Topic.SAVE_POSITIONS;
-            replies.add(networks.get(0).peers().call(i % 7 == 0 ? 0 : 1, topic, request, LONG));
+            replies.add(networks.get(0).call(i % 7 == 0 ? 0 : 1, topic, request, LONG));
         }
         for (int i = 0; i < requests.size(); i++) {
             assertThat(Arrays.equals(replies.get(i).join(), requests.get(i))).isTrue();
@@ -195,7 +195,7 @@ class PeersTest {
 
     private void assertStrangers() {
         for (int id = 0; id < 2; id++) {
-            assertFails(networks.get(id).peers().call(1 - id, Topic.PROBE, PING, LONG), NotSentException.class);
+            assertFails(networks.get(id).call(1 - id, Topic.PROBE, PING, LONG), NotSentException.class);
             assertThat(networks.get(id).liveness().hasMajority()).isFalse();
         }
     }
@@ -213,8 +213,8 @@ class PeersTest {
     }
 
     private static Peers echo(Network network) {
-        network.peers().serve(Topic.PROBE, (_, request) -> CompletableFuture.completedFuture(request));
-        network.peers().serve(Topic.SAVE_POSITIONS, (_, request) -> CompletableFuture.completedFuture(request));
-        return network.peers();
+        network.serve(Topic.PROBE, (_, request) -> CompletableFuture.completedFuture(request));
+        network.serve(Topic.SAVE_POSITIONS, (_, request) -> CompletableFuture.completedFuture(request));
+        return network;
     }
 }

@@ -10,6 +10,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -47,8 +48,8 @@ public final class GroupsLoad {
         var config = new ClusterConfig(ClusterConfig.FORMAT, "load", members, SHARDS, 60, Schedule.WALL, "cost");
         Member self = members.get(Integer.parseInt(args[0]));
         Path data = Path.of(args[1]);
-        Network network = Network.start(Network.newVertx(), config, self, data, "none", null);
-        var groups = new RatisGroups(config, self, data, network.peers(), network.liveness());
+        Network network = new Network(Network.newVertx(), config, self, data, "none", null, InstantSource.system());
+        var groups = new RatisGroups(config, self, data, network, network.liveness());
         groups.start(_ -> new Marker());
 
         byte[] entry = new byte[ENTRY_BYTES];

@@ -68,12 +68,11 @@ public final class HeartbeatBenchmark implements Callable<Integer> {
     private static void timePause(List<Network> networks, int server) throws InterruptedException {
         var paused = new CompletableFuture<Long>();
         var woken = new CompletableFuture<byte[]>();
-        networks.get(server).peers().serve(Topic.SERVER_STATUS, (_, _) -> {
+        networks.get(server).serve(Topic.SERVER_STATUS, (_, _) -> {
             paused.complete(System.nanoTime());
             return CompletableFuture.completedFuture(woken.join());
         });
         var _ = networks.get((server + 1) % networks.size())
-                .peers()
                 .call(server, Topic.SERVER_STATUS, new byte[0], Duration.ofSeconds(5));
         long pausedAt = paused.join();
         List<Liveness> others = IntStream.range(0, networks.size())

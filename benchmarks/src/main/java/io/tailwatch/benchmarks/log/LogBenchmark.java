@@ -156,12 +156,12 @@ public final class LogBenchmark implements Callable<Integer> {
         for (Member member : config.members()) {
             Network network = networks.get(member.id());
             Path data = loopback.dataOf(member);
-            var groups = new RatisGroups(config, member, data, network.peers(), network.liveness());
+            var groups = new RatisGroups(config, member, data, network, network.liveness());
             var log = new ShardedLog(
                     config,
                     roads,
                     platform,
-                    counting(Peers.class, network.peers(), "callRepeatable", calls),
+                    counting(Peers.class, network, "callRepeatable", calls),
                     network.liveness(),
                     counting(Groups.class, groups, "propose", entries),
                     new TickClock(config.schedule(), network.liveness()),

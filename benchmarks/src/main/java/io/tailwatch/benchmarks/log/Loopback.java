@@ -7,6 +7,7 @@ import io.tailwatch.transport.Keys;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Network;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -45,7 +46,8 @@ final class Loopback {
             Keys keys = authority == null
                     ? null
                     : authority.issue(member, folder.resolve("cert.pem"), folder.resolve("key.pem"));
-            networks.add(Network.start(Network.newVertx(), config, member, folder, "benchmark", keys));
+            networks.add(
+                    new Network(Network.newVertx(), config, member, folder, "benchmark", keys, InstantSource.system()));
         }
         return networks;
     }

@@ -1,8 +1,5 @@
 package io.tailwatch.gateway.streams;
 
-import java.util.Map;
-import java.util.HashMap;
-import it.unimi.dsi.fastutil.HashCommon;
 import static io.tailwatch.gateway.streams.SteppedGateway.MAP;
 import static io.tailwatch.gateway.streams.SteppedGateway.REGIONS;
 import static io.tailwatch.gateway.streams.SteppedGateway.START;
@@ -14,9 +11,12 @@ import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.RegionView;
 import io.tailwatch.region.results.ResultSpace;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;

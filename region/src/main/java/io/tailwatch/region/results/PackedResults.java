@@ -63,7 +63,9 @@ record PackedResults(Scratch.Copy bytes) {
         int table = bytes.length() - (slots + 1) * Long.BYTES;
         for (int key : keys) {
             long entry;
-            for (int at = home(key, slots); (entry = bytes.longAt(table + at * Long.BYTES)) != 0; at = next(at, slots)) {
+            for (int at = home(key, slots);
+                    (entry = bytes.longAt(table + at * Long.BYTES)) != 0;
+                    at = next(at, slots)) {
                 if ((char) (entry >>> Character.SIZE) == (char) key) {
                     int length = (char) entry;
                     int start = out.unsigned(length).extend(length);

@@ -1,12 +1,12 @@
 package io.tailwatch.region.results;
 
-import java.util.Arrays;
-import java.util.stream.Stream;
-import java.util.stream.LongStream;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Asks a store for results. It answers once it has news, or after the wait once it has no more to come.

@@ -1,7 +1,5 @@
 package io.tailwatch.region.results;
 
-import java.util.HashMap;
-import java.util.stream.Stream;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.RegionMap;
@@ -15,13 +13,14 @@ import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Topic;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Recent results of this server's region, and copies of another's, for the gateways that ask. Any thread may call. */
 public final class ResultStore {
@@ -82,8 +81,10 @@ public final class ResultStore {
         Coverage coverage =
                 complete ? new Coverage(map.number(), searched.epoch(), map.servers().length) : Coverage.NONE;
         int count = copies.partsFor(results);
-        List<List<Result>> split = Stream.<List<Result>>generate(ArrayList::new).limit(count).toList();
-        results.forEach(result -> split.get(PackedResults.keyOf(result.query()) % count).add(result));
+        List<List<Result>> split =
+                Stream.<List<Result>>generate(ArrayList::new).limit(count).toList();
+        results.forEach(
+                result -> split.get(PackedResults.keyOf(result.query()) % count).add(result));
         List<PackedResults> packed = split.stream().map(PackedResults::of).toList();
         loop.execute(() -> {
             long search = loop.random().nextLong();
@@ -179,7 +180,7 @@ public final class ResultStore {
                 Part.Label label = parts.get(i).label;
                 try {
                     int[] wanted = keys.computeIfAbsent(label.count(), waiter.request::keysByPart)[label.index()];
-results.get(i).select(wanted, label.write(out));
+                    results.get(i).select(wanted, label.write(out));
                     out.unsigned(0);
                 } catch (Scratch.DamagedException lost) {
                     out.truncate(start);
