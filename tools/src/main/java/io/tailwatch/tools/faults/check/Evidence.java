@@ -13,10 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** A history, sorted into what the checks look up. */
 public final class Evidence implements Consumer<Event> {
@@ -97,16 +95,6 @@ public final class Evidence implements Consumer<Event> {
         return stalls.stream()
                 .mapToLong(stall -> Math.max(0, Math.min(stall.toMs(), toMs) - Math.max(stall.fromMs(), fromMs)))
                 .sum();
-    }
-
-    /** When the server first took positions or opened a stream for a request that was sent from this time on. */
-    OptionalLong firstServedMs(int server, long fromMs) {
-        return Stream.concat(
-                        sentByTick.values().stream().flatMap(List::stream).map(Event.Sent::exchange),
-                        connections.values().stream().map(Connection::head))
-                .filter(exchange -> exchange.server() == server && exchange.sentMs() >= fromMs && exchange.isOk())
-                .mapToLong(Exchange::repliedMs)
-                .min();
     }
 
     Event.Setup setup() {

@@ -7,6 +7,7 @@ import io.tailwatch.tools.faults.check.Evidence.Connection;
 import io.tailwatch.tools.faults.check.Evidence.Delivery;
 import io.tailwatch.tools.faults.history.Event;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,7 @@ final class ResumeCheck {
     private final Findings findings;
     private final Schedule schedule;
     private final List<Absence> absences = new ArrayList<>();
+    private final List<Absence> fromControl;
     private final Map<Answer, Long> firstComputedMs = new HashMap<>();
 
     ResumeCheck(Evidence evidence, Findings findings) {
@@ -51,12 +53,31 @@ final class ResumeCheck {
         for (Event.Paused pause : evidence.all(Event.Paused.class)) {
             addAbsence(pause.server(), pause.fromMs(), pause.toMs());
         }
+        fromControl = absences.stream().map(this::untilItTakesAQuery).toList();
     }
 
-    /** A new process may take many seconds to start, but is back once it has taken a request. */
     private void addAbsence(int server, long fromMs, long toMs) {
-        long servedMs = evidence.firstServedMs(server, toMs).orElse(toMs);
-        absences.add(new Absence(server, fromMs, Math.max(toMs + NOTICE_MS, servedMs)));
+        absences.add(new Absence(server, fromMs, toMs + NOTICE_MS));
+    }
+
+    /** A new process may take many seconds to follow control. That shows as an unbroken run of queries that it refuses. */
+    private Absence untilItTakesAQuery(Absence absence) {
+        List<Event.Exchange> puts = evidence.all(Event.Put.class).stream()
+                .map(Event.Put::exchange)
+                .filter(put -> put.server() == absence.server && put.sentMs() >= absence.toMs - NOTICE_MS)
+                .sorted(Comparator.comparingLong(Event.Exchange::sentMs))
+                .toList();
+        long toMs = absence.toMs;
+        for (Event.Exchange put : puts) {
+            if (put.sentMs() > toMs) {
+                break;
+            }
+            if (put.isOk()) {
+                return new Absence(absence.server, absence.fromMs, Math.max(absence.toMs, put.repliedMs()));
+            }
+            toMs = Math.max(toMs, put.repliedMs() + NOTICE_MS);
+        }
+        return new Absence(absence.server, absence.fromMs, toMs);
     }
 
     void run() {
@@ -137,7 +158,7 @@ final class ResumeCheck {
     /** Streams pause while their server cannot follow control: while it is away itself, or two are away at once. */
     private long lastWithoutControlMs(int gateway, long byMs) {
         List<Absence> begun =
-                absences.stream().filter(absence -> absence.fromMs <= byMs).toList();
+                fromControl.stream().filter(absence -> absence.fromMs <= byMs).toList();
         long lastMs = Long.MIN_VALUE;
         for (Absence one : begun) {
             boolean shared = begun.stream()
