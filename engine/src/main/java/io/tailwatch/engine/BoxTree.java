@@ -1,6 +1,6 @@
 package io.tailwatch.engine;
 
-import static io.tailwatch.engine.Rows.DEEP;
+import static io.tailwatch.engine.Rows.TAG;
 import static io.tailwatch.engine.Rows.FIRST_PAIR;
 import static io.tailwatch.engine.Rows.SIZES;
 import static io.tailwatch.engine.Rows.SLACK;
@@ -21,7 +21,7 @@ final class BoxTree {
     private static final int NODES_PER_TASK = 256;
 
     private final Rows rows;
-    private int[] items = {};
+    private int size;
 
     /** By level; then by parent, field and child. Highs are used for lanes alone, and at level 0 are the lows. */
     private int[][] lows = {};
@@ -34,18 +34,18 @@ final class BoxTree {
 
     /** Takes the rows as they are now, in a {@link CompactOrder}. */
     void plant(int[] order, Workers workers) {
-        items = order;
-        int height = items.length == 0 ? 0 : 1;
+        size = order.length;
+        int height = size == 0 ? 0 : 1;
         while (count(height) > 1) {
             height++;
         }
         lows = Arrays.copyOf(lows, height);
         highs = Arrays.copyOf(highs, height);
         for (int level = 0; level < height; level++) {
-            int size = start(level, count(level + 1));
-            if (lows[level] == null || lows[level].length < size) {
-                lows[level] = new int[size + size / 8];
-                highs[level] = level == 0 ? lows[level] : new int[size + size / 8];
+            int room = start(level, count(level + 1));
+            if (lows[level] == null || lows[level].length < room) {
+                lows[level] = new int[room + room / 8];
+                highs[level] = level == 0 ? lows[level] : new int[room + room / 8];
             }
         }
         for (int each = 0; each < height; each++) {
@@ -53,7 +53,7 @@ final class BoxTree {
             Batches.run(count(level + 1), NODES_PER_TASK, workers, (from, to) -> {
                 for (int node = from; node < to; node++) {
                     if (level == 0) {
-                        gather(node);
+                        gather(node, order);
                     }
                     if (level + 1 < height()) {
                         enclose(level, node);
@@ -68,9 +68,9 @@ final class BoxTree {
         return parent * FAN_OUT * (level == 0 ? rows.rowSize : FIRST_PAIR + rows.pairSize);
     }
 
-    private void gather(int node) {
+    private void gather(int node, int[] order) {
         for (int child = 0, children = children(1, node); child < children; child++) {
-            int row = items[node * FAN_OUT + child] * rows.rowSize;
+            int row = order[node * FAN_OUT + child] * rows.rowSize;
             for (int field = 0, at = start(0, node) + child; field < rows.rowSize; field++, at += FAN_OUT) {
                 lows[0][at] = rows.cells[row + field];
             }
@@ -86,11 +86,11 @@ final class BoxTree {
         int deep = 0;
         for (int child = 0; child < children; child++) {
             slack = Math.max(slack, low[first + SLACK * FAN_OUT + child]);
-            deep |= low[first + DEEP * FAN_OUT + child] << child;
+            deep |= (low[first + TAG * FAN_OUT + child] & 1) << child;
         }
         lows[level + 1][own + SLACK * FAN_OUT] = slack;
         // The first child's entry tells a search of any, as a row that has no second pair has none of its ticks.
-        low[first + DEEP * FAN_OUT] |= Integer.signum(deep);
+        low[first + TAG * FAN_OUT] |= Integer.signum(deep);
         for (int field = 0; field < rows.pairSize; field++) {
             int at = (FIRST_PAIR + field) * FAN_OUT;
             if (field < TICKS) {
@@ -135,7 +135,7 @@ final class BoxTree {
             floors[child] = -low[at + SLACK * FAN_OUT + child];
         }
         LaneGaps.BEST.weigh(rider, low, highs[level - 1], at + FIRST_PAIR * FAN_OUT, level > 1, floors);
-        if (level == 1 && (height() == 1 ? rows.rowSize > FIRST_PAIR + rows.pairSize : low[at + DEEP * FAN_OUT] != 0)) {
+        if (level == 1 && (height() == 1 ? rows.rowSize > FIRST_PAIR + rows.pairSize : (low[at + TAG * FAN_OUT] & 1) != 0)) {
             LaneGaps.BEST.weigh(rider, low, low, at + (FIRST_PAIR + rows.pairSize) * FAN_OUT, false, floors);
         }
     }
@@ -157,15 +157,15 @@ final class BoxTree {
     }
 
     int count(int level) {
-        return Math.ceilDiv(items.length, 1 << (level * Integer.numberOfTrailingZeros(FAN_OUT)));
+        return Math.ceilDiv(size, 1 << (level * Integer.numberOfTrailingZeros(FAN_OUT)));
     }
 
     int children(int level, int node) {
         return Math.min(FAN_OUT, count(level - 1) - node * FAN_OUT);
     }
 
-    /** The row that is this entry of level 0. */
+    /** The number of the row that is this entry of level 0. */
     int item(int entry) {
-        return items[entry];
+        return lows[0][start(0, entry / FAN_OUT) + TAG * FAN_OUT + entry % FAN_OUT] >> 1;
     }
 }

@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class Forest {
     record Trees(Bunches bunches, LoosePaths loose) {}
 
-    private static final int MOST_PATHS_PER_LATE = 8;
+    // It is planted at once when one path in so many has come since the last time, or the first if that is due soon anyway.
+    private static final int PATHS_PER_ARRIVAL_IF_DUE = 32;
+    private static final int PATHS_PER_ARRIVAL = 8;
 
     /** What the {@link ForestCursor}s may still keep between ticks. */
     final AtomicLong spareBytes;
@@ -36,8 +38,7 @@ final class Forest {
     private long seenGeneration;
     private long tick;
     private int gridsSeen;
-    private int plantedLoose;
-    private boolean crowded;
+    private int arrivals;
     private volatile @Nullable Trees trees;
     private volatile long wantedTick;
 
@@ -77,23 +78,22 @@ final class Forest {
         } else {
             if (tick != paths.tick()) {
                 tick++;
-                crowded = awake.loose.tree.count(0) - plantedLoose > paths.pathCount() / MOST_PATHS_PER_LATE;
                 awake.bunches.advance(strays, workers);
                 awake.loose.advance(workers);
             }
-            strays.addAll(newcomers());
+            IntArrayList arrived = newcomers();
+            arrivals += arrived.size();
+            strays.addAll(arrived);
             awake.loose.add(takeStrays(), workers);
         }
     }
 
-    /**
-     * Between ticks, plants it again if that is due, which is soon after the epoch's handover. So it does if many paths came in
-     * an earlier tick, as after the loss of a server.
-     */
+    /** Between ticks, plants it again soon after the epoch's handover, or as soon as many paths have arrived, which are all loose. */
     void tidy(Workers workers) {
         Trees awake = trees;
-        boolean due = plantedGeneration < index.generation()
-                && index.head() >= index.horizon().lag();
+        boolean old = plantedGeneration < index.generation();
+        boolean due = old && index.head() >= index.horizon().lag();
+        boolean crowded = arrivals > paths.pathCount() / (old ? PATHS_PER_ARRIVAL_IF_DUE : PATHS_PER_ARRIVAL);
         if (awake != null && (due || crowded)) {
             plant(awake, workers);
         }
@@ -102,11 +102,10 @@ final class Forest {
     private void plant(Trees awake, Workers workers) {
         plantedGeneration = index.generation();
         tick = paths.tick();
-        crowded = false;
+        arrivals = 0;
         members.clear();
         gridsSeen = 0;
         awake.bunches.plant(newcomers().toIntArray(), strays, workers);
-        plantedLoose = strays.size();
         awake.loose.clear();
         awake.loose.add(takeStrays(), workers);
     }

@@ -18,7 +18,7 @@ final class ForestSearch {
     private static final int FIRST_BATCH = 6;
 
     /** Opening a node is cheaper than measuring its centre, unless the lanes turn out to rule out little. */
-    private static final int NODES_ON_TRUST = 24;
+    private static final int NODES_ON_TRUST = 12;
 
     /** So many paths wait before the best are measured out of turn, in case the k-th score so far is far too high. */
     private static final int FIRST_BACKLOG = 32;
@@ -44,11 +44,15 @@ final class ForestSearch {
     private final int[] floors = new int[FAN_OUT];
     private long nanos;
     private int nodesOnTrust;
+    private int backlog;
+    private boolean warm;
 
     // The leads being followed, by kind.
     private final int[] bunched = new int[BATCH];
-    private final long[] centres = new long[BATCH];
-    private final long[] parkedScores = new long[BATCH];
+    private final long[] centres = new long[BATCH * FAN_OUT];
+    private final long[] parkedScores = new long[BATCH * FAN_OUT];
+    private final int[] bunchesDue = new int[BATCH * FAN_OUT];
+    private int dueCount;
     private final int[] looseNodes = new int[BATCH];
     private final int[] leaves = new int[BATCH * FAN_OUT];
     private final int[] slots = new int[Math.max(BATCH, Query.MAX_K)];
@@ -77,27 +81,41 @@ final class ForestSearch {
         scorer.start(forecast.k, limit, cursor, index.generation());
         nanos = Costs.FOREST_SEARCH;
         nodesOnTrust = NODES_ON_TRUST;
+        warm = ranking.vacancies() == 0 || limit <= forecast.above(forecast.expected, 0.25);
+        backlog = FIRST_BACKLOG;
         leads.clear();
         waiting.clear();
         if (trees.bunches().tree.height() > 0) {
-            openBunched(trees.bunches(), trees.bunches().tree.height(), 0, 0);
+            enqueue(0, BUNCHED, trees.bunches().tree.height(), 0);
+        }
+        // Without a k-th score nothing would rule a loose path out, and bunches give one soonest.
+        while (ranking.vacancies() > 0 && !warm && hasWork()) {
+            step(trees, forecast);
         }
         if (trees.loose().tree.height() > 0) {
             enqueue(0, LOOSE, trees.loose().tree.height(), 0);
         }
-        for (int backlog = FIRST_BACKLOG; first(leads) <= ranking.bar() || first(waiting) <= ranking.bar(); ) {
-            if (waiting.size() > backlog) {
-                backlog *= 4;
-                measure(forecast, forecast.k, Long.MAX_VALUE);
-            } else if (first(waiting) <= first(leads)) {
-                measure(forecast, batch(), first(leads));
-            } else {
-                follow(trees);
-            }
+        while (hasWork()) {
+            step(trees, forecast);
         }
         cursor.took(nanos + scorer.finish(index.generation()));
         cursor.fit(forest.spareBytes);
         return ranking.matches();
+    }
+
+    private boolean hasWork() {
+        return Math.min(first(leads), first(waiting)) <= ranking.bar();
+    }
+
+    private void step(Forest.Trees trees, Forecast forecast) {
+        if (waiting.size() > backlog) {
+            backlog *= 4;
+            measure(forecast, forecast.k, Long.MAX_VALUE);
+        } else if (first(waiting) <= first(leads)) {
+            measure(forecast, batch(), first(leads));
+        } else {
+            follow(trees);
+        }
     }
 
     private int batch() {
@@ -157,7 +175,9 @@ final class ForestSearch {
         int count = 0;
         for (int i = 0; i < taken; i++) {
             int lead = bunched[i];
-            if (level(lead) > 0 && nodesOnTrust > 0) {
+            if (level(lead) == 0) {
+                bunchesDue[dueCount++] = entry(lead);
+            } else if (nodesOnTrust > 0) {
                 nodesOnTrust--;
                 openBunched(bunches, level(lead), entry(lead), 0);
             } else {
@@ -168,16 +188,25 @@ final class ForestSearch {
         scorer.scoreParked(centres, count, parkedScores);
         for (int i = 0; i < count; i++) {
             int level = level(bunched[i]);
-            int entry = entry(bunched[i]);
-            if (parkedScores[i] - bunches.level(level).reaches()[entry] > ranking.bar()) {
-                continue;
-            }
-            if (level > 0) {
-                openBunched(bunches, level, entry, parkedScores[i]);
-            } else {
-                openBunch(bunches, entry, parkedScores[i]);
+            if (parkedScores[i] - bunches.level(level).reaches()[entry(bunched[i])] <= ranking.bar()) {
+                openBunched(bunches, level, entry(bunched[i]), parkedScores[i]);
             }
         }
+        openDueBunches(bunches);
+    }
+
+    private void openDueBunches(Bunches bunches) {
+        Bunches.Level level = bunches.level(0);
+        for (int i = 0; i < dueCount; i++) {
+            centres[i] = level.centres()[bunchesDue[i]];
+        }
+        scorer.scoreParked(centres, dueCount, parkedScores);
+        for (int i = 0; i < dueCount; i++) {
+            if (parkedScores[i] - level.reaches()[bunchesDue[i]] <= ranking.bar()) {
+                openBunch(bunches, bunchesDue[i], parkedScores[i]);
+            }
+        }
+        dueCount = 0;
     }
 
     /**
@@ -187,11 +216,18 @@ final class ForestSearch {
     private void openBunched(Bunches bunches, int level, int node, long parkedFloor) {
         bunches.tree.floors(level, node, rider, floors);
         Bunches.Level below = bunches.level(level - 1);
+        // A warm search's k-th score will not fall far, so its bunches need not wait their turn.
+        long settled = warm ? ranking.bar() : Long.MIN_VALUE;
         for (int i = 0, count = bunches.tree.children(level, node), child = node * FAN_OUT; i < count; i++, child++) {
             if (below.slacks()[child] != Slacks.GONE) {
                 long byLanes = decimetres(floors[i] - rider.window) - below.slacks()[child];
                 long byParent = parkedFloor - below.toParents()[child] - below.reaches()[child];
-                enqueue(Math.max(byLanes, byParent), BUNCHED, level - 1, child);
+                long floor = Math.max(byLanes, byParent);
+                if (level == 1 && floor <= settled) {
+                    bunchesDue[dueCount++] = child;
+                } else {
+                    enqueue(floor, BUNCHED, level - 1, child);
+                }
             }
         }
         nanos += Costs.NODE;
@@ -212,7 +248,7 @@ final class ForestSearch {
     }
 
     private void enqueuePath(long floor, int slot) {
-        if (floor <= ranking.bar() && paths.holds(slot) && scorer.need(slot)) {
+        if (floor <= ranking.bar() && scorer.need(slot) && paths.holds(slot)) {
             waiting.enqueue(under(floor, slot));
         }
     }
@@ -249,7 +285,7 @@ final class ForestSearch {
             for (int left = open(tree, 1, leaves[i]); left != 0; left &= left - 1) {
                 int child = Integer.numberOfTrailingZeros(left);
                 enqueuePath(
-                        decimetres(floors[child] - stays.slack), loose.slot(tree.item(leaves[i] * FAN_OUT + child)));
+                        decimetres(floors[child] - stays.slack), tree.item(leaves[i] * FAN_OUT + child));
             }
         }
     }

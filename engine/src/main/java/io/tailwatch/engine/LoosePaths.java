@@ -30,7 +30,7 @@ final class LoosePaths {
     private final PathStore paths;
     private final int window;
     private final Rows rows;
-    private final IntArrayList slots = new IntArrayList();
+    private int size;
     private short[] axes = {};
 
     LoosePaths(Landmarks landmarks, PathStore paths, int window) {
@@ -42,17 +42,17 @@ final class LoosePaths {
     }
 
     void clear() {
-        slots.clear();
+        size = 0;
     }
 
     /** Takes in the newest points. Call it once for each tick, and then {@link #add}. */
     void advance(Workers workers) {
         int bit = Math.floorMod(paths.tick(), window);
         int leap = new Stays(landmarks, window).leap;
-        Batches.run(slots.size(), ROWS_PER_TASK, workers, (from, to) -> {
+        Batches.run(size, ROWS_PER_TASK, workers, (from, to) -> {
             CoarseLanes lanes = new CoarseLanes(landmarks, to - from);
             for (int row = from; row < to; row++) {
-                lanes.points[row - from] = Math.max(0, paths.latest(slot(row)));
+                lanes.points[row - from] = Math.max(0, paths.latest(rows.number(row)));
             }
             lanes.read(to - from);
             for (int row = from; row < to; row++) {
@@ -62,28 +62,29 @@ final class LoosePaths {
     }
 
     void add(IntArrayList loose, Workers workers) {
-        int first = slots.size();
-        slots.addAll(loose);
-        rows.reserve(slots.size());
+        int first = size;
+        size += loose.size();
+        rows.reserve(size);
         Batches.run(loose.size(), ROWS_PER_TASK, workers, (from, to) -> {
             Stays stays = new Stays(landmarks, window);
             for (int row = first + from; row < first + to; row++) {
-                paths.copy(slot(row), 0, window, stays.lanes.points, 0);
+                int slot = loose.getInt(row - first);
+                paths.copy(slot, 0, window, stays.lanes.points, 0);
                 stays.draw(paths.tick());
-                rows.write(row, stays);
+                rows.write(row, slot, stays);
             }
         });
-        if (axes.length < slots.size() * AXES) {
+        if (axes.length < size * AXES) {
             axes = new short[rows.cells.length / rows.rowSize * AXES];
         }
         int[] thirds = thirds();
-        Batches.run(slots.size(), ROWS_PER_TASK, workers, (from, to) -> {
+        Batches.run(size, ROWS_PER_TASK, workers, (from, to) -> {
             for (int row = from; row < to; row++) {
                 describe(row, thirds);
             }
         });
-        int[] held = IntStream.range(0, slots.size())
-                .filter(row -> paths.holds(slot(row)))
+        int[] held = IntStream.range(0, size)
+                .filter(row -> paths.holds(rows.number(row)))
                 .toArray();
         tree.plant(CompactOrder.of(held, axes, AXES, LoosePaths::weigh, workers), workers);
     }
@@ -112,7 +113,7 @@ final class LoosePaths {
             axes[at + THIRDS + third] = (short) (away * WHOLE / window);
         }
         int away = window - rows.get(row, 0, Rows.SIZES);
-        int spread = rows.cells[row * rows.rowSize + Rows.DEEP] == 0
+        int spread = rows.cells[row * rows.rowSize + Rows.TAG] % 2 == 0
                 ? 0
                 : Math.max(rows.span(row, 1, 2), rows.span(row, 1, 3));
         axes[at + AWAY] = (short) (away * WHOLE / window);
@@ -127,9 +128,5 @@ final class LoosePaths {
             return axis < LANES ? WHOLE - means[AWAY] : 0.7f * means[AWAY];
         }
         return axis < AWAY ? means[SPAN] : axis == AWAY ? 3 * means[SPAN] : axis == BLUR ? WHOLE : 0;
-    }
-
-    int slot(int row) {
-        return slots.getInt(row);
     }
 }

@@ -9,7 +9,7 @@ import java.util.Arrays;
  * each half of an int, so that one vector compares both for all of a node's children.
  *
  * <pre>
- * | slack | deep | lanes | sizes | ticks | lanes | sizes | ticks |
+ * | slack | tag  | lanes | sizes | ticks | lanes | sizes | ticks |
  *                |---- the first pair ---|--- the second pair ---|
  * </pre>
  *
@@ -18,8 +18,8 @@ import java.util.Arrays;
 final class Rows {
     static final int SLACK = 0;
 
-    /** 1 if the second pair is in use. */
-    static final int DEEP = 1;
+    /** A number of the caller's, above a bit that is set if the second pair is in use. */
+    static final int TAG = 1;
 
     static final int FIRST_PAIR = 2;
 
@@ -45,11 +45,11 @@ final class Rows {
     }
 
     /** A stay that the path lacks is where its last one is, so that it widens no box. */
-    void write(int row, Stays path) {
+    void write(int row, int number, Stays path) {
         path.reduce(stays);
         Arrays.fill(cells, row * rowSize, (row + 1) * rowSize, 0);
         cells[row * rowSize + SLACK] = path.slack;
-        cells[row * rowSize + DEEP] = path.count > 2 ? 1 : 0;
+        cells[row * rowSize + TAG] = number << 1 | (path.count > 2 ? 1 : 0);
         for (int stay = 0; stay < stays; stay++) {
             place(row, stay, path.means, Math.min(stay, path.count - 1));
         }
@@ -67,6 +67,7 @@ final class Rows {
         place(row, 0, lanes, point);
         place(row, 1, lanes, point);
         set(row, 0, SIZES, window);
+        cells[row * rowSize + TAG] = row << 1;
     }
 
     /** Takes a new tick in place of the one that had its bit. The slack keeps what the old one added. */
@@ -86,7 +87,7 @@ final class Rows {
         }
         if (least > leap && empty < stays) {
             chosen = empty;
-            cells[row * rowSize + DEEP] |= chosen / 2;
+            cells[row * rowSize + TAG] |= chosen / 2;
             for (int stay = empty; stay < stays; stay++) {
                 if (get(row, stay, SIZES) == 0) {
                     place(row, stay, lanes, point);
@@ -120,6 +121,10 @@ final class Rows {
         for (int lane = 0; lane < LANES; lane++) {
             set(row, stay, lane, lanes[point * LANES + lane]);
         }
+    }
+
+    int number(int row) {
+        return cells[row * rowSize + TAG] >> 1;
     }
 
     /** A stay's lane, or its size. */

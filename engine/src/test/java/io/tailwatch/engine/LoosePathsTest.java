@@ -75,7 +75,7 @@ class LoosePathsTest {
         BoxTree tree = loose.tree;
         assertThat(tree.count(0)).isEqualTo(VEHICLES);
         for (int row = 0; row < VEHICLES; row++) {
-            paths.copy(loose.slot(tree.item(row)), 0, window, lanes.points, 0);
+            paths.copy(tree.item(row), 0, window, lanes.points, 0);
             lanes.read(window);
             int gaps = IntStream.range(0, window)
                     .map(tick -> CoarseLanes.gap(lanes.values, tick, rider.lanes.values, tick))
