@@ -1,9 +1,9 @@
 package io.tailwatch.engine;
 
-import static io.tailwatch.engine.Rows.TAG;
 import static io.tailwatch.engine.Rows.FIRST_PAIR;
 import static io.tailwatch.engine.Rows.SIZES;
 import static io.tailwatch.engine.Rows.SLACK;
+import static io.tailwatch.engine.Rows.TAG;
 import static io.tailwatch.engine.Rows.TICKS;
 
 import io.tailwatch.paths.Workers;
@@ -32,8 +32,9 @@ final class BoxTree {
         this.rows = rows;
     }
 
-    /** Takes the rows as they are now, in a {@link CompactOrder}. */
+    /** Takes these rows as they are now. */
     void plant(int[] order, Workers workers) {
+        CompactOrder.sort(order, rows, workers);
         size = order.length;
         int height = size == 0 ? 0 : 1;
         while (count(height) > 1) {
@@ -135,7 +136,8 @@ final class BoxTree {
             floors[child] = -low[at + SLACK * FAN_OUT + child];
         }
         LaneGaps.BEST.weigh(rider, low, highs[level - 1], at + FIRST_PAIR * FAN_OUT, level > 1, floors);
-        if (level == 1 && (height() == 1 ? rows.rowSize > FIRST_PAIR + rows.pairSize : (low[at + TAG * FAN_OUT] & 1) != 0)) {
+        if (level == 1
+                && (height() == 1 ? rows.rowSize > FIRST_PAIR + rows.pairSize : (low[at + TAG * FAN_OUT] & 1) != 0)) {
             LaneGaps.BEST.weigh(rider, low, low, at + (FIRST_PAIR + rows.pairSize) * FAN_OUT, false, floors);
         }
     }
@@ -143,10 +145,12 @@ final class BoxTree {
     /** See {@link Prefetch}. */
     int touch(int level, int node) {
         int[] low = lows[level - 1];
-        int[] high = highs[level - 1];
         int words = 0;
         for (int field = 0, at = start(level - 1, node); field < FIRST_PAIR + rows.pairSize; field++, at += FAN_OUT) {
-            words += low[at] + high[at];
+            words += low[at];
+        }
+        for (int lane = 0; level > 1 && lane < SIZES; lane++) {
+            words += highs[level - 1][start(level - 1, node) + (FIRST_PAIR + lane) * FAN_OUT];
         }
         return words;
     }

@@ -1,7 +1,5 @@
 package io.tailwatch.engine;
 
-import static io.tailwatch.roads.distance.Landmarks.LANES;
-
 import io.tailwatch.paths.RadixSort;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.roads.distance.Distances;
@@ -61,7 +59,6 @@ final class Bunches {
         int[] starts = sortIntoSquares(slots, workers);
         int count = starts.length - 1;
         long[] centres = new long[count];
-        short[] centreLanes = new short[count * LANES];
         rows.reserve(count);
         Batches.run(count, BUNCHES_PER_TASK, workers, (from, to) -> {
             CoarseLanes lanes = new CoarseLanes(roads.landmarks(), to - from);
@@ -69,15 +66,10 @@ final class Bunches {
             lanes.read(to - from);
             for (int bunch = from; bunch < to; bunch++) {
                 centres[bunch] = lanes.points[bunch - from];
-                rows.writeParked(bunch, lanes.values, bunch - from, window);
-            }
-            for (int i = 0; i < lanes.values.length; i++) {
-                centreLanes[from * LANES + i] = (short) lanes.values[i];
+                rows.writeParked(bunch, lanes.values, bunch - from);
             }
         });
-        tree.plant(
-                CompactOrder.of(IntStream.range(0, count).toArray(), centreLanes, LANES, (_, _) -> 1, workers),
-                workers);
+        tree.plant(IntStream.range(0, count).toArray(), workers);
         levels = new Level[tree.height() + 1];
         Arrays.setAll(levels, level -> new Level(tree.count(level)));
         firstMembers = new int[count + 1];

@@ -54,7 +54,6 @@ final class Collector {
         }
         examine(forecast);
         if (!found.isEmpty()) {
-            Arrays.sort(found.elements(), 0, found.size());
             forecast.sleepers.addAll(found);
         }
         forecast.guard = guard;

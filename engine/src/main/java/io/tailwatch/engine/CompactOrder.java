@@ -1,13 +1,13 @@
 package io.tailwatch.engine;
 
+import static io.tailwatch.roads.distance.Landmarks.LANES;
+
 import io.tailwatch.paths.Workers;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 
 /**
- * Orders points so that each group of a {@link BoxTree} is compact, by halving them again and again across the axis on
- * which they vary most. The order decides only how soon a search can rule a group out.
+ * Orders {@link Rows} so that each group of a {@link BoxTree} is compact, by halving them again and again across the axis that
+ * loosens a group's floor most. The order decides only how soon a search can rule a group out.
  */
 final class CompactOrder {
     private static final int SAMPLES = 12;
@@ -17,120 +17,120 @@ final class CompactOrder {
     /** The buckets span this many standard deviations. */
     private static final float DEVIATIONS = 4;
 
-    interface Weights {
-        /** What a step along the axis counts for, among points with these means. */
-        float of(int axis, float[] means);
-    }
+    // The axes are the lanes of the first two stays, and then these.
+    private static final int FIRST_SIZE = 2 * LANES;
+    private static final int THIRD_SIZE = FIRST_SIZE + 1;
+    private static final int SLACK = THIRD_SIZE + 1;
+    private static final int AXES = SLACK + 1;
 
-    private record Range(int from, int to) {}
+    /** Slack is taken in steps of 32 units, to fit 16 bits. */
+    private static final int[] SHIFTS = {0, 0, 0, 0, 0, 0, 0, 0, 16, 16, 16, 16, 16, 16, 16, 16, 0, 0, 5};
 
-    private final short[] points;
-    private final int axes;
-    private final Weights weights;
+    // What the axes count for beyond their plain share of a floor. journal/stays.md has the search for these.
+    private static final float SECOND_WEIGHT = 0.7f;
+    private static final float SIZE_WEIGHT = 3;
+
+    private final Rows rows;
+    private final int[] fields = new int[AXES];
     private final int[] items;
     private final int[] spare;
     private final byte[] buckets;
 
-    private CompactOrder(int[] items, short[] points, int axes, Weights weights) {
-        this.weights = weights;
+    private CompactOrder(int[] items, Rows rows) {
         this.items = items;
-        this.points = points;
-        this.axes = axes;
+        this.rows = rows;
+        Arrays.setAll(fields, axis -> Rows.FIRST_PAIR + (axis < FIRST_SIZE ? axis % LANES : Rows.SIZES));
+        fields[THIRD_SIZE] += rows.rowSize - Rows.FIRST_PAIR - rows.pairSize;
+        fields[SLACK] = Rows.SLACK;
         spare = new int[items.length];
         buckets = new byte[items.length];
     }
 
-    /** Sorts the items, and returns them. */
-    static int[] of(int[] items, short[] points, int axes, Weights weights, Workers workers) {
-        CompactOrder order = new CompactOrder(items, points, axes, weights);
-        for (List<Range> ranges = List.of(new Range(0, items.length)); !ranges.isEmpty(); ) {
-            List<Range> round = ranges;
-            int[] middles = new int[round.size()];
-            workers.run(middles.length, i -> middles[i] = order.new Halver().divide(round.get(i)));
-            ranges = new ArrayList<>();
-            for (int i = 0; i < middles.length; i++) {
-                if (middles[i] < round.get(i).to) {
-                    ranges.add(new Range(round.get(i).from, middles[i]));
-                    ranges.add(new Range(middles[i], round.get(i).to));
-                }
-            }
+    static void sort(int[] items, Rows rows, Workers workers) {
+        CompactOrder order = new CompactOrder(items, rows);
+        // Each round halves every range, until the last one finishes them all.
+        int[] cuts = {0, items.length};
+        for (int size = items.length; size > 0; size = size > ITEMS_PER_TASK ? size / 2 : 0) {
+            int[] ranges = cuts;
+            int[] halves = new int[2 * ranges.length - 1];
+            boolean last = size <= ITEMS_PER_TASK;
+            workers.run(ranges.length - 1, i -> {
+                halves[2 * i + 1] = order.new Halver().divide(ranges[i], ranges[i + 1], last);
+                halves[2 * i + 2] = ranges[i + 1];
+            });
+            cuts = halves;
         }
-        return order.items;
+    }
+
+    private int value(int row, int axis) {
+        return (char) (rows.cells[row * rows.rowSize + fields[axis]] >>> SHIFTS[axis]);
     }
 
     private final class Halver {
-        private final float[] sums = new float[axes];
-        private final float[] squares = new float[axes];
-        private final float[] means = new float[axes];
+        private final int[] sample = new int[AXES];
+        private final double[] means = new double[AXES];
+        private final double[] variances = new double[AXES];
         private final int[] next = new int[BUCKETS + 1];
 
-        /** Halves a long range and returns its middle, or finishes a short one and returns its end. */
-        int divide(Range range) {
-            if (range.to - range.from > ITEMS_PER_TASK) {
-                return halve(range.from, range.to);
+        /** Returns the middle, which is where a group of the tree ends. */
+        int divide(int from, int to, boolean toTheEnd) {
+            if (to - from <= BoxTree.FAN_OUT) {
+                return to;
             }
-            finish(range.from, range.to);
-            return range.to;
-        }
-
-        private void finish(int from, int to) {
-            if (to - from > BoxTree.FAN_OUT) {
-                int middle = halve(from, to);
-                finish(from, middle);
-                finish(middle, to);
-            }
-        }
-
-        private int halve(int from, int to) {
-            int samples = SAMPLES + (int) Math.sqrt(to - from);
-            int axis = widestAxis(from, to, samples);
-            float perBucket = BUCKETS / (DEVIATIONS * (float) Math.sqrt(variance(axis, samples) + 1));
-            float origin = means[axis];
-            Arrays.fill(next, 0);
-            for (int i = from; i < to; i++) {
-                int bucket = (int) ((points[items[i] * axes + axis] - origin) * perBucket + BUCKETS / 2f);
-                buckets[i] = (byte) Math.clamp(bucket, 0, BUCKETS - 1);
-            }
-            sortByBucket(from, to);
+            sortAlong(widestAxis(from, to), from, to);
             int group = BoxTree.FAN_OUT;
             while ((long) group * BoxTree.FAN_OUT < to - from) {
                 group *= BoxTree.FAN_OUT;
             }
-            return from + Math.ceilDiv(to - from, group) / 2 * group;
+            int middle = from + Math.ceilDiv(to - from, group) / 2 * group;
+            if (toTheEnd) {
+                divide(from, middle, true);
+                divide(middle, to, true);
+            }
+            return middle;
         }
 
-        /** The sums are taken from the first point, which keeps them precise. */
-        private int widestAxis(int from, int to, int samples) {
-            Arrays.fill(sums, 0);
-            Arrays.fill(squares, 0);
-            int first = items[from] * axes;
+        /** A lane counts for each of its stay's ticks, and a tick for the gap between the stays. */
+        private int widestAxis(int from, int to) {
+            Arrays.fill(means, 0);
+            Arrays.fill(variances, 0);
+            int samples = SAMPLES + (int) Math.sqrt(to - from);
+            double share = 1.0 / samples;
+            double span = 0;
             for (int i = 0; i < samples; i++) {
-                int point = items[from + (int) ((long) i * (to - from) / samples)] * axes;
-                for (int axis = 0; axis < axes; axis++) {
-                    float value = points[point + axis] - points[first + axis];
-                    sums[axis] += value;
-                    squares[axis] += value * value;
+                int row = items[from + (int) ((long) i * (to - from) / samples)];
+                for (int axis = 0; axis < AXES; axis++) {
+                    sample[axis] = value(row, axis);
                 }
-            }
-            for (int axis = 0; axis < axes; axis++) {
-                means[axis] = points[first + axis] + sums[axis] / samples;
+                for (int axis = 0; axis < AXES; axis++) {
+                    means[axis] += share * sample[axis];
+                    variances[axis] += share * sample[axis] * sample[axis];
+                }
+                span += share * CoarseLanes.gap(sample, 0, sample, 1);
             }
             int widest = 0;
-            float most = 0;
-            for (int axis = 0; axis < axes; axis++) {
-                float weight = weights.of(axis, means);
-                float spread = variance(axis, samples) * weight * weight;
-                widest = spread > most ? axis : widest;
-                most = Math.max(most, spread);
+            double most = 0;
+            for (int axis = 0; axis < AXES; axis++) {
+                variances[axis] = Math.abs(variances[axis] - means[axis] * means[axis]);
+                double weight = switch (axis) {
+                    case FIRST_SIZE, THIRD_SIZE -> SIZE_WEIGHT * span;
+                    case SLACK -> 1 << SHIFTS[SLACK];
+                    default -> axis < LANES ? means[FIRST_SIZE] : SECOND_WEIGHT * (rows.window - means[FIRST_SIZE]);
+                };
+                widest = variances[axis] * weight * weight > most ? axis : widest;
+                most = Math.max(most, variances[axis] * weight * weight);
             }
             return widest;
         }
 
-        private float variance(int axis, int samples) {
-            return Math.abs(squares[axis] - sums[axis] * sums[axis] / samples) / samples;
-        }
-
-        private void sortByBucket(int from, int to) {
+        private void sortAlong(int axis, int from, int to) {
+            float perBucket = BUCKETS / (DEVIATIONS * (float) Math.sqrt(variances[axis] + 1));
+            float mean = (float) means[axis];
+            Arrays.fill(next, 0);
+            for (int i = from; i < to; i++) {
+                int bucket = (int) ((value(items[i], axis) - mean) * perBucket + BUCKETS / 2f);
+                buckets[i] = (byte) Math.max(0, Math.min(bucket, BUCKETS - 1));
+            }
             for (int i = from; i < to; i++) {
                 next[buckets[i] + 1]++;
             }

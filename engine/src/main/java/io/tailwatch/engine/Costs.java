@@ -4,7 +4,7 @@ package io.tailwatch.engine;
 final class Costs {
     // Nanoseconds, from profiles of the city. Only their ratios steer the partitioning.
     private static final float PATH = 50;
-    private static final float PATH_IN_FOREST = 170;
+    private static final float PATH_IN_FOREST = 200;
     private static final float WATCH = 2500;
     private static final float PAIR = 120;
     private static final float EXAMINED = 90;
@@ -12,15 +12,13 @@ final class Costs {
     /** Reading a probe and its rider's window, and writing the reply. */
     private static final float PROBE = 2500;
 
-    // In the forest: a search, a node opened, a trace compared, one tick of a path measured, a term, and a label read.
-    static final int FOREST_SEARCH = 5000;
-    static final int NODE = 400;
-    static final int TRACE = 100;
-    static final int MEASURED_TICK = 10;
-    static final int TERM = 80;
-    static final int PARKED = 200;
-    static final int STAYS = 60;
-    static final int LABEL = 700;
+    // In the forest: a search, a node opened, one tick of a path measured, a term, a centre, and a label read.
+    static final int FOREST_SEARCH = 3000;
+    static final int NODE = 170;
+    static final int MEASURED_TICK = 20;
+    static final int TERM = 120;
+    static final int PARKED = 50;
+    static final int LABEL = 600;
 
     private Costs() {}
 

@@ -66,7 +66,7 @@ final class Forecast {
 
     /** Whether it has predictions that are worth going on with. Riders with neighbours have about four pairs a match. */
     boolean ordinary() {
-        return expected != UNKNOWN && cursor == null && !overgrown();
+        return expected != UNKNOWN && expected < Pairs.MOST / 2 && cursor == null && !overgrown();
     }
 
     boolean overgrown() {

@@ -56,7 +56,6 @@ final class Forecaster {
         }
     }
 
-    @SuppressWarnings("ShortCircuitBoolean") // A branch here would often be mispredicted.
     private void listCarried(Forecast forecast) {
         Pairs pairs = forecast.pairs;
         carried.reserve(pairs.size());
@@ -64,9 +63,7 @@ final class Forecaster {
             long worthKeeping = forecast.above(forecast.expected, GUARD);
             for (int pair = 0; pair < pairs.size(); pair++) {
                 carried.pairs[carried.size] = pair;
-                boolean kept =
-                        pairs.keyRead(pair) & pairs.nextFloor(pair) <= worthKeeping & paths.holds(pairs.slot(pair));
-                carried.size += kept ? 1 : 0;
+                carried.size += pairs.staysUnder(pair, worthKeeping) && paths.holds(pairs.slot(pair)) ? 1 : 0;
             }
         }
         carried.close(forecast);
@@ -83,6 +80,6 @@ final class Forecaster {
 
     /** Collects sleepers for a k-th score that the guard does not reach. */
     void widen(Forecast forecast, long guess) {
-        collector.collect(forecast, forecast.above(guess, GUARD));
+        collector.collect(forecast, Math.min(forecast.above(guess, GUARD), Pairs.MOST - 1));
     }
 }

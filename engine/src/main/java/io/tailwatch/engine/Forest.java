@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class Forest {
     record Trees(Bunches bunches, LoosePaths loose) {}
 
-    // It is planted at once when one path in so many has come since the last time, or the first if that is due soon anyway.
+    // It is planted at once when one path in so many has come since the last time, or the first if that is due soon
+    // anyway.
     private static final int PATHS_PER_ARRIVAL_IF_DUE = 32;
     private static final int PATHS_PER_ARRIVAL = 8;
 

@@ -2,7 +2,6 @@ package io.tailwatch.engine;
 
 import static io.tailwatch.engine.BoxTree.FAN_OUT;
 
-import io.tailwatch.model.Query;
 import io.tailwatch.roads.distance.RoadIndex;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 
@@ -20,12 +19,10 @@ final class ForestSearch {
     /** Opening a node is cheaper than measuring its centre, unless the lanes turn out to rule out little. */
     private static final int NODES_ON_TRUST = 12;
 
-    /** So many paths wait before the best are measured out of turn, in case the k-th score so far is far too high. */
-    private static final int FIRST_BACKLOG = 32;
-
-    // A lead is an entry of one of the two trees. It packs that kind, a level, and the entry.
+    // A lead is an entry of one of the two trees, or a path. It packs that kind, a level, and the entry or the slot.
     private static final int BUNCHED = 0;
     private static final int LOOSE = 1;
+    private static final int PATH = 2;
     private static final int LEVEL_BITS = 3;
 
     private final PathStore paths;
@@ -37,14 +34,12 @@ final class ForestSearch {
     private final Ranking ranking;
     private final Prefetch prefetch = new Prefetch();
 
-    // Under their floors: leads, and the slots of paths to be measured.
-    private final LongHeapPriorityQueue leads = new LongHeapPriorityQueue();
-    private final LongHeapPriorityQueue waiting = new LongHeapPriorityQueue();
+    /** Leads under their floors. */
+    private final LongHeapPriorityQueue queue = new LongHeapPriorityQueue();
 
     private final int[] floors = new int[FAN_OUT];
     private long nanos;
     private int nodesOnTrust;
-    private int backlog;
     private boolean warm;
 
     // The leads being followed, by kind.
@@ -55,7 +50,7 @@ final class ForestSearch {
     private int dueCount;
     private final int[] looseNodes = new int[BATCH];
     private final int[] leaves = new int[BATCH * FAN_OUT];
-    private final int[] slots = new int[Math.max(BATCH, Query.MAX_K)];
+    private final int[] slots = new int[BATCH];
 
     ForestSearch(RoadIndex roads, PathStore paths, PathIndex index, Forest forest) {
         this.paths = paths;
@@ -82,57 +77,33 @@ final class ForestSearch {
         nanos = Costs.FOREST_SEARCH;
         nodesOnTrust = NODES_ON_TRUST;
         warm = ranking.vacancies() == 0 || limit <= forecast.above(forecast.expected, 0.25);
-        backlog = FIRST_BACKLOG;
-        leads.clear();
-        waiting.clear();
+        queue.clear();
         if (trees.bunches().tree.height() > 0) {
             enqueue(0, BUNCHED, trees.bunches().tree.height(), 0);
         }
         // Without a k-th score nothing would rule a loose path out, and bunches give one soonest.
-        while (ranking.vacancies() > 0 && !warm && hasWork()) {
-            step(trees, forecast);
+        while (ranking.vacancies() > 0 && !warm && hasLead()) {
+            follow(trees, forecast);
         }
         if (trees.loose().tree.height() > 0) {
             enqueue(0, LOOSE, trees.loose().tree.height(), 0);
         }
-        while (hasWork()) {
-            step(trees, forecast);
+        while (hasLead()) {
+            follow(trees, forecast);
         }
         cursor.took(nanos + scorer.finish(index.generation()));
         cursor.fit(forest.spareBytes);
         return ranking.matches();
     }
 
-    private boolean hasWork() {
-        return Math.min(first(leads), first(waiting)) <= ranking.bar();
-    }
-
-    private void step(Forest.Trees trees, Forecast forecast) {
-        if (waiting.size() > backlog) {
-            backlog *= 4;
-            measure(forecast, forecast.k, Long.MAX_VALUE);
-        } else if (first(waiting) <= first(leads)) {
-            measure(forecast, batch(), first(leads));
-        } else {
-            follow(trees);
-        }
-    }
-
-    private int batch() {
-        return ranking.vacancies() > 0 ? FIRST_BATCH : BATCH;
-    }
-
-    private static long first(LongHeapPriorityQueue queue) {
-        return queue.isEmpty() ? Long.MAX_VALUE : queue.firstLong() >> Integer.SIZE;
-    }
-
-    private static long under(long floor, int item) {
-        return (long) Math.clamp(floor, 0, Integer.MAX_VALUE) << Integer.SIZE | item;
+    private boolean hasLead() {
+        return !queue.isEmpty() && queue.firstLong() >> Integer.SIZE <= ranking.bar();
     }
 
     private void enqueue(long floor, int kind, int level, int entry) {
         if (floor <= ranking.bar()) {
-            leads.enqueue(under(floor, (kind << LEVEL_BITS | level) << PathStore.SLOT_BITS | entry));
+            int lead = (kind << LEVEL_BITS | level) << PathStore.SLOT_BITS | entry;
+            queue.enqueue((long) Math.clamp(floor, 0, Integer.MAX_VALUE) << Integer.SIZE | lead);
         }
     }
 
@@ -148,25 +119,19 @@ final class ForestSearch {
         return lead & ((1 << PathStore.SLOT_BITS) - 1);
     }
 
-    private void measure(Forecast forecast, int most, long highestFloor) {
-        int count = 0;
-        while (count < most && first(waiting) <= Math.min(highestFloor, ranking.bar())) {
-            slots[count++] = (int) waiting.dequeueLong();
-        }
-        scorer.measure(slots, count, forecast);
-    }
-
-    private void follow(Forest.Trees trees) {
+    private void follow(Forest.Trees trees, Forecast forecast) {
         int bunchedCount = 0;
         int looseCount = 0;
-        for (int left = batch(); left > 0 && first(leads) <= ranking.bar(); left--) {
-            int lead = (int) leads.dequeueLong();
-            if (kind(lead) == BUNCHED) {
-                bunched[bunchedCount++] = lead;
-            } else {
-                looseNodes[looseCount++] = lead;
+        int pathCount = 0;
+        for (int left = ranking.vacancies() > 0 ? FIRST_BATCH : BATCH; left > 0 && hasLead(); left--) {
+            int lead = (int) queue.dequeueLong();
+            switch (kind(lead)) {
+                case BUNCHED -> bunched[bunchedCount++] = lead;
+                case PATH -> slots[pathCount++] = entry(lead);
+                default -> looseNodes[looseCount++] = lead;
             }
         }
+        scorer.measure(slots, pathCount, forecast);
         followBunched(trees.bunches(), bunchedCount);
         followLoose(trees.loose(), looseCount);
     }
@@ -249,7 +214,7 @@ final class ForestSearch {
 
     private void enqueuePath(long floor, int slot) {
         if (floor <= ranking.bar() && scorer.need(slot) && paths.holds(slot)) {
-            waiting.enqueue(under(floor, slot));
+            enqueue(floor, PATH, 0, slot);
         }
     }
 
@@ -284,8 +249,7 @@ final class ForestSearch {
         for (int i = 0; i < leafCount; i++) {
             for (int left = open(tree, 1, leaves[i]); left != 0; left &= left - 1) {
                 int child = Integer.numberOfTrailingZeros(left);
-                enqueuePath(
-                        decimetres(floors[child] - stays.slack), tree.item(leaves[i] * FAN_OUT + child));
+                enqueuePath(decimetres(floors[child] - stays.slack), tree.item(leaves[i] * FAN_OUT + child));
             }
         }
     }

@@ -36,8 +36,8 @@ final class Grid {
                 entries[next[strip(y(placeOf(entry)))]++] = entry;
             }
         }
-        workers.run(Math.ceilDiv(strips, STRIPS_PER_TASK), task -> {
-            for (int strip = task * STRIPS_PER_TASK; strip < Math.min(strips, (task + 1) * STRIPS_PER_TASK); strip++) {
+        Batches.run(strips, STRIPS_PER_TASK, workers, (from, to) -> {
+            for (int strip = from; strip < to; strip++) {
                 Arrays.sort(entries, stripStart[strip], stripStart[strip + 1]);
             }
         });
@@ -99,19 +99,14 @@ final class Grid {
     }
 
     int size() {
-        return stripStart[stripStart.length - 1];
+        return entries.length;
     }
 
-    void drop(BitSet slots) {
-        int kept = 0;
-        int i = 0;
-        for (int strip = 1; strip < stripStart.length; strip++) {
-            for (; i < stripStart[strip]; i++) {
-                if (!slots.get(slotOf(entries[i]))) {
-                    entries[kept++] = entries[i];
-                }
-            }
-            stripStart[strip] = kept;
-        }
+    Grid without(BitSet slots) {
+        return new Grid(
+                Arrays.stream(entries)
+                        .filter(entry -> !slots.get(slotOf(entry)))
+                        .toArray(),
+                Workers.INLINE);
     }
 }

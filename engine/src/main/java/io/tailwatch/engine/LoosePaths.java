@@ -1,7 +1,5 @@
 package io.tailwatch.engine;
 
-import static io.tailwatch.roads.distance.Landmarks.LANES;
-
 import io.tailwatch.paths.Workers;
 import io.tailwatch.roads.distance.Landmarks;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -14,24 +12,12 @@ import java.util.stream.IntStream;
 final class LoosePaths {
     private static final int ROWS_PER_TASK = 512;
 
-    // The axes along which rows are sorted: two stays' lanes, when the second one is used, and how loose the floors
-    // are.
-    private static final int THIRDS = 2 * LANES;
-    private static final int AWAY = THIRDS + 3;
-    private static final int BLUR = AWAY + 1;
-    private static final int SPAN = BLUR + 1;
-    private static final int AXES = SPAN + 1;
-
-    /** The share of the window that fills an axis. */
-    private static final int WHOLE = 1 << 10;
-
     final BoxTree tree;
     private final Landmarks landmarks;
     private final PathStore paths;
     private final int window;
     private final Rows rows;
     private int size;
-    private short[] axes = {};
 
     LoosePaths(Landmarks landmarks, PathStore paths, int window) {
         this.landmarks = landmarks;
@@ -74,59 +60,10 @@ final class LoosePaths {
                 rows.write(row, slot, stays);
             }
         });
-        if (axes.length < size * AXES) {
-            axes = new short[rows.cells.length / rows.rowSize * AXES];
-        }
-        int[] thirds = thirds();
-        Batches.run(size, ROWS_PER_TASK, workers, (from, to) -> {
-            for (int row = from; row < to; row++) {
-                describe(row, thirds);
-            }
-        });
-        int[] held = IntStream.range(0, size)
-                .filter(row -> paths.holds(rows.number(row)))
-                .toArray();
-        tree.plant(CompactOrder.of(held, axes, AXES, LoosePaths::weigh, workers), workers);
-    }
-
-    /** By word, the ticks in each third of the window. */
-    private int[] thirds() {
-        int[] thirds = new int[3 * Math.ceilDiv(window, Integer.SIZE)];
-        for (int age = 0; age < window; age++) {
-            int bit = Math.floorMod(paths.tick() - age, window);
-            thirds[bit / Integer.SIZE * 3 + 3 * age / window] |= 1 << bit;
-        }
-        return thirds;
-    }
-
-    private void describe(int row, int[] thirds) {
-        int at = row * AXES;
-        for (int lane = 0; lane < LANES; lane++) {
-            axes[at + lane] = (short) rows.get(row, 0, lane);
-            axes[at + LANES + lane] = (short) rows.get(row, 1, lane);
-        }
-        for (int third = 0; third < 3; third++) {
-            int away = 0;
-            for (int word = 0; word < thirds.length / 3; word++) {
-                away += Integer.bitCount(thirds[3 * word + third] & ~rows.cells[rows.tickCell(row, 0, word)]);
-            }
-            axes[at + THIRDS + third] = (short) (away * WHOLE / window);
-        }
-        int away = window - rows.get(row, 0, Rows.SIZES);
-        int spread = rows.cells[row * rows.rowSize + Rows.TAG] % 2 == 0
-                ? 0
-                : Math.max(rows.span(row, 1, 2), rows.span(row, 1, 3));
-        axes[at + AWAY] = (short) (away * WHOLE / window);
-        axes[at + BLUR] = (short)
-                Math.min(Short.MAX_VALUE, (rows.cells[row * rows.rowSize + Rows.SLACK] + away * spread) / window);
-        axes[at + SPAN] = (short) rows.span(row, 0, 1);
-    }
-
-    /** About how much a step along an axis lowers the floor of a group with these means. */
-    private static float weigh(int axis, float[] means) {
-        if (axis < THIRDS) {
-            return axis < LANES ? WHOLE - means[AWAY] : 0.7f * means[AWAY];
-        }
-        return axis < AWAY ? means[SPAN] : axis == AWAY ? 3 * means[SPAN] : axis == BLUR ? WHOLE : 0;
+        tree.plant(
+                IntStream.range(0, size)
+                        .filter(row -> paths.holds(rows.number(row)))
+                        .toArray(),
+                workers);
     }
 }

@@ -14,31 +14,37 @@ final class Pairs {
     /** Above any score, and safe to add to. */
     static final long NEVER = Long.MAX_VALUE / 4;
 
+    /**
+     * Sums stop at twice this, so that they fit an int. One that has stopped is still a floor. It is never taken for a score, as no
+     * pair is due or carried at this score, and an epoch's turn takes less than this from a pair that it carries.
+     */
+    static final int MOST = (1 << 29) - 1;
+
     /** No vehicle's id. */
     static final long LEFT_OUT = -1;
 
-    /** The slot, the two flags below, and above them how many head terms have been read. */
+    /** The slot, and above it the two flags below. */
     private static final int STATE = 0;
 
-    private static final int KEY_AND_HEAD = 1;
-    private static final int VEHICLE_LOW = 2;
-    private static final int VEHICLE_HIGH = 3;
-    private static final int FIRST_TAIL = 4;
-    private static final long TAIL_READ = 1L << PathStore.SLOT_BITS;
-    private static final long KEY_READ = TAIL_READ << 1;
-    private static final int HEAD_SHIFT = PathStore.SLOT_BITS + 2;
+    private static final int HEAD_READ = 1;
+    private static final int KEY_AND_HEAD = 2;
+    private static final int VEHICLE_LOW = 3;
+    private static final int VEHICLE_HIGH = 4;
+    private static final int FIRST_TAIL = 5;
+    private static final int TAIL_READ = 1 << PathStore.SLOT_BITS;
+    private static final int KEY_READ = TAIL_READ << 1;
 
     /** Rows of block sums. Until the key is read, the first holds its floor. */
     private final int firstBlock;
 
     private final int rows;
-    private final Table table;
+    private int[] cells = {};
+    private int columns;
     private int size;
 
     Pairs(Horizon horizon) {
         firstBlock = FIRST_TAIL + horizon.lastHead() + 1;
         rows = firstBlock + horizon.blocks();
-        table = new Table(rows);
     }
 
     int size() {
@@ -48,23 +54,24 @@ final class Pairs {
     /** Makes room for this many more pairs. */
     void reserve(int count) {
         int needed = size + count;
-        if (needed > table.columns()) {
-            table.resize(needed + needed / 3 + 8, size);
+        if (needed > columns) {
+            resize(needed + needed / 3 + 8, size);
         }
     }
 
     /** The caller must read its tail before asking for its floor. */
     int add(int slot, long keyFloor) {
-        table.set(STATE, size, slot);
+        set(STATE, size, slot);
+        set(HEAD_READ, size, 0);
 
-        table.set(KEY_AND_HEAD, size, keyFloor);
-        table.set(firstBlock, size, keyFloor);
+        set(KEY_AND_HEAD, size, keyFloor);
+        set(firstBlock, size, keyFloor);
         return size++;
     }
 
     /** The floor when the head holds this many ticks. */
     long floor(int pair, int head) {
-        return table.get(KEY_AND_HEAD, pair) + table.get(FIRST_TAIL + head, pair);
+        return get(KEY_AND_HEAD, pair) + get(FIRST_TAIL + head, pair);
     }
 
     /** Lists the pairs whose floor is at most the bar. */
@@ -79,30 +86,30 @@ final class Pairs {
     }
 
     int slot(int pair) {
-        return (int) (table.get(STATE, pair) & (TAIL_READ - 1));
+        return (int) (get(STATE, pair) & (TAIL_READ - 1));
     }
 
     /** Known once the key has been read; {@link #LEFT_OUT} if it can be in no result. */
     long vehicle(int pair) {
-        return table.get(VEHICLE_HIGH, pair) << 32 | table.get(VEHICLE_LOW, pair);
+        return get(VEHICLE_HIGH, pair) << 32 | (get(VEHICLE_LOW, pair) & 0xFFFF_FFFFL);
     }
 
     int headRead(int pair) {
-        return (int) (table.get(STATE, pair) >>> HEAD_SHIFT);
+        return (int) get(HEAD_READ, pair);
     }
 
     boolean tailRead(int pair) {
-        return (table.get(STATE, pair) & TAIL_READ) != 0;
+        return (get(STATE, pair) & TAIL_READ) != 0;
     }
 
     boolean keyRead(int pair) {
-        return (table.get(STATE, pair) & KEY_READ) != 0;
+        return (get(STATE, pair) & KEY_READ) != 0;
     }
 
     /** Adds the head's next {@code count} terms. */
     void extendHead(int pair, int count, long sum) {
-        table.add(STATE, pair, (long) count << HEAD_SHIFT);
-        table.add(KEY_AND_HEAD, pair, sum);
+        increase(HEAD_READ, pair, count);
+        increase(KEY_AND_HEAD, pair, sum);
     }
 
     /** Takes the {@code count} terms of the tail, oldest first, as it is when the head holds this many ticks. */
@@ -110,34 +117,39 @@ final class Pairs {
         long sum = 0;
         for (int i = count; i > 0; i--) {
             if (FIRST_TAIL + head + i < firstBlock) {
-                table.set(FIRST_TAIL + head + i, pair, sum);
+                set(FIRST_TAIL + head + i, pair, sum);
             }
             sum += terms[at + i - 1];
         }
-        table.set(FIRST_TAIL + head, pair, sum);
-        table.add(STATE, pair, TAIL_READ);
+        set(FIRST_TAIL + head, pair, sum);
+        increase(STATE, pair, TAIL_READ);
     }
 
     /** Replaces the key's floor with its terms. */
     void setKey(int pair, long vehicle, long[] terms, int at, int period) {
-        table.set(VEHICLE_LOW, pair, vehicle & 0xFFFF_FFFFL);
-        table.set(VEHICLE_HIGH, pair, vehicle >>> 32);
-        long change = -table.get(firstBlock, pair);
+        cells[VEHICLE_LOW * columns + pair] = (int) vehicle;
+        cells[VEHICLE_HIGH * columns + pair] = (int) (vehicle >>> 32);
+        long change = -get(firstBlock, pair);
         for (int row = firstBlock; row < rows; row++) {
             long sum = 0;
             for (int i = 0; i < period; i++) {
                 sum += terms[at + (row - firstBlock) * period + i];
             }
-            table.set(row, pair, sum);
+            set(row, pair, sum);
             change += sum;
         }
-        table.add(KEY_AND_HEAD, pair, change);
-        table.add(STATE, pair, KEY_READ);
+        increase(KEY_AND_HEAD, pair, change);
+        increase(STATE, pair, KEY_READ);
     }
 
-    /** The floor that a pair whose key has been read will have in the next epoch. */
-    long nextFloor(int pair) {
-        return table.get(KEY_AND_HEAD, pair) - table.get(firstBlock, pair);
+    /** Whether the pair's key has been read, and its floor in the next epoch will be at most this. */
+    @SuppressWarnings("ShortCircuitBoolean") // A branch here would often be mispredicted.
+    boolean staysUnder(int pair, long score) {
+        return keyRead(pair) & nextFloor(pair) <= score & get(KEY_AND_HEAD, pair) < MOST;
+    }
+
+    private long nextFloor(int pair) {
+        return get(KEY_AND_HEAD, pair) - get(firstBlock, pair);
     }
 
     /**
@@ -150,56 +162,76 @@ final class Pairs {
     void nextEpoch(int[] kept, int from, int to, long[] scratch) {
         int count = to - from;
         for (int i = 0; i < count; i++) {
-            scratch[i] = Sleepers.key(table.get(KEY_AND_HEAD, kept[from + i]), kept[from + i]);
+            scratch[i] = Sleepers.key(get(KEY_AND_HEAD, kept[from + i]), kept[from + i]);
         }
         Arrays.sort(scratch, 0, count);
         for (int i = 0; i < count; i++) {
             kept[from + i] = Sleepers.slotOf(scratch[i]);
         }
-        for (int row = STATE; row < FIRST_TAIL; row++) {
-            table.gather(row, kept, from, count, scratch);
-        }
-        for (int row = firstBlock; row < rows; row++) {
-            table.gather(row, kept, from, count, scratch);
+        for (int row = 0; row < rows; row = row + 1 == FIRST_TAIL ? firstBlock : row + 1) {
+            for (int i = 0; i < count; i++) {
+                scratch[i] = get(row, kept[from + i]);
+            }
+            for (int i = 0; i < count; i++) {
+                cells[row * columns + i] = (int) scratch[i];
+            }
         }
         for (int pair = 0; pair < count; pair++) {
             long head = nextFloor(pair);
-            table.set(KEY_AND_HEAD, pair, head);
+            set(KEY_AND_HEAD, pair, head);
             for (int row = firstBlock; row < rows - 1; row++) {
-                long block = table.get(row + 1, pair);
-                table.set(row, pair, block);
+                long block = get(row + 1, pair);
+                set(row, pair, block);
                 head -= block;
             }
-            table.set(rows - 1, pair, head);
-            table.set(STATE, pair, slot(pair) | KEY_READ);
+            set(rows - 1, pair, head);
+            set(STATE, pair, slot(pair) | KEY_READ);
+            set(HEAD_READ, pair, 0);
         }
-        if (table.columns() > 3 * size + 32) {
-            table.resize(size + 16, count);
+        if (columns > 3 * size + 32) {
+            resize(size + 16, count);
         }
         size = count;
-        table.clear(FIRST_TAIL, firstBlock);
+        Arrays.fill(cells, FIRST_TAIL * columns, firstBlock * columns, 0);
     }
 
-    /** Starts loading the rows that {@link #nextEpoch} will use. */
-    long touchBlocks() {
-        long sum = 0;
-        for (int row = firstBlock; row < rows; row++) {
-            sum += table.touch(row, size);
+    private long get(int row, int pair) {
+        return cells[row * columns + pair];
+    }
+
+    private void set(int row, int pair, long value) {
+        cells[row * columns + pair] = (int) Math.min(value, 2 * MOST);
+    }
+
+    private void increase(int row, int pair, long change) {
+        set(row, pair, get(row, pair) + change);
+    }
+
+    private void resize(int newColumns, int kept) {
+        int[] resized = new int[rows * newColumns];
+        for (int row = 0; row < rows; row++) {
+            System.arraycopy(cells, row * columns, resized, row * newColumns, kept);
         }
-        return sum;
+        cells = resized;
+        columns = newColumns;
     }
 
-    /** Starts loading the table itself; see {@link Prefetch}. */
-    long touch() {
-        return table.touch(STATE, 1);
-    }
-
-    /** Starts loading the rows that a search will use. */
+    /** Starts loading the rows that a search will use, and those for {@link #nextEpoch} at head 0. See {@link Prefetch}. */
     long touch(int head) {
-        long sum = table.touch(FIRST_TAIL + head, size);
-        for (int row = 0; row < FIRST_TAIL; row++) {
-            sum += table.touch(row, size);
+        long sum = touchRow(FIRST_TAIL + head);
+        for (int row = 0; row < (head == 0 ? rows : FIRST_TAIL); row = row + 1 == FIRST_TAIL ? firstBlock : row + 1) {
+            sum += touchRow(row);
         }
         return sum;
+    }
+
+    /** Safe while another thread resizes the table. */
+    long touchRow(int row) {
+        int[] seen = cells;
+        int first = row * columns;
+        int used = size;
+        return used > 0 && first + used <= seen.length
+                ? (long) seen[first] + seen[first + used / 2] + seen[first + used - 1]
+                : 0;
     }
 }

@@ -53,10 +53,7 @@ final class ParkedCrowds {
             slots.subList(SHOWN, slots.size()).forEach(hidden::set);
             crowds.add(new Crowd(entry.getLongKey(), slots));
         }
-        if (!byPoint.isEmpty()) {
-            grid.drop(hidden);
-        }
-        return grid;
+        return byPoint.isEmpty() ? grid : grid.without(hidden);
     }
 
     private void joinIfParked(int slot, Long2ObjectMap<IntArrayList> byPoint) {

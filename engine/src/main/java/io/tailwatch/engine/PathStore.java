@@ -36,7 +36,6 @@ final class PathStore implements PathSink {
     private final IntArrayList removedEarlier = new IntArrayList();
     private IntArrayList added = new IntArrayList();
 
-    private boolean reloaded;
     private int slotCount;
     private long loads;
     private long tick;
@@ -59,7 +58,6 @@ final class PathStore implements PathSink {
         if (pathCount() > 0 && next != tick && next != tick + 1) {
             throw new IllegalArgumentException("Tick " + next + " cannot follow tick " + tick);
         }
-        reloaded = loads > 0 && next == tick;
         loads++;
         tick = next;
         newest = Math.floorMod(next, window);
@@ -229,11 +227,6 @@ final class PathStore implements PathSink {
             words += rings[ring + place] + rings[ring + otherPlace];
         }
         return words;
-    }
-
-    /** Whether the last load was a later one of its tick. */
-    boolean reloaded() {
-        return reloaded;
     }
 
     int pathCount() {

@@ -34,7 +34,7 @@ public final class PredictingEngine implements Engine {
     private final LongAdder lookups = new LongAdder();
 
     /** Not a ThreadLocal, through which a pool's threads would keep a dropped engine's paths in memory. */
-    private final Map<Thread, SearchBatch> convoys = new ConcurrentHashMap<>();
+    private final Map<Thread, SearchBatch> batches = new ConcurrentHashMap<>();
 
     public PredictingEngine(RoadIndex roads, Window window) {
         this(roads, window, Search.FARTHEST_DM, (long)
@@ -57,14 +57,14 @@ public final class PredictingEngine implements Engine {
         return 440 + Long.BYTES * window + 80 * Math.ceilDiv(window, Long.SIZE);
     }
 
-    private SearchBatch ownConvoy() {
-        SearchBatch convoy = convoys.get(Thread.currentThread());
-        if (convoy == null) {
-            convoys.keySet().removeIf(thread -> !thread.isAlive());
-            convoy = new SearchBatch(paths, index, new Search(roads, paths, index, forest, farthestDm));
-            convoys.put(Thread.currentThread(), convoy);
+    private SearchBatch ownBatch() {
+        SearchBatch batch = batches.get(Thread.currentThread());
+        if (batch == null) {
+            batches.keySet().removeIf(thread -> !thread.isAlive());
+            batch = new SearchBatch(paths, index, new Search(roads, paths, index, forest, farthestDm));
+            batches.put(Thread.currentThread(), batch);
         }
-        return convoy;
+        return batch;
     }
 
     @Override
@@ -111,7 +111,11 @@ public final class PredictingEngine implements Engine {
         Arrays.sort(order);
         Tracker[] ordered = new Tracker[active.length];
         Arrays.setAll(ordered, i -> active[(int) order[i] & ((1 << 30) - 1)]);
-        inRuns(ordered.length, workers, (convoy, from, to) -> convoy.plan(ordered, from, to, hurry));
+        Batches.run(ordered.length, WATCHES_PER_TASK, workers, (from, to) -> {
+            SearchBatch batch = ownBatch();
+            batch.plan(ordered, from, to, hurry);
+            lookups.add(batch.search().takeLookups());
+        });
     }
 
     /**
@@ -124,18 +128,6 @@ public final class PredictingEngine implements Engine {
             return Grid.curve(forecast.sketch.centre());
         }
         return 1L << Integer.SIZE | (slot == ABSENT ? 0 : placeOf(slot));
-    }
-
-    private interface Run {
-        void take(SearchBatch convoy, int from, int to);
-    }
-
-    private void inRuns(int count, Workers workers, Run run) {
-        workers.run(Math.ceilDiv(count, WATCHES_PER_TASK), task -> {
-            SearchBatch convoy = ownConvoy();
-            run.take(convoy, task * WATCHES_PER_TASK, Math.min(count, (task + 1) * WATCHES_PER_TASK));
-            lookups.add(convoy.search().takeLookups());
-        });
     }
 
     @Override
@@ -153,13 +145,10 @@ public final class PredictingEngine implements Engine {
 
     @Override
     public void expect(List<Watch> watches) {
-        Tracker[] coming = new Tracker[watches.size()];
-        for (int i = 0; i < coming.length; i++) {
-            coming[i] = ((SharedWatch) watches.get(i)).tracker;
-        }
-        SearchBatch convoy = ownConvoy();
-        convoy.searchAhead(coming);
-        lookups.add(convoy.search().takeLookups());
+        SearchBatch batch = ownBatch();
+        batch.searchAhead(
+                watches.stream().map(watch -> ((SharedWatch) watch).tracker).toArray(Tracker[]::new));
+        lookups.add(batch.search().takeLookups());
     }
 
     @Override
@@ -216,24 +205,18 @@ public final class PredictingEngine implements Engine {
         }
 
         private Matches search(int riderSlot, long[] riderPoints, long limitDm) {
-            SearchBatch convoy = ownConvoy();
-            Matches matches = riderSlot == ABSENT ? null : convoy.take(tracker, riderSlot);
-            if (matches == null) {
-                matches = tracker.search(convoy.search(), riderSlot, riderPoints, limitDm);
-                lookups.add(convoy.search().takeLookups());
-            } else {
-                matches = matches.within(limitDm);
-            }
+            Search search = ownBatch().search();
+            Matches matches = tracker.search(search, riderSlot, riderPoints, limitDm);
+            lookups.add(search.takeLookups());
             return matches;
         }
 
         @Override
         public boolean hasLeapt(int riderSlot) {
-            SearchBatch convoy = ownConvoy();
             Rider rider = tracker.forecast().rider;
-            return convoy.take(tracker, riderSlot) == null
+            return !tracker.hasAnswer()
                     && rider.slot() == riderSlot
-                    && convoy.search().leaps(rider);
+                    && ownBatch().search().leaps(rider);
         }
 
         @Override

@@ -49,10 +49,6 @@ final class Ranking {
         return bar;
     }
 
-    int[] slots() {
-        return Arrays.copyOf(slots, size);
-    }
-
     Matches matches() {
         int[] silentTicks = new int[size];
         for (int i = 0; i < size; i++) {

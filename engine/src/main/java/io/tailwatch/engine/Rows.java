@@ -27,12 +27,14 @@ final class Rows {
     static final int SIZES = LANES;
     static final int TICKS = SIZES + 1;
 
+    final int window;
     final int pairSize;
     final int rowSize;
     int[] cells = {};
     private final int stays;
 
     Rows(int window, int pairs) {
+        this.window = window;
         stays = 2 * pairs;
         pairSize = TICKS + 4 * Math.ceilDiv(window, Long.SIZE);
         rowSize = FIRST_PAIR + pairs * pairSize;
@@ -63,7 +65,7 @@ final class Rows {
     }
 
     /** A path that stands on one point. Its size says all, and it needs no ticks. */
-    void writeParked(int row, int[] lanes, int point, int window) {
+    void writeParked(int row, int[] lanes, int point) {
         place(row, 0, lanes, point);
         place(row, 1, lanes, point);
         set(row, 0, SIZES, window);
@@ -108,15 +110,6 @@ final class Rows {
         return widest;
     }
 
-    /** The gap between two of a row's stays. */
-    int span(int row, int stay, int other) {
-        int widest = 0;
-        for (int lane = 0; lane < LANES; lane++) {
-            widest = Math.max(widest, Math.abs(get(row, stay, lane) - get(row, other, lane)));
-        }
-        return widest;
-    }
-
     private void place(int row, int stay, int[] lanes, int point) {
         for (int lane = 0; lane < LANES; lane++) {
             set(row, stay, lane, lanes[point * LANES + lane]);
@@ -128,7 +121,7 @@ final class Rows {
     }
 
     /** A stay's lane, or its size. */
-    int get(int row, int stay, int field) {
+    private int get(int row, int stay, int field) {
         return (char) (cells[pair(row, stay) + field] >>> ((stay & 1) * Character.SIZE));
     }
 
@@ -136,7 +129,7 @@ final class Rows {
         cells[pair(row, stay) + field] += (value - get(row, stay, field)) << ((stay & 1) * Character.SIZE);
     }
 
-    int tickCell(int row, int stay, int word) {
+    private int tickCell(int row, int stay, int word) {
         return pair(row, stay) + TICKS + 2 * word + (stay & 1);
     }
 

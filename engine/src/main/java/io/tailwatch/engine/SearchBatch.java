@@ -14,14 +14,9 @@ final class SearchBatch {
     private final Prefetch prefetch = new Prefetch();
 
     // Those under way.
+    private final Tracker[] joined = new Tracker[Search.MOST_TOGETHER];
     private final Forecast[] forecasts = new Forecast[Search.MOST_TOGETHER];
     private final @Nullable Matches[] found = new Matches[Search.MOST_TOGETHER];
-
-    // By seat, since the last call to searchAhead.
-    private Tracker[] seated = {};
-    private int[] riderSlots = {};
-    private @Nullable Matches[] answers = {};
-    private long answersLoad;
 
     SearchBatch(PathStore paths, PathIndex index, Search search) {
         this.paths = paths;
@@ -33,7 +28,7 @@ final class SearchBatch {
         return search;
     }
 
-    /** Answers those that it can for the riders they had last, and keeps the answers for {@link #take}. */
+    /** Answers those that it can for the riders they had last, and leaves the answers with them. */
     void searchAhead(Tracker[] trackers) {
         int count = 0;
         for (Tracker tracker : trackers) {
@@ -41,39 +36,22 @@ final class SearchBatch {
             count += tracker.awaitsSearch() ? 1 : 0;
         }
         touch(trackers, 0, count, index.head());
-        seated = trackers;
-        riderSlots = new int[count];
-        answers = new Matches[count];
-        answersLoad = paths.loads();
-        for (int next = 0, first = 0; next < count; ) {
+        for (int next = 0; next < count; ) {
             int size = 0;
             for (; next < count && size < forecasts.length; next++) {
-                Tracker tracker = trackers[next];
-                if (tracker.joinConvoy()) {
-                    tracker.seat = first + size;
-                    seated[tracker.seat] = tracker;
-                    riderSlots[tracker.seat] = tracker.forecast().rider.slot();
-                    forecasts[size++] = tracker.forecast();
+                if (trackers[next].joinBatch()) {
+                    joined[size] = trackers[next];
+                    forecasts[size++] = trackers[next].forecast();
                 }
             }
             try {
                 search.runTogether(forecasts, size, found);
-                System.arraycopy(found, 0, answers, first, size);
             } finally {
-                for (; size > 0; size--) {
-                    seated[first++].leaveConvoy();
+                for (int i = 0; i < size; i++) {
+                    joined[i].leaveBatch(found[i]);
                 }
             }
         }
-    }
-
-    /** The tracker's k best matches for this local rider, if {@link #searchAhead} found them since the last load. */
-    @SuppressWarnings("ReferenceEquality")
-    @Nullable
-    Matches take(Tracker tracker, int riderSlot) {
-        int seat = tracker.seat;
-        boolean found = seat < answers.length && seated[seat] == tracker && riderSlots[seat] == riderSlot;
-        return found && answersLoad == paths.loads() ? answers[seat] : null;
     }
 
     /** For trackers that were searched in the loaded tick, the last of its epoch. */
@@ -81,8 +59,7 @@ final class SearchBatch {
         touch(trackers, from, to, 0);
         long words = 0;
         for (int i = from; i < to; i++) {
-            Forecast forecast = trackers[i].forecast();
-            words += forecast.pairs.touchBlocks() + index.sketches().touchWhole(forecast.rider.slot());
+            words += index.sketches().touchWhole(trackers[i].forecast().rider.slot());
         }
         prefetch.keep(words);
         for (int next = from; next < to && !hurry.getAsBoolean(); ) {

@@ -29,20 +29,16 @@ final class Sleepers {
         end = 0;
     }
 
-    /** Merges in keys that are already sorted. */
-    void addAll(LongArrayList sorted) {
+    void addAll(LongArrayList more) {
         int kept = size();
-        int total = kept + sorted.size();
+        int total = kept + more.size();
         if (first + total > keys.length || keys.length > 8 * total + 1024) {
             keys = Arrays.copyOfRange(keys, first, first + total + total / 4 + 4);
             first = 0;
         }
+        more.getElements(0, keys, first + kept, more.size());
         end = first + total;
-        int old = first + kept - 1;
-        int at = end - 1;
-        for (int i = sorted.size() - 1; i >= 0; at--) {
-            keys[at] = old >= first && keys[old] > sorted.getLong(i) ? keys[old--] : sorted.getLong(i--);
-        }
+        Arrays.sort(keys, first, end);
     }
 
     /** The floor of the sleeper with this many before it, or {@link Pairs#NEVER} if there are not so many. */

@@ -2,6 +2,7 @@ package io.tailwatch.engine;
 
 import java.util.Arrays;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows one rider for every watch that asks the same question about it, and tells when the rider's path no longer
@@ -23,9 +24,6 @@ final class Tracker {
     /** How many open watches share it. */
     int watches;
 
-    /** Where the last {@link Convoy} that it joined keeps its answer. */
-    int seat;
-
     Tracker(PathStore paths, Horizon horizon, int k, long[] leftOut) {
         this.paths = paths;
         window = horizon.window();
@@ -42,7 +40,16 @@ final class Tracker {
             } else if (slot != rider.slot()) {
                 startOver(slot, 0);
             }
-            return watches > 1 ? sharedAnswer(search, limitDm) : answer(search, limitDm);
+            searchedTick = paths.tick();
+            if (!hasAnswer() || answerLimit < limitDm) {
+                keep(search.run(forecast, limitDm), limitDm);
+            }
+            Matches matches = answer.within(limitDm);
+            if (watches == 1) {
+                // Keeping every answer for a tick would have the garbage collector copy them.
+                keep(null, 0);
+            }
+            return matches;
         } finally {
             lock.unlock();
         }
@@ -70,26 +77,21 @@ final class Tracker {
         return Arrays.equals(remoteRider, passed, window, points, 0, window - passed);
     }
 
-    /** Only shared answers are kept: keeping all for a tick would have the garbage collector copy them. */
-    private Matches sharedAnswer(Search search, long limitDm) {
-        if (answerLoad != paths.loads() || answerLimit != limitDm) {
-            answer = answer(search, limitDm);
-            answerLoad = paths.loads();
-            answerLimit = limitDm;
-        }
-        return answer;
+    private void keep(@Nullable Matches matches, long limitDm) {
+        answer = matches == null ? Matches.NONE : matches;
+        answerLoad = matches == null ? Forecast.UNKNOWN : paths.loads();
+        answerLimit = limitDm;
     }
 
-    private Matches answer(Search search, long limitDm) {
-        searchedTick = paths.tick();
-        return search.run(forecast, limitDm);
+    boolean hasAnswer() {
+        return answerLoad == paths.loads();
     }
 
     /**
-     * Locks it for a {@link Convoy}, if this is the tick's first search for an ordinary rider in this region and nobody
-     * else is making it. Then call {@link #leaveConvoy}.
+     * Locks it for a {@link SearchBatch}, if this is the tick's first search for an ordinary rider in this region and nobody
+     * else is making it. Then call {@link #leaveBatch}.
      */
-    boolean joinConvoy() {
+    boolean joinBatch() {
         if (!lock.tryLock()) {
             return false;
         }
@@ -102,7 +104,9 @@ final class Tracker {
         return false;
     }
 
-    void leaveConvoy() {
+    /** Takes the k best, if the batch found them. */
+    void leaveBatch(@Nullable Matches found) {
+        keep(found, Watch.NO_LIMIT);
         lock.unlock();
     }
 
@@ -116,13 +120,9 @@ final class Tracker {
         return (lock.isLocked() ? 1 : 0)
                 + forecast.guard
                 + forecast.sleepers.touch()
-                + forecast.pairs.touch()
+                + forecast.pairs.touchRow(0)
                 + forecast.sketch.centre()
                 + rider.slot();
-    }
-
-    int k() {
-        return forecast.k;
     }
 
     long searchedTick() {

@@ -51,6 +51,6 @@ final class Trackers {
     }
 
     private static Question question(Tracker tracker) {
-        return new Question(tracker.k(), LongArrayList.wrap(tracker.forecast().leftOut));
+        return new Question(tracker.forecast().k, LongArrayList.wrap(tracker.forecast().leftOut));
     }
 }
