@@ -1,11 +1,15 @@
 package io.tailwatch.tools.bench;
 
 import io.tailwatch.client.Receipt;
+import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -50,6 +54,9 @@ public final class PositionLoad {
     /** Leaving so much later than it was due is not falling behind. */
     private static final long JITTER_MICROS = 10_000;
 
+    /** Generating can be starved for seconds while the client repeats what a fault has held up. */
+    private static final int TICKS_AHEAD = 8;
+
     private final Sender sender;
     private final Schedule schedule;
     private final int batchSize;
@@ -79,13 +86,12 @@ public final class PositionLoad {
     /** Sends these ticks, both inclusive, and returns once every position has its outcome. */
     public void run(LongFunction<PositionBatch> traffic, long firstTick, long lastTick) throws InterruptedException {
         try (ExecutorService generator = Executors.newSingleThreadExecutor()) {
-            CompletableFuture<PositionBatch> next = generate(traffic, firstTick, generator);
-            for (long tick = firstTick; tick <= lastTick; tick++) {
-                PositionBatch positions = next.join();
-                if (tick < lastTick) {
-                    next = generate(traffic, tick + 1, generator);
+            Queue<CompletableFuture<PositionBatch>> ahead = new ArrayDeque<>();
+            for (long tick = firstTick, next = firstTick; tick <= lastTick; tick++) {
+                while (next <= lastTick && ahead.size() <= TICKS_AHEAD) {
+                    ahead.add(generate(traffic, next++, generator));
                 }
-                spread(positions);
+                spread(ahead.remove().join());
             }
         }
         settledBatches.acquire(sentBatches);
@@ -132,12 +138,20 @@ public final class PositionLoad {
         Departure departure =
                 new Departure(now - dueMicros, dueMicros <= lastMicros, now <= lastMicros + JITTER_MICROS);
         observer.sent(batch, departure);
-        var _ = sender.send(batch)
+        // Millions of refusals that it has caused itself would keep it behind, and load the cluster too.
+        boolean missed = departure.dueInTime() && now >= 1000 * schedule.closeMillis(batch.tick());
+        var _ = (missed ? unsent(batch) : sender.send(batch))
                 .thenAccept(receipt -> observer.settled(batch, from, departure, receipt, nowMicros() - dueMicros))
                 .whenComplete((_, problem) -> {
                     failure.compareAndSet(null, problem);
                     settledBatches.release();
                 });
+    }
+
+    private static CompletableFuture<Receipt> unsent(PositionBatch batch) {
+        byte[] codes = new byte[batch.size()];
+        Arrays.fill(codes, Outcome.LATE.code());
+        return CompletableFuture.completedFuture(new Receipt(batch.tick(), codes));
     }
 
     private void throwAnyFailure() {

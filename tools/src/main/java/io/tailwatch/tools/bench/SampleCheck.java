@@ -42,18 +42,20 @@ final class SampleCheck {
         Map<Long, List<Result>> byTick = samples.stream().collect(Collectors.groupingBy(Result::tick));
         long lastTick = samples.stream().mapToLong(Result::tick).max().orElse(plan.firstTick() - 1);
         CompletableFuture<Void> stored = CompletableFuture.completedFuture(null);
+        CompletableFuture<Void> storedEarlier = stored;
         Deque<CompletableFuture<Void>> answering = new ArrayDeque<>();
         try (Progress progress = new Progress("Checking against the oracle", lastTick - plan.firstTick() + 1)) {
             for (long tick = plan.firstTick(); tick <= lastTick; tick++) {
                 PositionBatch positions = traffic.next(tick);
-                stored.join();
+                storedEarlier.join();
+                storedEarlier = stored;
                 if (answering.size() > LAG_TICKS) {
                     answering.removeFirst().join();
                 }
-                stored = CompletableFuture.runAsync(() -> {
+                stored = CompletableFuture.allOf(stored, CompletableFuture.runAsync(() -> {
                     oracle.add(sent.accepted(positions));
                     oracle.forgetBefore(positions.tick() - LAG_TICKS - 2L * window);
-                });
+                }));
                 List<Result> due = byTick.getOrDefault(tick, List.of());
                 answering.add(stored.thenRunAsync(() -> due.parallelStream().forEach(this::compare)));
                 progress.at(tick - plan.firstTick());

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 
 /**
  * Enough to rebuild exactly the accepted positions from the seeded traffic: which ones were refused, and a digest that
@@ -79,16 +78,21 @@ final class SentPositions {
     }
 
     /** The accepted part of a tick that has been generated again. */
-    synchronized PositionBatch accepted(PositionBatch tick) {
-        if (!Objects.equals(digests.get(tick.tick()), digest(tick))) {
-            throw new IllegalStateException("the same seed gave other traffic for tick " + tick.tick());
+    PositionBatch accepted(PositionBatch tick) {
+        BitSet indexes = refusedOf(tick.tick(), digest(tick));
+        int[] kept = new int[tick.size() - indexes.cardinality()];
+        for (int i = 0, index = -1; i < kept.length; i++) {
+            index = indexes.nextClearBit(index + 1);
+            kept[i] = index;
         }
-        BitSet indexes = refused.get(tick.tick());
-        return indexes == null
-                ? tick
-                : tick.select(IntStream.range(0, tick.size())
-                        .filter(i -> !indexes.get(i))
-                        .toArray());
+        return tick.select(kept);
+    }
+
+    private synchronized BitSet refusedOf(long tick, int digest) {
+        if (!Objects.equals(digests.get(tick), digest)) {
+            throw new IllegalStateException("the same seed gave other traffic for tick " + tick);
+        }
+        return refused.getOrDefault(tick, new BitSet());
     }
 
     private static int digest(PositionBatch tick) {
