@@ -77,16 +77,15 @@ public final class Server implements AutoCloseable {
         int threads =
                 options.threads() > 0 ? options.threads() : Runtime.getRuntime().availableProcessors();
         Platform platform = own(new ThreadPlatform(threads));
-        AtomicBoolean busy = new AtomicBoolean(config.schedule().manual());
-        Supplier<CompletableFuture<Long>> warmUp =
-                () -> WarmUp.start(roads, new Window(config.window()), platform, busy::get);
+        // A restart needs its cores for replaying the logs, and its machine has usually touched the memory before.
+        CompletableFuture<Void> coresAreFree = new CompletableFuture<>();
         if (isNew && !config.schedule().manual()) {
             FirstTouch.growHeap(config, roads.graph());
+            coresAreFree.complete(null);
         }
-
-        CompletableFuture<?> warm = isNew
-                ? warmUp.get().completeOnTimeout(0L, WARM_UP_SECONDS, TimeUnit.SECONDS)
-                : CompletableFuture.completedFuture(0);
+        AtomicBoolean busy = new AtomicBoolean(config.schedule().manual());
+        CompletableFuture<?> warm = WarmUp.start(roads, new Window(config.window()), platform, coresAreFree, busy::get)
+                .completeOnTimeout(0L, coresAreFree.isDone() ? WARM_UP_SECONDS : 0, TimeUnit.SECONDS);
         Vertx vertx = Network.newVertx();
         onClose(() -> vertx.close().await());
         Network network = own(new Network(vertx, config, self, data, graph, identity.keys(), InstantSource.system()));
@@ -107,10 +106,7 @@ public final class Server implements AutoCloseable {
                 registry));
         core = parts;
         var _ = parts.ticks().whenBusy().thenRun(() -> busy.set(true));
-        if (!isNew) {
-            // Until then the cores are needed for replaying the logs.
-            var _ = parts.whenFirstReady().thenCompose(_ -> warmUp.get());
-        }
+        var _ = parts.whenFirstReady().thenApply(coresAreFree::complete);
         // Before HTTP, so that the replicas load meanwhile.
         parts.start();
 

@@ -17,7 +17,9 @@ import io.tailwatch.runtime.Priority;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -33,8 +35,11 @@ public final class WarmUp {
     private static final int VEHICLES_PER_QUERY = 40;
     private static final int SERVERS = 3;
 
+    /** The first round is this much smaller, so that the vector loops meet the compiler before its queue has grown long. */
+    private static final int FIRST_ROUND_DIVISOR = 10;
+
     /** Each starts from nothing, so that a first load is compiled too. */
-    private static final int ROUNDS = 3;
+    private static final int FULL_ROUNDS = 2;
 
     private final Window window;
     private final Workers workers = Workers.INLINE;
@@ -63,16 +68,33 @@ public final class WarmUp {
                 .toList());
     }
 
-    /** Gives how many results it computed. It ends early once there is real work, which warms the code better. */
+    /**
+     * Gives how many results it computed. It ends early once there is real work, which warms the code better.
+     *
+     * @param coresAreFree all but a short first round waits for this
+     */
     public static CompletableFuture<Long> start(
-            RoadIndex roads, Window window, Platform platform, BooleanSupplier realWork) {
+            RoadIndex roads,
+            Window window,
+            Platform platform,
+            CompletableFuture<?> coresAreFree,
+            BooleanSupplier realWork) {
         int vehicles = Math.min(MOST_VEHICLES, roads.graph().nodeCount() / NODES_PER_VEHICLE);
-        return CompletableFuture.supplyAsync(
-                () -> IntStream.range(0, vehicles < VEHICLES_PER_QUERY ? 0 : ROUNDS)
-                        .takeWhile(_ -> !realWork.getAsBoolean())
-                        .mapToLong(round -> new WarmUp(roads, window, vehicles, round).play(realWork))
-                        .sum(),
-                platform.workers(Priority.BACKGROUND));
+        IntToLongFunction round = number -> {
+            int count = number == 0 ? vehicles / FIRST_ROUND_DIVISOR : vehicles;
+            return count < VEHICLES_PER_QUERY || realWork.getAsBoolean()
+                    ? 0
+                    : new WarmUp(roads, window, count, number).play(realWork);
+        };
+        Executor workers = platform.workers(Priority.BACKGROUND);
+        return CompletableFuture.supplyAsync(() -> round.applyAsLong(0), workers)
+                .thenCombineAsync(
+                        coresAreFree,
+                        (first, _) -> first
+                                + IntStream.rangeClosed(1, FULL_ROUNDS)
+                                        .mapToLong(round)
+                                        .sum(),
+                        workers);
     }
 
     private long play(BooleanSupplier realWork) {

@@ -20,7 +20,8 @@ class WarmUpTest {
     private final SimulatedTime time = new SimulatedTime(1, Instant.EPOCH);
 
     private long warmUp(RoadIndex roads, int window) {
-        CompletableFuture<Long> results = WarmUp.start(roads, new Window(window), time, () -> false);
+        CompletableFuture<Long> results =
+                WarmUp.start(roads, new Window(window), time, CompletableFuture.completedFuture(null), () -> false);
         time.advance(Duration.ZERO);
         return results.resultNow();
     }
@@ -28,7 +29,8 @@ class WarmUpTest {
     @Test
     void makesWayForRealWork() {
         RoadIndex roads = RoadIndexes.build(CityGenerator.generate(3000, 1));
-        CompletableFuture<Long> results = WarmUp.start(roads, new Window(60), time, () -> true);
+        CompletableFuture<Long> results =
+                WarmUp.start(roads, new Window(60), time, CompletableFuture.completedFuture(null), () -> true);
         time.advance(Duration.ZERO);
         assertThat(results.resultNow()).isZero();
     }
@@ -40,6 +42,19 @@ class WarmUpTest {
                 .isPositive();
         assertThat(warmUp(RoadIndexes.build(OddGraphs.random(window, 1200)), window))
                 .isPositive();
+    }
+
+    @Test
+    void mostOfItWaitsUntilTheCoresAreFree() {
+        RoadIndex roads = RoadIndexes.build(CityGenerator.generate(3000, 1));
+        var coresAreFree = new CompletableFuture<Void>();
+        CompletableFuture<Long> results = WarmUp.start(roads, new Window(7), time, coresAreFree, () -> false);
+        time.advance(Duration.ZERO);
+        assertThat(results).isNotDone();
+
+        coresAreFree.complete(null);
+        time.advance(Duration.ZERO);
+        assertThat(results.resultNow()).isPositive();
     }
 
     @Test
