@@ -4,6 +4,7 @@ import io.tailwatch.paths.Scratch;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.function.Supplier;
+import java.util.zip.CRC32C;
 
 /**
  * Bytes in a mapped file, in blocks that each carry a check. The kernel may drop a page and bring back something else
@@ -14,7 +15,7 @@ import java.util.function.Supplier;
  * 120 bytes | int64 the block's serial, minus the sum of those 15 int64s
  * </pre>
  *
- * <p>A serial is odd, and names the copy by its number and the block by its place. So zeros fail the check, and so
+ * <p>A serial is odd, and names the whole copy by its checksum and the block by its place. So zeros fail the check, and so
  * do an older or misplaced block and any change within one int64.
  */
 final class CheckedBlocks implements Scratch.Copy {
@@ -40,8 +41,10 @@ final class CheckedBlocks implements Scratch.Copy {
         this.release = release;
     }
 
-    static long firstSerial(int copyNumber) {
-        return (long) copyNumber << Integer.SIZE | 1;
+    static long firstSerial(byte[] bytes) {
+        var checksum = new CRC32C();
+        checksum.update(bytes);
+        return checksum.getValue() << Integer.SIZE | 1;
     }
 
     private static long serial(long firstSerial, long block) {

@@ -88,7 +88,6 @@ public final class ScratchFiles implements Scratch {
     private @Nullable File filling;
     private @Nullable File spare;
     private int copies;
-    private int written;
 
     private volatile @Nullable DamagedException damage;
 
@@ -112,7 +111,7 @@ public final class ScratchFiles implements Scratch {
         }
         int pagePayload = PAGE_BYTES / CheckedBlocks.BLOCK_BYTES * CheckedBlocks.PAYLOAD_BYTES;
         long length = Math.ceilDiv(bytes.length, pagePayload) * (long) PAGE_BYTES;
-        long serial = CheckedBlocks.firstSerial(++written);
+        long serial = CheckedBlocks.firstSerial(bytes);
         File file = null;
         try {
             file = fileWithRoom(length);
