@@ -34,6 +34,16 @@ silence, but in an election every server is silent, so it had none to copy to. I
 tick's last 250 ms to a server that fails just then is still late. Sending all such requests to two servers would save them, at about 7% more
 load all day, and was not built.
 
+## The client made an election worse
+
+On 40 machines a lost leader still cost 3% to 18% of a tick, though its shard has 8%. The client suspected each silent server *before* asking it, so new
+requests and copies of old ones crowded onto the few that were not yet suspect, and waited for their 16 connections. It now asks first, and suspects only a
+server that does not answer. Its lanes last two seconds of an election, not 0.7. Three leaders were then paused for 8 s each, at different points of the
+tick, and no position was refused. We changed both at once, and found the cause by reading the code, not by a trace.
+
+A fixed pool still waits for a round. Ending a round when all of a gateway's connections are waiting would not do: a sender that opens connections as it needs
+them would settle on one, and end a round with every request.
+
 ## Through a collector's pause
 
 Under too much matching, on two servers of two cores, no server was suspected, but 0.04% of positions were late. Collector pauses of 30 to 160 ms fell
