@@ -38,7 +38,7 @@ load all day, and was not built.
 
 On 40 machines a lost leader still cost 3% to 18% of a tick, though its shard has 8%. The client suspected each silent server *before* asking it, so new
 requests and copies of old ones crowded onto the few that were not yet suspect, and waited for their 16 connections. It now asks first, and suspects only a
-server that does not answer. Its lanes last two seconds of an election, not 0.7. Three leaders were then paused for 8 s each, at different points of the
+server that does not answer. While no server replies it also doubles its lanes, which then last two seconds of an election, not 0.7. Three leaders were then paused for 8 s each, at different points of the
 tick, and no position was refused. We changed both at once, and found the cause by reading the code, not by a trace.
 
 A fixed pool still waits for a round. Ending a round when all of a gateway's connections are waiting would not do: a sender that opens connections as it needs

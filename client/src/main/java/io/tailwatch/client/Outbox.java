@@ -15,14 +15,13 @@ import java.util.concurrent.atomic.AtomicLong;
  * to wait share a request. So the further a client falls behind, the less each position costs it and the servers.
  */
 final class Outbox {
-    static final int LANES = 512;
-
-    /** What the city keeps busy. Each further lane may cost a TLS handshake, which makes a slow moment slower. */
-    private static final int USUAL_LANES = 128;
+    /** Twice what the city keeps busy. With more, an overload makes queues in the servers, where the newest cannot go first. */
+    static final int LANES = 256;
 
     /**
-     * A bundle waits this long for company once the usual lanes are taken. All replies wait for an election, and the
-     * city's bundles then take two seconds to fill the rest: a position that has reached a server by the close is in time.
+     * A bundle waits this long for company once half of the lanes are taken. All replies wait for an election, and the
+     * lanes must last until it is over: a position that has reached a server by the close is in time. So they are
+     * doubled while no server replies.
      */
     private static final Duration LINGER = Duration.ofMillis(20);
 
@@ -108,10 +107,11 @@ final class Outbox {
             Backoff backoff = new Backoff(router.options.giveUpAfter());
             boolean hasLane;
             try {
-                if (lanes.free() <= LANES - USUAL_LANES) {
+                if (lanes.free() <= LANES / 2) {
                     Thread.sleep(LINGER.toMillis());
                 }
-                hasLane = lanes.enter(bundle.tick(), backoff.left());
+                hasLane = (router.hasLongHadNoReply() && lanes.overdraw(LANES))
+                        || lanes.enter(bundle.tick(), backoff.left());
             } finally {
                 depart(bundle);
             }

@@ -247,6 +247,11 @@ final class Router implements AutoCloseable {
         }
     }
 
+    /** Servers that are only overloaded go on replying. */
+    boolean hasLongHadNoReply() {
+        return System.nanoTime() - lastReplyNanos >= 2 * options.patience().toNanos();
+    }
+
     private void noteReply(long nanos) {
         lastReplyNanos = System.nanoTime();
         usualReplyNanos.updateAndGet(usual -> usual + (nanos - usual) / REPLIES_REMEMBERED);

@@ -48,12 +48,19 @@ final class Turnstile {
         }
     }
 
+    /** Enters at once, even if all places are taken, unless so many have done that already. */
+    synchronized boolean overdraw(int most) {
+        boolean allowed = free > -most;
+        free -= allowed ? 1 : 0;
+        return allowed;
+    }
+
     synchronized int free() {
         return free;
     }
 
     synchronized void leave() {
-        if (waiting.isEmpty()) {
+        if (waiting.isEmpty() || free < 0) {
             free++;
         } else {
             Objects.requireNonNull(waiting.pollLast()).turn.countDown();

@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -258,7 +259,7 @@ class SendingTest {
                     recovered.await();
                     reply(exchange, 200, conflictsOf(batch));
                 });
-                TailwatchClient client = new TailwatchClient(options(server))) {
+                TailwatchClient client = new TailwatchClient(options(server).withPatience(Duration.ofMinutes(1)))) {
             for (int lane = 0; lane < Outbox.LANES; lane++) {
                 var _ = client.send(FOUR);
                 arrived.acquire();
@@ -286,6 +287,24 @@ class SendingTest {
         }
     }
 
+    /** The server stands for a cluster in an election, which saves what reaches it in time but cannot reply yet. */
+    @Test
+    void whileNoServerRepliesTwiceAsManyRequestsLeave() throws IOException, InterruptedException {
+        Semaphore arrived = new Semaphore(0);
+        try (FakeServer server = new FakeServer((_, _) -> {
+                    arrived.release();
+                    Thread.sleep(Long.MAX_VALUE);
+                });
+                TailwatchClient client = new TailwatchClient(options(server).withPatience(Duration.ofMillis(10)))) {
+            for (int lane = 0; lane < 2 * Outbox.LANES; lane++) {
+                var _ = client.send(new PositionBatch(lane, new long[1], new int[1], new int[1]));
+                assertThat(arrived.tryAcquire(5, TimeUnit.SECONDS)).isTrue();
+            }
+            var _ = client.send(FOUR);
+            assertThat(arrived.tryAcquire(200, TimeUnit.MILLISECONDS)).isFalse();
+        }
+    }
+
     @Test
     void aBacklogForClosedTicksLeavesTheLanesToOpenOnes() throws IOException {
         CountDownLatch recovered = new CountDownLatch(1);
@@ -303,7 +322,7 @@ class SendingTest {
                 TailwatchClient client = new TailwatchClient(options(server))) {
             assertThat(client.send(FOUR).join().outcome(0)).isEqualTo(Outcome.LATE);
             PositionBatch old = new PositionBatch(6, new long[size], new int[size], new int[size]);
-            List<CompletableFuture<Receipt>> backlog = IntStream.range(0, Outbox.LANES + 64)
+            List<CompletableFuture<Receipt>> backlog = IntStream.range(0, 2 * Outbox.LANES)
                     .mapToObj(_ -> client.send(old))
                     .toList();
             for (int tick = 8; tick < 20; tick++) {
