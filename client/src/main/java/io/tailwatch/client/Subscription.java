@@ -178,7 +178,9 @@ public final class Subscription implements AutoCloseable {
         overdueAtMillis = Long.MAX_VALUE;
         if (racesWhenOverdue && lastDeadlineMillis != FeedEvent.NO_DEADLINE && receivedMillis <= deadline) {
             // The next tick closes at this deadline. Half a tick later there is still time to ask elsewhere.
-            overdueAtMillis = deadline + (deadline - lastDeadlineMillis) / 2;
+            // But a cluster that was as slow in this tick is busy, and a second stream would only add to that.
+            long tickMillis = deadline - lastDeadlineMillis;
+            overdueAtMillis = Math.max(deadline + tickMillis / 2, receivedMillis + tickMillis + tickMillis / 8);
             wakeUps.release();
         }
         lastDeadlineMillis = deadline;

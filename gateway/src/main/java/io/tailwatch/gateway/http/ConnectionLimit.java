@@ -4,19 +4,24 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.EventLoopGroup;
-import io.netty.util.concurrent.EventExecutor;
+import io.tailwatch.gateway.streams.Allowance;
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.runtime.Platform;
 import java.lang.management.ManagementFactory;
-import java.util.ArrayList;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 
 /**
  * Sits on the listening socket. It keeps clients from using up the file descriptors that the log and the other servers
- * need, and accepts the next few only when every event loop has had a turn since the last few. Thousands that arrive at
- * once then wait in the kernel, and their handshakes never stand between an open connection and its next request.
+ * need, and admits them at a rate that spares the present tick. A crowd of subscribers then waits for its handshakes,
+ * while a machine that has sent positions goes ahead of it.
  */
 final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     private static final int MOST = 80_000;
@@ -24,17 +29,23 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     /** For libraries, the logs' files and the links to other servers. An idle server of three uses 150. */
     private static final int KEPT_DESCRIPTORS = 512;
 
-    /** Their handshakes take the loops some tens of milliseconds. With fewer, a new sender waits long in the kernel. */
-    private static final int ACCEPTED_A_TURN = 128;
+    /** A TLS handshake and the opening of a stream take over half a millisecond. */
+    private static final int ACCEPTED_A_CORE_SECOND = 200;
+
+    private static final int REST_MILLIS = 5;
+    private static final int MOST_SENDERS = 4096;
 
     private final int max;
-    private final EventLoopGroup eventLoops;
+    private final Allowance admissions;
     private final AtomicInteger open = new AtomicInteger();
-    private int acceptedInTurn;
+    private final Set<String> senders = ConcurrentHashMap.newKeySet();
+    private final Queue<Channel> ofSenders = new ArrayDeque<>();
+    private final Queue<Channel> ofOthers = new ArrayDeque<>();
+    private boolean resting;
 
-    ConnectionLimit(int max, EventLoopGroup eventLoops) {
+    ConnectionLimit(int max, Platform platform, BooleanSupplier busy) {
         this.max = max;
-        this.eventLoops = eventLoops;
+        admissions = new Allowance(platform, ACCEPTED_A_CORE_SECOND, busy);
     }
 
     /** The most connections that this process can afford. */
@@ -49,38 +60,53 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
         return (int) Math.min(MOST, descriptors - Math.max(KEPT_DESCRIPTORS, descriptors / 5));
     }
 
+    /** On any thread. */
+    void noteSender(String address) {
+        if (senders.add(address) && senders.size() > MOST_SENDERS) {
+            senders.clear();
+        }
+    }
+
     @Override
     public void channelRead(ChannelHandlerContext listener, Object accepted) {
         Channel connection = (Channel) accepted;
-        if (++acceptedInTurn == ACCEPTED_A_TURN) {
-            acceptedInTurn = 0;
-            awaitTurns(listener);
-        }
         if (open.get() >= max) {
             connection.unsafe().closeForcibly();
             return;
         }
         open.incrementAndGet();
-        listener.fireChannelRead(connection);
-        // Only now has it the event loop on which a listener runs.
-        connection.closeFuture().addListener(_ -> open.decrementAndGet());
+        boolean sender = connection.remoteAddress() instanceof InetSocketAddress from
+                && senders.contains(from.getAddress().getHostAddress());
+        (sender ? ofSenders : ofOthers).add(connection);
+        if (!resting) {
+            admit(listener);
+        }
     }
 
-    private void awaitTurns(ChannelHandlerContext listener) {
-        listener.channel().config().setAutoRead(false);
-        List<EventExecutor> loops = new ArrayList<>();
-        eventLoops.forEach(loops::add);
-        AtomicInteger busy = new AtomicInteger(loops.size());
-        Runnable hadTurn = () -> {
-            if (busy.decrementAndGet() == 0) {
-                listener.channel().config().setAutoRead(true);
-            }
-        };
-        // Behind the new connections' registration, and then behind the loop's next look at its sockets.
-        for (EventExecutor loop : loops) {
-            loop.execute(() -> {
-                var _ = loop.schedule(hadTurn, 1, TimeUnit.MILLISECONDS);
-            });
+    private void admit(ChannelHandlerContext listener) {
+        while (isAnyWaiting() && admissions.hasLeft()) {
+            Channel connection = (ofSenders.isEmpty() ? ofOthers : ofSenders).remove();
+            admissions.spend(1);
+            listener.fireChannelRead(connection);
+            // Only now has it the event loop on which a listener runs.
+            connection.closeFuture().addListener(_ -> open.decrementAndGet());
         }
+        resting = isAnyWaiting();
+        if (resting) {
+            var _ = listener.executor().schedule(() -> admit(listener), REST_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private boolean isAnyWaiting() {
+        return !ofSenders.isEmpty() || !ofOthers.isEmpty();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext listener) {
+        List.of(ofSenders, ofOthers).forEach(line -> {
+            line.forEach(connection -> connection.unsafe().closeForcibly());
+            line.clear();
+        });
+        listener.fireChannelInactive();
     }
 }

@@ -23,12 +23,12 @@ final class Connections {
     private Connections() {}
 
     /** Only its transport sees the listening socket, and so a connection that has not finished its TLS handshake. */
-    static Transport limitedTo(int most) {
+    static Transport limitedBy(ConnectionLimit limit) {
         var sockets = Epoll.isAvailable()
                 ? new EpollTransport() {
                     @Override
                     public void configure(TcpConfig config, boolean domainSocket, ServerBootstrap server) {
-                        super.configure(config, domainSocket, limit(server, most));
+                        super.configure(config, domainSocket, server.handler(limit));
                         // Otherwise the kernel takes megabytes for a client that reads nothing.
                         server.childOption(EpollChannelOption.TCP_NOTSENT_LOWAT, 2L * Sink.SLICE_BYTES);
                     }
@@ -36,14 +36,10 @@ final class Connections {
                 : new NioTransport() {
                     @Override
                     public void configure(TcpConfig config, boolean domainSocket, ServerBootstrap server) {
-                        super.configure(config, domainSocket, limit(server, most));
+                        super.configure(config, domainSocket, server.handler(limit));
                     }
                 };
         return new TransportInternal("gateway", true, null, sockets);
-    }
-
-    private static ServerBootstrap limit(ServerBootstrap server, int most) {
-        return server.handler(new ConnectionLimit(most, server.config().childGroup()));
     }
 
     static void prepare(HttpConnection connection, RequestMemory memory) {

@@ -83,15 +83,16 @@ public final class Gateway implements AutoCloseable {
     static Gateway start(Parts parts, int maxConnections, RequestMemory memory) {
         requireSecurityBeyondLoopback(parts);
         int loops = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
+        ConnectionLimit limit = new ConnectionLimit(maxConnections, parts.platform(), parts.streams()::isBusy);
         Vertx eventLoops = Vertx.builder()
-                .withTransport(Connections.limitedTo(maxConnections))
+                .withTransport(Connections.limitedBy(limit))
                 .with(new VertxOptions()
                         .setEventLoopPoolSize(loops)
                         .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)))
                 .build();
         Gateway gateway = new Gateway(eventLoops, new AuditLog(parts));
         LoadBoard loads = new LoadBoard(parts);
-        Routes routes = new Routes(parts, memory, loads, gateway.audit);
+        Routes routes = new Routes(parts, limit, memory, loads, gateway.audit);
         // Streams stop short of the limit, so that there are connections left to refuse them on, and for positions.
         int maxStreams = maxConnections - maxConnections / 5;
         Supplier<Deployable> listener = () -> context -> listen(context, parts, routes, memory, maxStreams);

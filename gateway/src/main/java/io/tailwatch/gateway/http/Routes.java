@@ -15,6 +15,7 @@ import java.util.Objects;
 /** The table of routes, with the right that each one needs. */
 final class Routes {
     private final Gateway.Parts parts;
+    private final ConnectionLimit limit;
     private final Access access;
     private final AuditLog audit;
     private final GrantedQuery granted;
@@ -25,8 +26,9 @@ final class Routes {
     private final MapRoutes map;
     private final Pages pages = new Pages();
 
-    Routes(Gateway.Parts parts, RequestMemory memory, LoadBoard loads, AuditLog audit) {
+    Routes(Gateway.Parts parts, ConnectionLimit limit, RequestMemory memory, LoadBoard loads, AuditLog audit) {
         this.parts = parts;
+        this.limit = limit;
         this.audit = audit;
         access = new Access(parts, audit);
         Bodies bodies = new Bodies(parts.platform(), memory);
@@ -67,7 +69,10 @@ final class Routes {
         if (parts.tokens() == null) {
             router.route().handler(new LocalOnly(parts.self().host())::check);
         }
-        router.post("/v1/positions").handler(access.with(Right.POSITIONS, json(positions::post)));
+        router.post("/v1/positions").handler(access.with(Right.POSITIONS, json(request -> {
+            limit.noteSender(request.request().remoteAddress().hostAddress());
+            return positions.post(request);
+        })));
         router.get("/v1/positions").handler(access.with(Right.EXPORT, audit.ofStream(exports::get)));
         router.post("/v1/queries").handler(access.with(Right.QUERY, json(audit.of(queries::post))));
         router.get("/v1/queries/version").handler(access.with(Right.QUERY, json(_ -> queries.version())));

@@ -7,6 +7,7 @@ import io.tailwatch.runtime.Priority;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -19,15 +20,17 @@ final class DeliveryBatch {
     private final Streams.Parts parts;
     private final Outbox outbox;
     private final long fromTick;
-    private final Runnable onEnd;
+    private final LongConsumer onEnd;
     private final List<Order.Share> pending = new ArrayList<>();
     private List<TickResults> ticks = List.of();
 
     /** Steps under way: one for collecting, and one for each group of writes that have not all begun. */
     private int steps = 1;
 
-    /** @param onEnd runs when all of the batch's writes have begun */
-    DeliveryBatch(Streams.Parts parts, Outbox outbox, long fromTick, Runnable onEnd) {
+    private long bytes;
+
+    /** @param onEnd is given the size of the batch's events when all of its writes have begun */
+    DeliveryBatch(Streams.Parts parts, Outbox outbox, long fromTick, LongConsumer onEnd) {
         this.parts = parts;
         this.outbox = outbox;
         this.fromTick = fromTick;
@@ -98,7 +101,10 @@ final class DeliveryBatch {
                         group.forEach(events -> events.at(parts.liveness().nowMillis()));
                         return group;
                     },
-                    encoded -> outbox.write(encoded, this::stepEnded));
+                    encoded -> {
+                        encoded.forEach(events -> bytes += events.size);
+                        outbox.write(encoded, this::stepEnded);
+                    });
         }
     }
 
@@ -111,7 +117,7 @@ final class DeliveryBatch {
 
     private void stepEnded() {
         if (--steps == 0) {
-            onEnd.run();
+            onEnd.accept(bytes);
         }
     }
 }

@@ -10,10 +10,11 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Decides which streams are served when. All that wait for a tick before its cutoff go at its close. Those that are
- * behind share small batches at a fixed pace, nearest to the present first, so any number of them costs the same. On the loop.
+ * behind share small batches at a limited pace, nearest to the present first, so any number of them costs the same. On the loop.
  */
 final class Dispatcher {
     private static final int MOST_TICKS = 64;
@@ -21,18 +22,27 @@ final class Dispatcher {
     /** Between the starts of two batches of past ticks. A stream can ask for billions. */
     private static final Duration PACE = Duration.ofMillis(10);
 
+    /** That takes about a sixth of the core. */
+    private static final long PAST_BYTES_A_CORE_SECOND = 6 << 20;
+
+    /** Asking one server costs as much as so many bytes of events do, and as much again for every 16 ticks. */
+    private static final long REQUEST_BYTES = 16 << 10;
+
+    private static final int EXPIRY_MARGIN_TICKS = 25;
+
     /** A batch may wait long for busy servers, and must not keep other streams waiting meanwhile. */
     private static final int MOST_PAST_BATCHES = 8;
 
     private final Streams.Parts parts;
     private final Outbox outbox;
     private final Loop loop;
+    private final Allowance pastBytes;
 
     /** By their next tick, in order of arrival. */
     private final NavigableMap<Long, Set<Subscriber>> waiting = new TreeMap<>();
 
     private Loop.Timer nextClose = () -> {};
-    private int liveBatches;
+    private final AtomicInteger liveBatches = new AtomicInteger();
     private boolean dispatchDue;
     private int pastBatches;
     private boolean resting;
@@ -42,6 +52,7 @@ final class Dispatcher {
         this.parts = parts;
         this.outbox = outbox;
         loop = parts.loop();
+        pastBytes = new Allowance(parts.platform(), PAST_BYTES_A_CORE_SECOND, () -> isBusy() && !isAnyNearExpiry());
     }
 
     /** Each batch asks every server, so the more are under way, the longer newcomers gather for the next. */
@@ -51,12 +62,26 @@ final class Dispatcher {
             dispatchDue = true;
             loop.after(
                     Duration.ofMillis(
-                            Math.min(2L * liveBatches, parts.schedule().tickMillis() / 20)),
+                            Math.min(2L * liveBatches.get(), parts.schedule().tickMillis() / 20)),
                     () -> {
                         dispatchDue = false;
                         dispatch();
                     });
         }
+    }
+
+    /** From the last positions before a close until its results have gone out. On any thread. */
+    boolean isBusy() {
+        Schedule schedule = parts.schedule();
+        long now = parts.liveness().nowMillis();
+        boolean closing = schedule.lastClosedAt(now + schedule.tickMillis() / 8) > schedule.lastClosedAt(now);
+        return !schedule.manual() && (closing || liveBatches.get() > 0);
+    }
+
+    /** Whether a stream has waited so long that its next results will soon be dropped. */
+    private boolean isAnyNearExpiry() {
+        long dropped = parts.schedule().lastClosedAt(parts.liveness().nowMillis()) - Schedule.KEPT_TICKS;
+        return !waiting.subMap(dropped, dropped + EXPIRY_MARGIN_TICKS).isEmpty();
     }
 
     /** Says whether it was waiting. */
@@ -78,8 +103,8 @@ final class Dispatcher {
         long closed = schedule.manual() ? fixed : Math.min(fixed, schedule.lastClosedAt(now));
         long past = schedule.manual() ? -1 : now > schedule.cutoffMillis(closed) ? closed : closed - 1;
         for (Long tick = waiting.higherKey(past); tick != null && tick <= closed; tick = waiting.higherKey(tick)) {
-            liveBatches++;
-            new DeliveryBatch(parts, outbox, tick, () -> liveBatches--).start(take(tick), 1);
+            liveBatches.incrementAndGet();
+            new DeliveryBatch(parts, outbox, tick, _ -> liveBatches.decrementAndGet()).start(take(tick), 1);
         }
         catchUp(past);
         nextClose.cancel();
@@ -105,6 +130,14 @@ final class Dispatcher {
         if (busy || nearest == null || nearest.getKey() == Subscriber.BEFORE_ANY_TICK) {
             return;
         }
+        resting = true;
+        loop.after(PACE, () -> {
+            resting = false;
+            dispatch();
+        });
+        if (!pastBytes.hasLeft()) {
+            return;
+        }
         long tick = nearest.getKey();
         long share = Math.max(
                 Order.WRITE_WEIGHT, Order.BATCH_WEIGHT / nearest.getValue().size());
@@ -120,16 +153,13 @@ final class Dispatcher {
             chosen.add(stream);
         }
         chosen.forEach(this::remove);
-        resting = true;
-        loop.after(PACE, () -> {
-            resting = false;
-            dispatch();
-        });
         pastBatches++;
+        pastBytes.spend(parts.liveness().members().size() * REQUEST_BYTES * (1 + ticks / 16));
         new DeliveryBatch(parts, outbox, tick, this::pastBatchEnded).start(chosen, ticks);
     }
 
-    private void pastBatchEnded() {
+    private void pastBatchEnded(long bytes) {
+        pastBytes.spend(bytes);
         pastBatches--;
         dispatch();
     }

@@ -78,6 +78,11 @@ public final class Streams {
         return Optional.of(() -> parts.loop().execute(() -> end(stream, Ending.LEFT)));
     }
 
+    /** Whether a tick is on its way to the subscribers. */
+    public boolean isBusy() {
+        return dispatcher.isBusy();
+    }
+
     public int openCount() {
         return parts.meters().openCount();
     }

@@ -10,6 +10,7 @@ import io.tailwatch.gateway.streams.SteppedGateway.Client;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.RegionView;
+import io.tailwatch.paths.Scratch;
 import io.tailwatch.region.results.ResultSpace;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
@@ -407,6 +408,33 @@ class DeliveryTest {
                             .toList());
             assertThat(client.statuses()).matches("l+e+");
         });
+    }
+
+    @Test
+    void aCrowdOfResumesGetsAFewMegabytesASecondAndFarLessWhileTicksAreSlow() {
+        long[] served = new long[2];
+        for (int slow = 0; slow < 2; slow++) {
+            var small = new SteppedGateway(WALL, new ResultSpace(1 << 30, Scratch.NONE, 0), 1);
+            small.add("b", 100, LongStream.range(0, 3000));
+            small.begin(40);
+            Client live = small.single(2, START + 1);
+            List<Client> crowd = LongStream.range(0, 3000)
+                    .mapToObj(id -> small.single(id, START - 39))
+                    .toList();
+            small.pass(0);
+            for (long tick = START + 1; tick <= START + 6; tick++) {
+                small.tick(tick, 0, 1);
+                small.pass(700L * slow);
+                small.publish(tick, 2);
+                crowd.forEach(client -> client.events.clear());
+            }
+            small.pass(5 + 700L * (1 - slow));
+            assertThat(live.statuses()).isEqualTo("eeeeee");
+            served[slow] = crowd.stream().filter(client -> client.writes > 0).count();
+        }
+        // A stream has 18 kB to catch up on.
+        assertThat(served[0]).isBetween(800L, 2000L);
+        assertThat(served[1]).isBetween(100L, served[0] / 2);
     }
 
     @Test

@@ -64,6 +64,7 @@ final class SteppedGateway {
 
     private final Map<Integer, Object> runs = new HashMap<>();
     private final ResultSpace space;
+    private int cores;
     private final Loop network = time.newLoop("network");
 
     /** Stands for a slow disk. */
@@ -84,7 +85,11 @@ final class SteppedGateway {
                 if (real instanceof Loop loop && arguments[0].equals("result-files")) {
                     return delayed(loop);
                 }
-                return method.getName().equals("nanos") ? (Long) real + pausedNanos : real;
+                return switch (method.getName()) {
+                    case "nanos" -> (Long) real + pausedNanos;
+                    case "width" -> this.cores;
+                    default -> real;
+                };
             });
     private final Map<List<Object>, Peers.Handler> handlers = new HashMap<>();
 
@@ -92,7 +97,13 @@ final class SteppedGateway {
         this(WALL, space);
     }
 
+    /** With so many cores that past ticks are not held back for their bytes. */
     SteppedGateway(Schedule schedule, ResultSpace space) {
+        this(schedule, space, 1000);
+    }
+
+    SteppedGateway(Schedule schedule, ResultSpace space, int cores) {
+        this.cores = cores;
         this.space = space;
         cluster =
                 new FakeCluster(

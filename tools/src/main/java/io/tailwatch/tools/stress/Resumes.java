@@ -24,13 +24,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Semaphore;
 import java.util.stream.LongStream;
 
 /** Starts queries on bench's vehicles, lets them run unread, and then opens a JSON stream for each, all at once. */
 public record Resumes(int count, int ticksBack) {
-    /** A server ends a handshake that takes ten seconds. */
-    private static final int MOST_OPENING = 4096;
+    /** A server admits a crowd slowly. */
+    private static final int HANDSHAKE_SECONDS = 120;
 
     public void run(Caller caller, TailwatchClient client, Schedule schedule, Duration duration)
             throws InterruptedException {
@@ -50,15 +49,13 @@ public record Resumes(int count, int ticksBack) {
                 .setEventLoopPoolSize(Runtime.getRuntime().availableProcessors()));
         try {
             NetClient sockets = vertx.createNetClient(socketOptions(caller.options()));
-            Semaphore opening = new Semaphore(MOST_OPENING);
             CountDownLatch open = new CountDownLatch(queries.size());
             long startNanos = System.nanoTime();
             for (StandingQuery query : queries) {
-                opening.acquire();
                 Reader reader = new Reader(caller, schedule, fromTick, startNanos);
                 ((VertxInternal) vertx)
                         .createEventLoopContext()
-                        .runOnContext(_ -> reader.read(sockets, query, opening::release)
+                        .runOnContext(_ -> reader.read(sockets, query)
                                 .onFailure(e -> caller.count("streams broken: " + e.getMessage(), 1))
                                 .onComplete(_ -> {
                                     caller.count("results never read", query.lastTick() + 1 - reader.tick);
@@ -75,6 +72,7 @@ public record Resumes(int count, int ticksBack) {
     private static NetClientOptions socketOptions(ClientOptions cluster) {
         var options = new NetClientOptions()
                 .setSsl(cluster.servers().getFirst().getScheme().equals("https"))
+                .setSslHandshakeTimeout(HANDSHAKE_SECONDS)
                 .setHostnameVerificationAlgorithm("HTTPS")
                 .setSslEngineOptions(Keys.engine());
         Path authority = cluster.caCert();
@@ -99,11 +97,10 @@ public record Resumes(int count, int ticksBack) {
             tick = fromTick;
         }
 
-        Future<Void> read(NetClient sockets, StandingQuery query, Runnable onOpened) {
+        Future<Void> read(NetClient sockets, StandingQuery query) {
             List<URI> servers = caller.options().servers();
             URI server = servers.get(Math.floorMod(query.query().id(), servers.size()));
             return sockets.connect(server.getPort(), server.getHost())
-                    .onComplete(_ -> onOpened.run())
                     .compose(socket -> Future.future(ended -> {
                         socket.handler(RecordParser.newDelimited("\n", line -> read(line.toString(ISO_8859_1))))
                                 .exceptionHandler(ended::tryFail)
