@@ -101,7 +101,7 @@ binary feeds, used the manual clock, and opened data folders written by 0.1.0. I
 | --- | --- | --- |
 | `e4d5111` | That check, about 318,000 results | Nothing wrong or lost. Seven 503s took over 2 s while the tester itself was stalled, at a load average over 130. |
 | `48c4e29`, `e4d5111` | Batches a to i | Clean. On five shared cores batch a needed 53 s to be well after `all-down`. |
-| `e4d5111` | Batch j | Aborted: a paused server was ended, it seems by a signal from outside. |
+| `e4d5111` | Batch j | Aborted: a paused server was ended. The kernel hangs up a stopped process whose group loses its shell, so run a batch in the background under `setsid`. |
 | `a8effa3` | Batch j | Clean |
 | `0104c1a` | That check on two seeds, 966,000 results; batches a and c; ten faults on 10 servers | Clean. A single fault cost at most one stale tick. |
 
@@ -171,6 +171,6 @@ roles() { for kind; do printf '%s:control,%s:shard,%s:gateway,' $kind $kind $kin
 | --- | --- |
 | 1 | All replies about a position agree, also when it is sent again 2W ticks later. Refused positions lie on top of riders, so that saving one would show. |
 | 2 | Every copy of every result equals the [oracle's](../docs/simulator.md), over exactly the accepted positions. |
-| 3 | Subscribers stay, move and go back up to 60 ticks, while queries come, go and share ids. Each event holds exactly the queries of its tick. A result that anyone has had is never `incomplete` on a reconnect, unless two servers were away within 8 s. No event comes over 1.25 s after its deadline and its stream's opening, unless two were away or its own was. |
+| 3 | Subscribers stay, move and go back up to 60 ticks, while queries come, go and share ids. Each event holds exactly the queries of its tick. A result that anyone has had is never `incomplete` on a reconnect, unless two servers were away within 8 s. No event comes over 1.25 s after its deadline, its stream's opening, and the end of any time in which its own server or two at once were away. |
 | 4 | An event 250 ms past its deadline is stale, and no tick closes 250 ms early. Within 60 s of a fault every server is exact for three ticks. |
 | 5 | From 2 s after a cut, a server without a majority refuses everything and has no stream open. |

@@ -65,3 +65,40 @@ very path was never listed, and nothing reported it.
 
 Riders pass in any case. They need no bound of their own, as each vehicle takes room from new queries. Rounding the rate up emptied the reserve
 just before the first ids left; `ShardAdmissionTest` floods for 400 s and found that.
+
+## Newcomers amid a flood
+
+The reserve was renewed once a second, and the flood's next batch took all of it. A real fleet turns over, so during a flood of 80 s its saved share fell
+steadily, to 99.2% on average, and its acknowledgements took 0.9 s while the client repeated the refused ones. The reserve now flows evenly, and a batch that wants
+more than there is gets half of it. Since small requests go first, the same fleet then had all but 2 of 2M positions saved, in 87 ms at the median.
+
+`problems` said that memory was full until the flood's ids had left the log, for about 230 s, although the reserve then admitted everybody. It now says so for 20 s after a refusal.
+
+We left the reserve at a fifth. It is not idle room: it is given out to a fleet that grows slowly. Its flow, a thousandth of the limit a second, is about the city's own turnover, so half
+of it would refuse real vehicles during a flood.
+
+## Ten times what fits
+
+`benchmarks/too-much`, with 20,000 vehicles and 500 queries as the first users. No server died in any run. Those marked * were then killed together, and started on what they had stored.
+
+| Load | Servers, heap | Refused by | First users on time | Saved |
+| --- | --- | --- | --- | --- |
+| Queries with k = 100 | 3 local, 512 MB * | 429 | 100% | 100% |
+| | 5 × 4, 700 MB, still full of a flood | 429 | 100% | 100% |
+| A growing fleet | 3 local, 512 MB * | 429 | 100% | 100% |
+| | 3 × 2, 700 MB | 429 | 100% | 99.9998% |
+| Vehicles that report every 10 s | 3 local, 512 MB * | `unavailable` | 99.2%: two ticks at its start, on shared cores | 100% |
+| | 3 × 2, 700 MB | `unavailable` | 100% | 100% |
+| 5M vehicles at once | 5 × 4, 700 MB *, before the change above | 429 | 100% | 99.4% |
+
+A request with one admitted position is no 429, and its refusals do not name memory. `problems` does.
+
+An idle cluster with ticks of 100 ms held 20.7 MB a server after 1,700 ticks, and 19.1 MB after 7,800.
+
+The account is hardest pressed by a full cluster that loses a server:
+
+| Load | Servers, heap | Fullest heap after a collection | Full collections |
+| --- | --- | --- | --- |
+| The everyday city, charged 750 B a path and nothing for costly riders | 5 × 4, 2.1 GB | 1.69 GB | 8 on one server, of 180 ms |
+| The clean city | 3 × 2, 3.6 GB | 2.0 GB | None |
+| 185,000 everyday vehicles, 1,400 queries with k = 100 | 3 local, 700 MB | 0.30 to 0.40 GB | None |

@@ -67,6 +67,22 @@ What the new runs found:
 | **A full disk stopped a server** | 1 of 3 such faults, on real processes | Ratis closed a log under its own thread, and the handler for bugs halted the process | Such an exception fails only the replica |
 | **A resumed stream was held for 1.4 s** | Real processes, short of cores | It waited for a starting server that had stalled | [The last to answer gets 250 ms](two-copies.md) |
 
+## Fewer excuses
+
+Each excuse had been widened until a run passed. Once results were copied before delivery and a cut-off server stopped calling ticks incomplete, they could shrink:
+
+| Breach | Was excused by | Is excused by |
+| --- | --- | --- |
+| A delivered result is `incomplete` on a reconnect | A fault of the stream's server, any fault within 2 s before the delivery, or two faults | Two faults |
+| A stream is held up | Its own server's fault or any two that had met, until that server had been well for three ticks, for a wait of any length | Only the time in which its own server or two at once were away, and 2 s |
+
+Three seeds of 1,000 then failed, each with an emptied server that could not vote until another was back. The injectors know that, and now record it as an absence.
+On real processes, short of cores, streams waited up to 7 s after a restart of most servers: a server opens streams once it has a majority, before control has a leader.
+So a restarted server also counts as away while it is seen to refuse queries.
+
+Two planted cases had gone stale. A copy that is never acknowledged now holds its results back, so the bug is a copy that is acknowledged and dropped. And a blackout of
+a drawn majority can spare both holders of a result, so the test that expects a loss cuts the power of all.
+
 ## Choices
 
 - **A model of Raft, not a second Raft.** Ratis has threads and clocks of its own. A small Raft over the fake network would have added messages to every
@@ -80,7 +96,8 @@ What the new runs found:
 - **No test on real processes was replaced.** The simulated `KilledHandoffTest` was meant to replace the one with SIGKILL. It hits the phase every time, but kills no real Raft log,
   socket or thread, so it is not as strict, and both stay.
 - **The smaller fakes stay.** Those of `log`, `control` and the detector reach classes that are private to their packages, in a module below this one. `TickDriverTest` could move here, but it
-  counts milliseconds and calls on a network without chance.
+  counts milliseconds and calls on a network without chance. `SimulatedTime` is exact and instant where `Jvm` and `Lane` draw every delay, and they share only a queue and a
+  timer. `SoleVoter` and `SimulatedControl`, which has three voters and deposed leaders, share four one-line methods.
 
 ## Where the simulation was wrong
 
