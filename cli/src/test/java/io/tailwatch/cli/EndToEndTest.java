@@ -142,7 +142,7 @@ class EndToEndTest {
         Path key = Files.writeString(grown.path().resolve("server-1.key"), "cut off");
         Path cert = Files.writeString(grown.path().resolve("server-1.pem"), "");
         try (var _ = Server.start(
-                new ServerOptions(grown.configFile(), 0, folder.resolve("g"), folder.resolve("grown-data"), 1))) {
+                new ServerOptions(grown.configFile(), 0, folder.resolve("g"), folder.resolve("grown-data"), 1, null))) {
             assertThat(Run.succeeding(folder, "add-server --cluster @/grown --host 127.0.0.1:" + (port + 2)))
                     .contains("Added server 1");
         }
@@ -156,8 +156,8 @@ class EndToEndTest {
         Run.succeeding(
                 folder, "init --hosts 127.0.0.1:" + Ports.freeRun(3, 0, 0) + " --shards 2 --window 2 --out @/secure");
         ClusterFolder secure = new ClusterFolder(folder.resolve("secure"));
-        try (var _ = Server.start(
-                        new ServerOptions(secure.configFile(), 0, folder.resolve("g"), folder.resolve("data"), 1));
+        try (var _ = Server.start(new ServerOptions(
+                        secure.configFile(), 0, folder.resolve("g"), folder.resolve("data"), 1, null));
                 TailwatchClient client = new TailwatchClient(Credentials.clientOptions(secure))) {
             while (!client.isReady(client.servers().getFirst())) {
                 Thread.sleep(50);

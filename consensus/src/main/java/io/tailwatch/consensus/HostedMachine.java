@@ -15,12 +15,11 @@ import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.jspecify.annotations.Nullable;
@@ -43,18 +42,6 @@ final class HostedMachine extends BaseStateMachine {
         @Override
         public ByteString getContent() {
             return entry;
-        }
-    }
-
-    private record LatestSnapshot(TermIndex at) implements SnapshotInfo {
-        @Override
-        public TermIndex getTermIndex() {
-            return at;
-        }
-
-        @Override
-        public List<FileInfo> getFiles() {
-            return List.of();
         }
     }
 
@@ -206,7 +193,7 @@ final class HostedMachine extends BaseStateMachine {
 
     @Override
     public SnapshotInfo getLatestSnapshot() {
-        return new LatestSnapshot(snapshot.at());
+        return new FileListSnapshotInfo(List.of(), snapshot.at());
     }
 
     @Override

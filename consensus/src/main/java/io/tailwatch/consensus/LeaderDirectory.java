@@ -1,7 +1,6 @@
 package io.tailwatch.consensus;
 
-import io.tailwatch.model.wire.ByteReader;
-import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.model.wire.Json;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
@@ -14,7 +13,6 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -113,7 +111,7 @@ final class LeaderDirectory {
     void refresh(List<Claim> claims) {
         if (!claims.equals(own)) {
             own = claims;
-            liveness.announce(SUBJECT, encode(claims));
+            liveness.announce(SUBJECT, Json.write(claims));
         }
         // A claim that was passed over may be the true one, and its leader has no reason to announce it again.
         if (groups.keySet().stream().anyMatch(group -> leader(group).isEmpty())) {
@@ -124,16 +122,15 @@ final class LeaderDirectory {
             liveness.announced(server, SUBJECT).ifPresent(bytes -> {
                 ByteBuffer announced = ByteBuffer.wrap(bytes);
                 if (!announced.equals(lastAnnounced.put(server, announced))) {
-                    take(server, new ByteReader(bytes));
+                    take(server, Json.read(bytes, Claim[].class));
                 }
             });
         }
     }
 
-    private void take(int server, ByteReader in) {
+    private void take(int server, Claim[] claims) {
         Set<Integer> claimed = new HashSet<>();
-        while (in.hasMore()) {
-            Claim claim = new Claim(in.unsignedInt(), in.unsigned(), server, list(in), list(in), list(in));
+        for (Claim claim : claims) {
             claimed.add(claim.group());
             if (claim.term() > term(claim.group())) {
                 LOG.debug("Server {} leads {} in term {}", server, LocalServer.name(claim.group()), claim.term());
@@ -147,21 +144,5 @@ final class LeaderDirectory {
         }
         groups.replaceAll((group, heard) ->
                 heard.claim().leader() == server && !claimed.contains(group) ? new Heard(heard.claim(), false) : heard);
-    }
-
-    private static byte[] encode(List<Claim> claims) {
-        ByteWriter out = new ByteWriter(64);
-        for (Claim claim : claims) {
-            out.unsigned(claim.group()).unsigned(claim.term());
-            for (List<Integer> servers : List.of(claim.voters(), claim.ready(), claim.joining())) {
-                out.unsigned(servers.size());
-                servers.forEach(server -> out.unsigned(server));
-            }
-        }
-        return out.toArray();
-    }
-
-    private static List<Integer> list(ByteReader in) {
-        return Stream.generate(in::unsignedInt).limit(in.unsignedInt()).toList();
     }
 }

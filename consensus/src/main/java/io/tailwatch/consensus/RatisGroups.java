@@ -122,7 +122,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     @Override
     public CompletableFuture<byte[]> propose(int group, byte[] entry) {
         Replica replica = replica(group);
-        if (entry.length > RatisSettings.MAX_ENTRY_BYTES) {
+        if (entry.length > MAX_ENTRY_BYTES) {
             return CompletableFuture.failedFuture(
                     new NotProposedException("an entry of " + entry.length + " bytes is too large"));
         }

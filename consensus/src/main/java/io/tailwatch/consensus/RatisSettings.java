@@ -8,9 +8,9 @@ import org.apache.ratis.server.RaftServerConfigKeys;
 
 /** How Ratis is set up. The reasons and measurements are in journal/consensus.md. */
 final class RatisSettings {
-    static final int MAX_ENTRY_BYTES = Groups.MAX_ENTRY_BYTES;
+
     /** The most that an entry takes on disk or on the wire. */
-    static final int MAX_RECORD_BYTES = MAX_ENTRY_BYTES + 1024;
+    static final int MAX_RECORD_BYTES = Groups.MAX_ENTRY_BYTES + 1024;
 
     private RatisSettings() {}
 

@@ -52,9 +52,9 @@ class ReplicationTest {
             commitWithoutWaiting(cluster, 500);
 
             RatisGroups leader = cluster.get(cluster.leader(SHARD));
-            cluster.commit(Groups.CONTROL, 2, RatisSettings.MAX_ENTRY_BYTES);
+            cluster.commit(Groups.CONTROL, 2, Groups.MAX_ENTRY_BYTES);
             cluster.awaitWhole(Groups.CONTROL, 0, 1, 2);
-            assertThatThrownBy(leader.propose(SHARD, new byte[RatisSettings.MAX_ENTRY_BYTES + 1])::join)
+            assertThatThrownBy(leader.propose(SHARD, new byte[Groups.MAX_ENTRY_BYTES + 1])::join)
                     .hasCauseInstanceOf(Groups.NotProposedException.class);
             assertThatThrownBy(cluster.get(layout.get(SHARD).getLast()).propose(SHARD, new byte[8])::join)
                     .hasCauseInstanceOf(Groups.NotProposedException.class);

@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** The control group from any server: takes commands to its leader, and serves as a voter where this server is one. */
-public final class Control implements AutoCloseable {
+public final class Control {
     private static final int MAX_PENDING = 4096;
 
     private static final byte[] NOT_PROPOSED =
@@ -112,10 +112,5 @@ public final class Control implements AutoCloseable {
                 .exceptionallyCompose(failure -> Failures.cause(failure) instanceof Groups.NotProposedException
                         ? CompletableFuture.completedFuture(NOT_PROPOSED)
                         : CompletableFuture.failedFuture(failure));
-    }
-
-    @Override
-    public void close() {
-        view.close();
     }
 }

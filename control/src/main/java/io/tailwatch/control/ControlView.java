@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * any       -> Idle       something failed, or there is a better voter to ask
  * </pre>
  */
-public final class ControlView implements AutoCloseable {
+public final class ControlView {
     private static final Logger LOG = LoggerFactory.getLogger(ControlView.class);
     private static final int NOBODY = -1;
 
@@ -45,7 +45,6 @@ public final class ControlView implements AutoCloseable {
     private final Thresholds fixedTicks;
     private Stage stage = new Idle();
     private volatile ControlState shown;
-    private volatile boolean closed;
 
     ControlView(Surroundings here, ControlState founding) {
         this.here = here;
@@ -160,7 +159,7 @@ public final class ControlView implements AutoCloseable {
 
     private void call(Topic topic, byte[] request, Duration timeout, Consumer<byte[]> next) {
         int voter = bestVoter();
-        if (voter != NOBODY && !closed) {
+        if (voter != NOBODY) {
             CompletableFuture<byte[]> call = here.peers().call(voter, topic, request, timeout);
             stage = new Asking(voter, call);
             here.loop().when(call, (reply, failure) -> {
@@ -195,7 +194,6 @@ public final class ControlView implements AutoCloseable {
     }
 
     private void restore(byte[] snapshot) {
-
         stage = new Restoring();
         boolean manual = shown.manual();
         here.loop()
@@ -222,10 +220,5 @@ public final class ControlView implements AutoCloseable {
         }
         fixedTicks.reach(closed());
         versions.reach(shown.version());
-    }
-
-    @Override
-    public void close() {
-        closed = true;
     }
 }

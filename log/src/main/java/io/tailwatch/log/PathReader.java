@@ -52,11 +52,6 @@ final class PathReader {
         }
     }
 
-    /** On the loop. */
-    void close() {
-        reads.forEach(read -> read.result.cancel(false));
-    }
-
     /** Calls are never withdrawn: any replica's answer is right, so the first to come will do. */
     private final class Read {
         private final int shard;

@@ -153,12 +153,6 @@ final class PathService {
         return cpuNanos.sum();
     }
 
-    /** On the loop. */
-    void close() {
-        held.addAll(arrived);
-        held.forEach(read -> read.refuse(PathAnswer.Kind.ELSEWHERE));
-    }
-
     /** The newest tick goes first, so that a region that is behind never delays those that are not. */
     private void work(Lane lane) {
         if (lane.working || lane.ready.isEmpty()) {

@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -30,7 +29,7 @@ import java.util.stream.Stream;
  * The position log as one server takes part in it: as a gateway to every shard, as the leader of some, and as a replica
  * of a few more.
  */
-public final class ShardedLog implements PositionLog, AutoCloseable {
+public final class ShardedLog implements PositionLog {
     /** What the log needs of the disk, besides its Raft groups. */
     public record Storage(Supplier<DiskWatch.Disk> disk, IntFunction<Scratch> scratchOfShard) {
         public static Storage in(Path dataDir) {
@@ -63,7 +62,6 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
     private final VehicleReads vehicleReads;
     private final PathReader reader;
     private final PathService service;
-    private final List<Loop.Timer> chores = new CopyOnWriteArrayList<>();
 
     private Loop.Timer nextSeals = () -> {};
 
@@ -112,22 +110,20 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
         parts.peers().serve(Topic.READ_VEHICLE, (_, request) -> vehicleReads.serve(request));
         parts.clock().onUnscheduledClose(() -> parts.loop().execute(this::tendSeals));
         var standby = new Standby(shards, replicas, parts.clock(), parts.platform(), parts.loop());
-        chores.add(parts.loop().every(TEND_READS, () -> {
+        parts.loop().every(TEND_READS, () -> {
             service.review();
             reader.tend();
             standby.tend();
-        }));
+        });
         // On a loop of its own, since asking a disk can block.
-        chores.add(parts.platform().newLoop("disk-watch").every(DISK_CHECKS, disks::check));
+        parts.platform().newLoop("disk-watch").every(DISK_CHECKS, disks::check);
         parts.loop().execute(this::tendSeals);
     }
 
     /** Runs at each close, and then often until every replica here is sealed, as it may come to lead meanwhile. */
     private void tendSeals() {
         nextSeals.cancel();
-        if (chores.isEmpty()) {
-            return;
-        }
+
         long closed = parts.clock().closed();
         boolean waiting = false;
         for (ShardLeader leader : leaders) {
@@ -211,15 +207,5 @@ public final class ShardedLog implements PositionLog, AutoCloseable {
     /** Servers whose disks are nearly full or lately were, and so should hold no replicas. */
     public Set<Integer> serversShortOfDisk() {
         return disks.serversShortOfDisk();
-    }
-
-    @Override
-    public void close() {
-        chores.forEach(Loop.Timer::cancel);
-        chores.clear();
-        parts.loop().execute(() -> {
-            reader.close();
-            service.close();
-        });
     }
 }

@@ -151,7 +151,7 @@ final class LogCluster implements AutoCloseable {
     void stop(int id) {
         Server server = Objects.requireNonNull(running.remove(id));
         networks.stop(id);
-        server.log().close();
+
         server.groups().close();
     }
 

@@ -42,8 +42,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
-/** All of a server but its sockets, Raft and HTTP. It knows the world only by what it is given, so it can be simulated. */
-public final class Core implements Admin, AutoCloseable {
+/** All of a server but its sockets, Raft and HTTP. It knows the world only by what it is given, so it can be simulated.
+ * It stops with its platform, as in a crash.
+ */
+public final class Core implements Admin {
     private static final Duration ACCOUNTING_PAUSE = Duration.ofMillis(250);
 
     private final Liveness liveness;
@@ -204,13 +206,5 @@ public final class Core implements Admin, AutoCloseable {
         memory.update(log.fullestShard(), view.queryLoad(), retiring);
         groups.spare(new HostedGroups.Spared(retiring, log.serversShortOfDisk(), layout.withoutRegion()));
         ready();
-    }
-
-    /** Its loops stop with the platform. */
-    @Override
-    public void close() {
-        ticks.close();
-        log.close();
-        control.close();
     }
 }

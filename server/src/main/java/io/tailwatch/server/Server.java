@@ -20,7 +20,6 @@ import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Network;
-import io.tailwatch.transport.Peers;
 import io.vertx.core.Vertx;
 import java.nio.file.Path;
 import java.time.InstantSource;
@@ -87,28 +86,30 @@ public final class Server implements AutoCloseable {
         CompletableFuture<?> warm = WarmUp.start(roads, new Window(config.window()), platform, coresAreFree, busy::get)
                 .completeOnTimeout(0L, coresAreFree.isDone() ? WARM_UP_SECONDS : 0, TimeUnit.SECONDS);
         Vertx vertx = Network.newVertx();
-        onClose(() -> vertx.close().await());
+        started.push(() -> vertx.close().await());
         Network network = own(new Network(vertx, config, self, data, graph, identity.keys(), InstantSource.system()));
-        Peers peers = network;
+
         Liveness liveness = network.liveness();
 
-        RatisGroups groups = own(new RatisGroups(config, self, data, peers, liveness));
+        RatisGroups groups = own(new RatisGroups(config, self, data, network, liveness));
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-        Core parts = own(new Core(
+        Core parts = new Core(
                 platform,
-                peers,
+                network,
                 liveness,
                 groups,
                 config,
                 roads,
                 ShardedLog.Storage.in(data),
                 ResultSpace.in(data),
-                registry));
+                registry);
         core = parts;
         var _ = parts.ticks().whenBusy().thenRun(() -> busy.set(true));
         var _ = parts.whenFirstReady().thenApply(coresAreFree::complete);
         // Before HTTP, so that the replicas load meanwhile.
         parts.start();
+        // Its loops must stop before what they call.
+        own(platform);
 
         TokenFile tokens = identity.tokens() == null
                 ? null
@@ -144,10 +145,6 @@ public final class Server implements AutoCloseable {
     private <T extends AutoCloseable> T own(T part) {
         started.push(part);
         return part;
-    }
-
-    private void onClose(Runnable stop) {
-        started.push(stop::run);
     }
 
     @Override

@@ -16,8 +16,4 @@ public record ServerOptions(
         Path graph,
         Path data,
         int threads,
-        @Nullable String listen) {
-    public ServerOptions(Path configFile, int id, Path graph, Path data, int threads) {
-        this(configFile, id, graph, data, threads, null);
-    }
-}
+        @Nullable String listen) {}

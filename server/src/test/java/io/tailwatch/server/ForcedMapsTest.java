@@ -161,6 +161,11 @@ class ForcedMapsTest {
         running.put(
                 id,
                 Server.start(new ServerOptions(
-                        folder.resolve("config.json"), id, folder.resolve("graph"), folder.resolve("data-" + id), 2)));
+                        folder.resolve("config.json"),
+                        id,
+                        folder.resolve("graph"),
+                        folder.resolve("data-" + id),
+                        2,
+                        null)));
     }
 }

@@ -17,8 +17,8 @@ final class PuppetServer {
 
     /** The arguments are the configuration file, the id, the graph folder and the data folder. */
     public static void main(String[] args) throws IOException, InterruptedException {
-        Server server = Server.start(
-                new ServerOptions(Path.of(args[0]), Integer.parseInt(args[1]), Path.of(args[2]), Path.of(args[3]), 2));
+        Server server = Server.start(new ServerOptions(
+                Path.of(args[0]), Integer.parseInt(args[1]), Path.of(args[2]), Path.of(args[3]), 2, null));
         BufferedReader orders = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
         for (String order = orders.readLine(); order != null; order = orders.readLine()) {
             System.out.println(obey(server, order.split(" ", -1)));

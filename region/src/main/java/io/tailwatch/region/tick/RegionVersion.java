@@ -11,7 +11,6 @@ import java.util.Comparator;
  */
 record RegionVersion(long map, long tick) implements Comparable<RegionVersion> {
     static final RegionVersion FIRST = new RegionVersion(0, Long.MIN_VALUE);
-    static final RegionVersion LAST = new RegionVersion(Long.MAX_VALUE, 0);
 
     private static final Comparator<RegionVersion> ORDER =
             Comparator.comparingLong(RegionVersion::map).thenComparingLong(RegionVersion::tick);

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * Takes this server's region through the ticks of its {@link Itinerary}, in step with the other servers'. Every event only
  * calls {@link #step}, which looks at how things stand and moves through the {@link Phase}s as far as it can.
  */
-public final class TickDriver implements AutoCloseable {
+public final class TickDriver {
     private static final Logger LOG = LoggerFactory.getLogger(TickDriver.class);
 
     /** A tick's exact results here. They stand under any map, so a recovery searches only for the rest. */
@@ -52,7 +52,6 @@ public final class TickDriver implements AutoCloseable {
     private long handoverMillis;
     private long alarmMillis;
     private boolean resting;
-    private boolean closed;
 
     /** Reports are given on a worker. */
     public TickDriver(TickParts parts, Consumer<CostProfile> reports) {
@@ -100,17 +99,6 @@ public final class TickDriver implements AutoCloseable {
         return phase;
     }
 
-    @Override
-    public void close() {
-        loop.execute(() -> {
-            closed = true;
-            leave();
-            phase = Phase.IDLE;
-            probes.closeUntil(RegionVersion.LAST);
-            step();
-        });
-    }
-
     private CompletableFuture<byte[]> onLoop(Consumer<CompletableFuture<byte[]>> handler) {
         CompletableFuture<byte[]> reply = new CompletableFuture<>();
         loop.execute(() -> handler.accept(reply));
@@ -132,7 +120,7 @@ public final class TickDriver implements AutoCloseable {
     private Phase advance() {
         RegionView now = task;
         if (now == null) {
-            return resting || closed || !jobs.idle() ? Phase.IDLE : begin();
+            return resting || !jobs.idle() ? Phase.IDLE : begin();
         }
         if (phase == Phase.LOADING && !jobs.idle()) {
             return phase;
