@@ -27,10 +27,10 @@ final class Collector {
     private long guard;
     private int room;
 
-    Collector(PathStore paths, PathIndex index) {
-        this.paths = paths;
+    Collector(PathIndex index) {
+        paths = index.paths;
         this.index = index;
-        sketches = index.sketches();
+        sketches = index.sketches;
     }
 
     /** Replaces the sleepers. The guard ends up lower than asked if too many paths are under it. */
@@ -63,23 +63,16 @@ final class Collector {
     private void scan(Grid grid, Forecast forecast) {
         int y = Grid.y(forecast.sketch.centre());
         int middle = grid.strip(y);
-        for (int step = 0; ; step++) {
-            int reach = sketches.reach(guard);
-            boolean above = middle + step <= grid.strip(y + reach);
-            boolean below = middle - step - 1 >= grid.strip(y - reach);
-            if (!above && !below) {
-                return;
-            }
-            if (above) {
-                scanStrip(grid, middle + step, reach, forecast);
-            }
-            if (below) {
-                scanStrip(grid, middle - step - 1, reach, forecast);
-            }
+        for (int strip = middle; strip <= grid.strip(y + sketches.reach(guard)); strip++) {
+            scanStrip(grid, strip, forecast);
+        }
+        for (int strip = middle - 1; strip >= grid.strip(y - sketches.reach(guard)); strip--) {
+            scanStrip(grid, strip, forecast);
         }
     }
 
-    private void scanStrip(Grid grid, int strip, int reach, Forecast forecast) {
+    private void scanStrip(Grid grid, int strip, Forecast forecast) {
+        int reach = sketches.reach(guard);
         int x = Grid.x(forecast.sketch.centre());
         int y = Grid.y(forecast.sketch.centre());
         for (int i = grid.seek(strip, x - reach), end = grid.end(strip); i < end; i++) {
@@ -88,7 +81,7 @@ final class Collector {
             if (Grid.x(place) > x + reach) {
                 return;
             }
-            slots[size] = Grid.slotOf(entry);
+            slots[size] = Sleepers.slotOf(entry);
             size += (Math.abs(Grid.y(place) - y) - reach - 1) >>> 31;
             if (size == BATCH) {
                 examine(forecast);

@@ -26,8 +26,8 @@ final class Costs {
         float[] costs = new float[paths.slotCount()];
         float shared = 0;
         for (Tracker tracker : trackers) {
-            if (tracker.searchedTick() >= paths.tick() - 1) {
-                shared += charge(tracker.forecast(), horizon, costs);
+            if (tracker.searchedTick >= paths.tick() - 1) {
+                shared += charge(tracker.forecast, horizon, costs);
             }
         }
         float each = PATH + (forest.isAwake() ? PATH_IN_FOREST : 0) + shared / Math.max(1, paths.pathCount());

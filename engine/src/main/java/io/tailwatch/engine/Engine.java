@@ -40,14 +40,6 @@ public interface Engine extends PathSink {
     /** The slot of a vehicle's path, or {@link #ABSENT}. */
     int slotOf(long vehicle);
 
-    /**
-     * A number below 2^32 that is close for paths that are close. Searching riders in this order is faster, as
-     * neighbours read the same paths and roads.
-     */
-    default long placeOf(int slot) {
-        return 0;
-    }
-
     VehiclePath path(int slot);
 
     int silentTicks(int slot);

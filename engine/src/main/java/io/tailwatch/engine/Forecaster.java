@@ -1,6 +1,5 @@
 package io.tailwatch.engine;
 
-import io.tailwatch.roads.distance.RoadIndex;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 
 /** Keeps a {@link Forecast} true as the index, the window and the rider move on. */
@@ -8,9 +7,7 @@ final class Forecaster {
     /** How far above its expected k-th score a watch sets its guard. */
     private static final double GUARD = 0.25;
 
-    private final PathStore paths;
     private final PathIndex index;
-    private final Horizon horizon;
     private final TermReader reader;
     private final Sketcher sketcher;
     private final Collector collector;
@@ -18,13 +15,11 @@ final class Forecaster {
     private final Forecast[] alone = new Forecast[1];
     private long[] scratch = {};
 
-    Forecaster(RoadIndex roads, PathStore paths, PathIndex index, Horizon horizon, TermReader reader) {
-        this.paths = paths;
+    Forecaster(PathIndex index, TermReader reader) {
         this.index = index;
-        this.horizon = horizon;
         this.reader = reader;
-        sketcher = new Sketcher(roads, index.sketches().scale(), horizon.blocks());
-        collector = new Collector(paths, index);
+        sketcher = new Sketcher(index.roads, index.sketches.scale, index.horizon.blocks());
+        collector = new Collector(index);
     }
 
     /** Carries the forecast over to the loaded tick. */
@@ -59,11 +54,11 @@ final class Forecaster {
     private void listCarried(Forecast forecast) {
         Pairs pairs = forecast.pairs;
         carried.reserve(pairs.size());
-        if (forecast.generation == index.generation() - 1 && forecast.epoch == index.epoch() - horizon.period()) {
+        if (forecast.generation == index.generation() - 1 && forecast.epoch == index.epoch() - index.horizon.period()) {
             long worthKeeping = forecast.above(forecast.expected, GUARD);
             for (int pair = 0; pair < pairs.size(); pair++) {
                 carried.pairs[carried.size] = pair;
-                carried.size += pairs.staysUnder(pair, worthKeeping) && paths.holds(pairs.slot(pair)) ? 1 : 0;
+                carried.size += pairs.staysUnder(pair, worthKeeping) && index.paths.holds(pairs.slot(pair)) ? 1 : 0;
             }
         }
         carried.close(forecast);
@@ -71,10 +66,10 @@ final class Forecaster {
 
     private void sketchRider(Forecast forecast) {
         if (forecast.rider.slot() == Engine.ABSENT) {
-            forecast.rider.copy(index.tail(), horizon.keyTicks(), sketcher.points(), 0);
-            index.sketches().draw(forecast.sketch, index.epoch(), sketcher);
+            forecast.rider.copy(index.tail(), index.horizon.keyTicks(), sketcher.points(), 0);
+            index.sketches.draw(forecast.sketch, index.epoch(), sketcher);
         } else {
-            index.sketches().copy(forecast.rider.slot(), forecast.sketch);
+            index.sketches.copy(forecast.rider.slot(), forecast.sketch);
         }
     }
 

@@ -1,7 +1,6 @@
 package io.tailwatch.engine;
 
 import io.tailwatch.paths.Workers;
-import io.tailwatch.roads.distance.RoadIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -29,7 +28,6 @@ final class Forest {
 
     private final int window;
 
-    private final RoadIndex roads;
     private final PathStore paths;
     private final PathIndex index;
     private final IntArrayList strays = new IntArrayList();
@@ -43,12 +41,11 @@ final class Forest {
     private volatile @Nullable Trees trees;
     private volatile long wantedTick;
 
-    Forest(RoadIndex roads, PathStore paths, PathIndex index, long cursorBytes) {
+    Forest(PathIndex index, long cursorBytes) {
         spareBytes = new AtomicLong(cursorBytes);
-        this.roads = roads;
-        this.paths = paths;
+        paths = index.paths;
         this.index = index;
-        window = index.horizon().window();
+        window = index.horizon.window();
     }
 
     /** Thread-safe. */
@@ -59,7 +56,8 @@ final class Forest {
         if (trees == null) {
             wakers.join(workers -> {
                 Trees awake = new Trees(
-                        new Bunches(roads, paths, index.horizon()), new LoosePaths(roads.landmarks(), paths, window));
+                        new Bunches(index.roads, paths, index.horizon),
+                        new LoosePaths(index.roads.landmarks(), paths, window));
                 plant(awake, workers);
                 trees = awake;
             });
@@ -85,7 +83,7 @@ final class Forest {
             IntArrayList arrived = newcomers();
             arrivals += arrived.size();
             strays.addAll(arrived);
-            awake.loose.add(takeStrays(), workers);
+            loosenStrays(awake, workers);
         }
     }
 
@@ -93,7 +91,7 @@ final class Forest {
     void tidy(Workers workers) {
         Trees awake = trees;
         boolean old = plantedGeneration < index.generation();
-        boolean due = old && index.head() >= index.horizon().lag();
+        boolean due = old && index.head() >= index.horizon.lag();
         boolean crowded = arrivals > paths.pathCount() / (old ? PATHS_PER_ARRIVAL_IF_DUE : PATHS_PER_ARRIVAL);
         if (awake != null && (due || crowded)) {
             plant(awake, workers);
@@ -108,7 +106,7 @@ final class Forest {
         gridsSeen = 0;
         awake.bunches.plant(newcomers().toIntArray(), strays, workers);
         awake.loose.clear();
-        awake.loose.add(takeStrays(), workers);
+        loosenStrays(awake, workers);
     }
 
     /** Makes members of the index's paths that are none yet. */
@@ -128,11 +126,10 @@ final class Forest {
     }
 
     /** In order of slot, so that no tree depends on which thread ended first. */
-    private IntArrayList takeStrays() {
-        IntArrayList taken = new IntArrayList(strays);
+    private void loosenStrays(Trees awake, Workers workers) {
+        strays.unstableSort(null);
+        awake.loose.add(strays, workers);
         strays.clear();
-        taken.unstableSort(null);
-        return taken;
     }
 
     /** Takes a rider out of the forest, if it is in. */

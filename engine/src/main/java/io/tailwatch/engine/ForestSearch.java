@@ -2,7 +2,7 @@ package io.tailwatch.engine;
 
 import static io.tailwatch.engine.BoxTree.FAN_OUT;
 
-import io.tailwatch.roads.distance.RoadIndex;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 
 /**
@@ -19,6 +19,9 @@ final class ForestSearch {
     /** Opening a node is cheaper than measuring its centre, unless the lanes turn out to rule out little. */
     private static final int NODES_ON_TRUST = 12;
 
+    /** A limit is close if it is at most this share above the last. */
+    private static final double WARM_MARGIN = 0.25;
+
     // A lead is an entry of one of the two trees, or a path. It packs that kind, a level, and the entry or the slot.
     private static final int BUNCHED = 0;
     private static final int LOOSE = 1;
@@ -26,7 +29,6 @@ final class ForestSearch {
     private static final int LEVEL_BITS = 3;
 
     private final PathStore paths;
-    private final PathIndex index;
     private final Forest forest;
     private final Stays stays;
     private final Seeker rider;
@@ -40,26 +42,25 @@ final class ForestSearch {
     private final int[] floors = new int[FAN_OUT];
     private long nanos;
     private int nodesOnTrust;
+
+    /** Whether it began with a k-th score or a limit that will not fall far. */
     private boolean warm;
 
     // The leads being followed, by kind.
-    private final int[] bunched = new int[BATCH];
+    private final IntArrayList bunched = new IntArrayList();
     private final long[] centres = new long[BATCH * FAN_OUT];
     private final long[] parkedScores = new long[BATCH * FAN_OUT];
-    private final int[] bunchesDue = new int[BATCH * FAN_OUT];
-    private int dueCount;
     private final int[] looseNodes = new int[BATCH];
     private final int[] leaves = new int[BATCH * FAN_OUT];
     private final int[] slots = new int[BATCH];
 
-    ForestSearch(RoadIndex roads, PathStore paths, PathIndex index, Forest forest) {
-        this.paths = paths;
-        this.index = index;
+    ForestSearch(PathIndex index, Forest forest) {
+        paths = index.paths;
         this.forest = forest;
-        int window = index.horizon().window();
-        stays = new Stays(roads.landmarks(), window);
+        int window = index.horizon.window();
+        stays = new Stays(index.roads.landmarks(), window);
         rider = new Seeker(window);
-        scorer = new Scorer(paths, roads.newField(window), stays.lanes.points);
+        scorer = new Scorer(index, stays.lanes.points);
         ranking = scorer.ranking;
     }
 
@@ -73,10 +74,10 @@ final class ForestSearch {
         forecast.rider.copy(0, rider.window, stays.lanes.points, 0);
         stays.draw(paths.tick());
         rider.take(stays);
-        scorer.start(forecast.k, limit, cursor, index.generation());
+        scorer.start(forecast.k, limit, cursor);
         nanos = Costs.FOREST_SEARCH;
         nodesOnTrust = NODES_ON_TRUST;
-        warm = ranking.vacancies() == 0 || limit <= forecast.above(forecast.expected, 0.25);
+        warm = ranking.vacancies() == 0 || limit <= forecast.above(forecast.expected, WARM_MARGIN);
         queue.clear();
         if (trees.bunches().tree.height() > 0) {
             enqueue(0, BUNCHED, trees.bunches().tree.height(), 0);
@@ -91,7 +92,7 @@ final class ForestSearch {
         while (hasLead()) {
             follow(trees, forecast);
         }
-        cursor.took(nanos + scorer.finish(index.generation()));
+        cursor.took(nanos + scorer.finish());
         cursor.fit(forest.spareBytes);
         return ranking.matches();
     }
@@ -120,58 +121,51 @@ final class ForestSearch {
     }
 
     private void follow(Forest.Trees trees, Forecast forecast) {
-        int bunchedCount = 0;
         int looseCount = 0;
         int pathCount = 0;
         for (int left = ranking.vacancies() > 0 ? FIRST_BATCH : BATCH; left > 0 && hasLead(); left--) {
             int lead = (int) queue.dequeueLong();
             switch (kind(lead)) {
-                case BUNCHED -> bunched[bunchedCount++] = lead;
+                case BUNCHED -> takeBunched(trees.bunches(), lead);
                 case PATH -> slots[pathCount++] = entry(lead);
                 default -> looseNodes[looseCount++] = lead;
             }
         }
         scorer.measure(slots, pathCount, forecast);
-        followBunched(trees.bunches(), bunchedCount);
+        followBunched(trees.bunches());
         followLoose(trees.loose(), looseCount);
     }
 
-    private void followBunched(Bunches bunches, int taken) {
-        int count = 0;
-        for (int i = 0; i < taken; i++) {
-            int lead = bunched[i];
-            if (level(lead) == 0) {
-                bunchesDue[dueCount++] = entry(lead);
-            } else if (nodesOnTrust > 0) {
-                nodesOnTrust--;
-                openBunched(bunches, level(lead), entry(lead), 0);
-            } else {
-                bunched[count] = lead;
-                centres[count++] = bunches.level(level(lead)).centres()[entry(lead)];
-            }
+    private void takeBunched(Bunches bunches, int lead) {
+        if (level(lead) > 0 && nodesOnTrust-- > 0) {
+            openBunched(bunches, level(lead), entry(lead), 0);
+        } else {
+            bunched.add(lead);
         }
-        scorer.scoreParked(centres, count, parkedScores);
-        for (int i = 0; i < count; i++) {
-            int level = level(bunched[i]);
-            if (parkedScores[i] - bunches.level(level).reaches()[entry(bunched[i])] <= ranking.bar()) {
-                openBunched(bunches, level, entry(bunched[i]), parkedScores[i]);
-            }
-        }
-        openDueBunches(bunches);
     }
 
-    private void openDueBunches(Bunches bunches) {
-        Bunches.Level level = bunches.level(0);
-        for (int i = 0; i < dueCount; i++) {
-            centres[i] = level.centres()[bunchesDue[i]];
-        }
-        scorer.scoreParked(centres, dueCount, parkedScores);
-        for (int i = 0; i < dueCount; i++) {
-            if (parkedScores[i] - level.reaches()[bunchesDue[i]] <= ranking.bar()) {
-                openBunch(bunches, bunchesDue[i], parkedScores[i]);
+    /** Measures the centres of the {@link #bunched}, and then of those that opening them adds. */
+    private void followBunched(Bunches bunches) {
+        for (int done = 0, count; done < bunched.size(); done += count) {
+            count = Math.min(centres.length, bunched.size() - done);
+            for (int i = 0; i < count; i++) {
+                centres[i] = bunches.level(level(bunched.getInt(done + i))).centres()[entry(bunched.getInt(done + i))];
+            }
+            scorer.scoreParked(centres, count, parkedScores);
+            for (int i = 0; i < count; i++) {
+                int level = level(bunched.getInt(done + i));
+                int entry = entry(bunched.getInt(done + i));
+                if (parkedScores[i] - bunches.level(level).reaches()[entry] > ranking.bar()) {
+                    continue;
+                }
+                if (level > 0) {
+                    openBunched(bunches, level, entry, parkedScores[i]);
+                } else {
+                    openBunch(bunches, entry, parkedScores[i]);
+                }
             }
         }
-        dueCount = 0;
+        bunched.clear();
     }
 
     /**
@@ -181,15 +175,14 @@ final class ForestSearch {
     private void openBunched(Bunches bunches, int level, int node, long parkedFloor) {
         bunches.tree.floors(level, node, rider, floors);
         Bunches.Level below = bunches.level(level - 1);
-        // A warm search's k-th score will not fall far, so its bunches need not wait their turn.
-        long settled = warm ? ranking.bar() : Long.MIN_VALUE;
         for (int i = 0, count = bunches.tree.children(level, node), child = node * FAN_OUT; i < count; i++, child++) {
             if (below.slacks()[child] != Slacks.GONE) {
                 long byLanes = decimetres(floors[i] - rider.window) - below.slacks()[child];
                 long byParent = parkedFloor - below.toParents()[child] - below.reaches()[child];
                 long floor = Math.max(byLanes, byParent);
-                if (level == 1 && floor <= settled) {
-                    bunchesDue[dueCount++] = child;
+                if (warm && level == 1 && floor <= ranking.bar()) {
+                    // Its turn would come anyway.
+                    bunched.add(child);
                 } else {
                     enqueue(floor, BUNCHED, level - 1, child);
                 }
@@ -264,10 +257,5 @@ final class ForestSearch {
         }
         nanos += Costs.NODE;
         return in & ((1 << tree.children(level, node)) - 1);
-    }
-
-    /** The distances read since the last call. */
-    long takeLookups() {
-        return scorer.takeLookups();
     }
 }

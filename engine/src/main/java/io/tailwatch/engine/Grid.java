@@ -55,21 +55,12 @@ final class Grid {
         return place & (SIDE - 1);
     }
 
-    /** The place's rank on a Z-shaped curve, along which neighbours are mostly near each other. */
-    static long curve(int place) {
-        return Long.expand(x(place), 0x5555_5555L) | Long.expand(y(place), 0xAAAA_AAAAL);
-    }
-
     static long entry(int place, int slot) {
         return Integer.toUnsignedLong(place) << PathStore.SLOT_BITS | slot;
     }
 
     static int placeOf(long entry) {
         return (int) (entry >>> PathStore.SLOT_BITS);
-    }
-
-    static int slotOf(long entry) {
-        return (int) entry & ((1 << PathStore.SLOT_BITS) - 1);
     }
 
     /** The strip that holds this y, or the nearest one. */
@@ -86,7 +77,7 @@ final class Grid {
 
     int[] slots() {
         int[] slots = new int[size()];
-        Arrays.setAll(slots, i -> slotOf(entries[i]));
+        Arrays.setAll(slots, i -> Sleepers.slotOf(entries[i]));
         return slots;
     }
 
@@ -105,7 +96,7 @@ final class Grid {
     Grid without(BitSet slots) {
         return new Grid(
                 Arrays.stream(entries)
-                        .filter(entry -> !slots.get(slotOf(entry)))
+                        .filter(entry -> !slots.get(Sleepers.slotOf(entry)))
                         .toArray(),
                 Workers.INLINE);
     }

@@ -20,13 +20,8 @@ record Horizon(int window, int period, int blocks) {
         return blocks * period;
     }
 
-    /** The tail and the head together. */
-    int endTicks() {
-        return window - keyTicks();
-    }
-
     int lastHead() {
-        return Math.min(period, endTicks());
+        return Math.min(period, window - keyTicks());
     }
 
     /** The earliest epoch whose key lies in this tick's window. */

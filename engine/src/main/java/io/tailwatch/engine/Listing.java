@@ -1,7 +1,6 @@
 package io.tailwatch.engine;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.Arrays;
 
 /** Pairs whose terms are to be read together. They belong to one forecast after another, its owners. */
 final class Listing {
@@ -11,8 +10,8 @@ final class Listing {
     int[] pairs = {};
     int size;
 
-    private Forecast[] owners = new Forecast[1];
-    private int[] starts = new int[2];
+    private final Forecast[] owners = new Forecast[Search.MOST_TOGETHER];
+    private final int[] starts = new int[Search.MOST_TOGETHER + 1];
     private int ownerCount;
 
     void clear() {
@@ -29,10 +28,6 @@ final class Listing {
 
     /** Says whose the pairs added since the last call are. */
     void close(Forecast owner) {
-        if (ownerCount == owners.length) {
-            owners = Arrays.copyOf(owners, 2 * ownerCount);
-            starts = Arrays.copyOf(starts, 2 * ownerCount + 1);
-        }
         owners[ownerCount++] = owner;
         starts[ownerCount] = size;
     }

@@ -41,7 +41,7 @@ final class ParkedCrowds {
         for (int end = 1; end <= grid.size(); end++) {
             if (end == grid.size() || Grid.placeOf(grid.entry(end)) != Grid.placeOf(grid.entry(start))) {
                 for (int i = start; end - start > SHOWN && i < end; i++) {
-                    joinIfParked(Grid.slotOf(grid.entry(i)), byPoint);
+                    joinIfParked(Sleepers.slotOf(grid.entry(i)), byPoint);
                 }
                 start = end;
             }

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -17,10 +18,14 @@ final class PathIndex {
     private static final int SLOTS_PER_PASS = 128;
     private static final int MAX_GRIDS = 64;
 
-    private final RoadIndex roads;
-    private final PathStore paths;
-    private final Horizon horizon;
-    private final Sketches sketches;
+    final RoadIndex roads;
+    final PathStore paths;
+    final Horizon horizon;
+    final Sketches sketches;
+
+    /** The distances that searches have read. */
+    final LongAdder lookups = new LongAdder();
+
     private final ParkedCrowds crowds;
     private final List<Grid> grids = new ArrayList<>();
     private long epoch;
@@ -95,7 +100,7 @@ final class PathIndex {
         int ticks = blocks * horizon.period();
         int from = tail() + horizon.keyTicks() - ticks;
         int[] ringPlaces = Arrays.copyOfRange(horizon.ringPlaces(epoch), horizon.blocks() - blocks, horizon.blocks());
-        Sketcher sketcher = new Sketcher(roads, sketches.scale(), SLOTS_PER_PASS * blocks);
+        Sketcher sketcher = new Sketcher(roads, sketches.scale, SLOTS_PER_PASS * blocks);
         Prefetch prefetch = new Prefetch();
         int[] pass = new int[SLOTS_PER_PASS];
         for (int done = 0; done < count; done += SLOTS_PER_PASS) {
@@ -126,10 +131,6 @@ final class PathIndex {
         return horizon.window() - horizon.keyTicks() - head();
     }
 
-    Horizon horizon() {
-        return horizon;
-    }
-
     long epoch() {
         return epoch;
     }
@@ -141,9 +142,5 @@ final class PathIndex {
 
     List<Grid> grids() {
         return grids;
-    }
-
-    Sketches sketches() {
-        return sketches;
     }
 }

@@ -1,16 +1,18 @@
 package io.tailwatch.engine;
 
 import io.tailwatch.model.Query;
+import io.tailwatch.paths.RadixSort;
 import io.tailwatch.paths.VehiclePath;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
+import io.tailwatch.roads.Hilbert;
 import io.tailwatch.roads.distance.RoadIndex;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
 /**
  * Matches by lower-bound prediction. Once an epoch each watch collects the few paths that could enter its result
@@ -24,14 +26,12 @@ public final class PredictingEngine implements Engine {
 
     private static final int WATCHES_PER_TASK = 64;
 
-    private final RoadIndex roads;
     private final Horizon horizon;
     private final PathStore paths;
     private final PathIndex index;
     private final Forest forest;
     private final long farthestDm;
     private final Trackers trackers;
-    private final LongAdder lookups = new LongAdder();
 
     /** Not a ThreadLocal, through which a pool's threads would keep a dropped engine's paths in memory. */
     private final Map<Thread, SearchBatch> batches = new ConcurrentHashMap<>();
@@ -47,9 +47,8 @@ public final class PredictingEngine implements Engine {
         horizon = Horizon.of(window);
         paths = new PathStore(window.size());
         index = new PathIndex(roads, horizon, paths);
-        forest = new Forest(roads, paths, index, cursorBytes);
+        forest = new Forest(index, cursorBytes);
         trackers = new Trackers(paths, horizon);
-        this.roads = roads;
     }
 
     /** The heap that a path takes if it leaps. One that does not takes about 190 + 8 W. */
@@ -61,7 +60,7 @@ public final class PredictingEngine implements Engine {
         SearchBatch batch = batches.get(Thread.currentThread());
         if (batch == null) {
             batches.keySet().removeIf(thread -> !thread.isAlive());
-            batch = new SearchBatch(paths, index, new Search(roads, paths, index, forest, farthestDm));
+            batch = new SearchBatch(index, new Search(index, forest, farthestDm));
             batches.put(Thread.currentThread(), batch);
         }
         return batch;
@@ -104,30 +103,21 @@ public final class PredictingEngine implements Engine {
         }
         forest.follow(workers);
         Tracker[] active = Arrays.stream(trackers.all())
-                .filter(tracker -> tracker.searchedTick() == paths.tick())
+                .filter(tracker -> tracker.searchedTick == paths.tick())
                 .toArray(Tracker[]::new);
-        long[] order = new long[active.length];
-        Arrays.setAll(order, i -> planOrder(active[i].forecast()) << 30 | i);
-        Arrays.sort(order);
-        Tracker[] ordered = new Tracker[active.length];
-        Arrays.setAll(ordered, i -> active[(int) order[i] & ((1 << 30) - 1)]);
-        Batches.run(ordered.length, WATCHES_PER_TASK, workers, (from, to) -> {
-            SearchBatch batch = ownBatch();
-            batch.plan(ordered, from, to, hurry);
-            lookups.add(batch.search().takeLookups());
-        });
-    }
-
-    /**
-     * Riders in the forest come last, as planning one is a whole extra search, which a hurried plan had better leave out.
-     * Neighbours look at the same paths and roads, which are then still in the cache.
-     */
-    private long planOrder(Forecast forecast) {
-        int slot = forecast.rider.slot();
-        if (forecast.cursor == null) {
-            return Grid.curve(forecast.sketch.centre());
-        }
-        return 1L << Integer.SIZE | (slot == ABSENT ? 0 : placeOf(slot));
+        // Neighbours look at the same paths and roads, which are then still in the cache.
+        long[] places = Arrays.stream(active)
+                .mapToInt(tracker -> tracker.forecast.sketch.centre())
+                .mapToLong(centre -> Hilbert.key(Grid.x(centre), Grid.y(centre)))
+                .toArray();
+        int[] order = IntStream.range(0, active.length).toArray();
+        RadixSort.sort(places, order);
+        Tracker[] ordered = Arrays.stream(order).mapToObj(i -> active[i]).toArray(Tracker[]::new);
+        Batches.run(
+                ordered.length,
+                WATCHES_PER_TASK,
+                workers,
+                (from, to) -> ownBatch().plan(ordered, from, to, hurry));
     }
 
     @Override
@@ -145,20 +135,15 @@ public final class PredictingEngine implements Engine {
 
     @Override
     public void expect(List<Watch> watches) {
-        SearchBatch batch = ownBatch();
-        batch.searchAhead(
-                watches.stream().map(watch -> ((SharedWatch) watch).tracker).toArray(Tracker[]::new));
-        lookups.add(batch.search().takeLookups());
+        ownBatch()
+                .searchAhead(watches.stream()
+                        .map(watch -> ((SharedWatch) watch).tracker)
+                        .toArray(Tracker[]::new));
     }
 
     @Override
     public int slotOf(long vehicle) {
         return paths.slotOf(vehicle);
-    }
-
-    @Override
-    public long placeOf(int slot) {
-        return Grid.curve(index.sketches().centre(slot));
     }
 
     @Override
@@ -183,7 +168,7 @@ public final class PredictingEngine implements Engine {
 
     @Override
     public long lookups() {
-        return lookups.sum();
+        return index.lookups.sum();
     }
 
     private final class SharedWatch implements Watch {
@@ -196,32 +181,25 @@ public final class PredictingEngine implements Engine {
 
         @Override
         public Matches search(int riderSlot, long limitDm) {
-            return search(riderSlot, Rider.NO_POINTS, limitDm);
+            return tracker.search(ownBatch().search, riderSlot, Rider.NO_POINTS, limitDm);
         }
 
         @Override
         public Matches search(long[] riderPoints, long limitDm) {
-            return search(ABSENT, riderPoints, limitDm);
-        }
-
-        private Matches search(int riderSlot, long[] riderPoints, long limitDm) {
-            Search search = ownBatch().search();
-            Matches matches = tracker.search(search, riderSlot, riderPoints, limitDm);
-            lookups.add(search.takeLookups());
-            return matches;
+            return tracker.search(ownBatch().search, ABSENT, riderPoints, limitDm);
         }
 
         @Override
         public boolean hasLeapt(int riderSlot) {
-            Rider rider = tracker.forecast().rider;
+            Rider rider = tracker.forecast.rider;
             return !tracker.hasAnswer()
                     && rider.slot() == riderSlot
-                    && ownBatch().search().leaps(rider);
+                    && ownBatch().search.leaps(rider);
         }
 
         @Override
         public int extraNanos() {
-            ForestCursor cursor = tracker.forecast().cursor;
+            ForestCursor cursor = tracker.forecast.cursor;
             return cursor == null ? 0 : cursor.nanos;
         }
 
@@ -230,7 +208,7 @@ public final class PredictingEngine implements Engine {
             if (!closed) {
                 closed = true;
                 if (trackers.close(tracker)) {
-                    forest.release(tracker.forecast());
+                    forest.release(tracker.forecast);
                 }
             }
         }

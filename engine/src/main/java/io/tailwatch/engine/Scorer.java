@@ -17,6 +17,7 @@ final class Scorer {
 
     final Ranking ranking;
 
+    private final PathIndex index;
     private final PathStore paths;
     private final Field field;
     private final long[] rider;
@@ -34,12 +35,12 @@ final class Scorer {
 
     private boolean centred;
     private long nanos;
-    private long lookups;
 
     /** The rider's points are read from this array in each search. */
-    Scorer(PathStore paths, Field field, long[] rider) {
-        this.paths = paths;
-        this.field = field;
+    Scorer(PathIndex index, long[] rider) {
+        this.index = index;
+        paths = index.paths;
+        field = index.roads.newField(rider.length);
         this.rider = rider;
         points = new long[Math.max(MOST_KEPT, rider.length)];
         ranking = new Ranking(paths);
@@ -47,7 +48,7 @@ final class Scorer {
     }
 
     /** Starts a search with the cursor's paths, if it is from the tick before and no slot can have been used again. */
-    void start(int k, long limit, ForestCursor last, long generation) {
+    void start(int k, long limit, ForestCursor last) {
         cursor = last;
         ranking.reset(k, limit);
         seats.clear();
@@ -56,7 +57,7 @@ final class Scorer {
         neededScores.clear();
         centred = false;
         nanos = 0;
-        boolean follows = cursor.tick == paths.tick() - 1 && cursor.generation >= Math.max(0, generation - 1);
+        boolean follows = cursor.tick == paths.tick() - 1 && cursor.generation >= Math.max(0, index.generation() - 1);
         int count = 0;
         for (int i = 0; follows && i < cursor.size; i++) {
             cursor.slots[count] = cursor.slots[i];
@@ -75,7 +76,7 @@ final class Scorer {
     private void readTerms(int tick, int count) {
         if (count > 0) {
             field().fromTick(tick, points, count, terms);
-            lookups += count;
+            index.lookups.add(count);
             nanos += (long) count * Costs.TERM;
         }
     }
@@ -120,7 +121,7 @@ final class Scorer {
                 neededScores.add(terms[i]);
             }
         }
-        lookups += (long) wanted * window;
+        index.lookups.add((long) wanted * window);
         nanos += (long) wanted * window * Costs.MEASURED_TICK;
     }
 
@@ -128,7 +129,7 @@ final class Scorer {
     void scoreParked(long[] centres, int count, long[] out) {
         if (count > 0) {
             field().fromAllTicks(centres, count, out);
-            lookups += count;
+            index.lookups.add(count);
             nanos += (long) count * Costs.PARKED;
         }
     }
@@ -142,9 +143,9 @@ final class Scorer {
     }
 
     /** Ends a search, and returns about how long its work here took. */
-    long finish(long generation) {
+    long finish() {
         int count = Math.min(neededSlots.size(), MOST_KEPT);
-        cursor.renew(generation, paths.tick(), count);
+        cursor.renew(index.generation(), paths.tick(), count);
         neededSlots.getElements(0, cursor.slots, 0, count);
         paths.points(cursor.slots, count, 0, points);
         readTerms(0, count);
@@ -152,12 +153,5 @@ final class Scorer {
             cursor.sums[i] = neededScores.getLong(i) - terms[i];
         }
         return nanos + (centred ? (long) field.labelsRead() * Costs.LABEL : 0);
-    }
-
-    /** The distances read since the last call. */
-    long takeLookups() {
-        long read = lookups;
-        lookups = 0;
-        return read;
     }
 }

@@ -1,7 +1,5 @@
 package io.tailwatch.engine;
 
-import io.tailwatch.roads.distance.Distances;
-import io.tailwatch.roads.distance.RoadIndex;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -51,17 +49,15 @@ final class Search {
     /** The last k-th score that this thread found. Riders come in order of place, so it is a cold watch's best guess. */
     private long neighbourScore;
 
-    Search(RoadIndex roads, PathStore paths, PathIndex index, Forest forest, long farthestDm) {
+    Search(PathIndex index, Forest forest, long farthestDm) {
         this.index = index;
         this.forest = forest;
-        Horizon horizon = index.horizon();
-        stepDm = STEP_DM * horizon.window();
-        farthest = farthestDm * horizon.window();
-        ranking = new Ranking(paths);
-        Distances distances = roads.newDistances();
-        reader = new TermReader(paths, index, horizon, distances);
-        forecaster = new Forecaster(roads, paths, index, horizon, reader);
-        forestSearch = new ForestSearch(roads, paths, index, forest);
+        stepDm = STEP_DM * index.horizon.window();
+        farthest = farthestDm * index.horizon.window();
+        ranking = new Ranking(index.paths);
+        reader = new TermReader(index);
+        forecaster = new Forecaster(index, reader);
+        forestSearch = new ForestSearch(index, forest);
     }
 
     /** Does the part of the next search that needs no new point, for {@link Forecast#ordinary} forecasts of an earlier epoch. */
@@ -273,10 +269,5 @@ final class Search {
             lowest = floor > settled ? Math.min(lowest, floor) : lowest;
         }
         return lowest;
-    }
-
-    /** The distances read since the last call. */
-    long takeLookups() {
-        return reader.takeLookups() + forestSearch.takeLookups();
     }
 }

@@ -8,9 +8,8 @@ import org.jspecify.annotations.Nullable;
  * dozen cache misses, one after another. Together, each kind of miss is waited for once.
  */
 final class SearchBatch {
-    private final PathStore paths;
+    final Search search;
     private final PathIndex index;
-    private final Search search;
     private final Prefetch prefetch = new Prefetch();
 
     // Those under way.
@@ -18,14 +17,9 @@ final class SearchBatch {
     private final Forecast[] forecasts = new Forecast[Search.MOST_TOGETHER];
     private final @Nullable Matches[] found = new Matches[Search.MOST_TOGETHER];
 
-    SearchBatch(PathStore paths, PathIndex index, Search search) {
-        this.paths = paths;
+    SearchBatch(PathIndex index, Search search) {
         this.index = index;
         this.search = search;
-    }
-
-    Search search() {
-        return search;
     }
 
     /** Answers those that it can for the riders they had last, and leaves the answers with them. */
@@ -41,7 +35,7 @@ final class SearchBatch {
             for (; next < count && size < forecasts.length; next++) {
                 if (trackers[next].joinBatch()) {
                     joined[size] = trackers[next];
-                    forecasts[size++] = trackers[next].forecast();
+                    forecasts[size++] = trackers[next].forecast;
                 }
             }
             try {
@@ -59,14 +53,14 @@ final class SearchBatch {
         touch(trackers, from, to, 0);
         long words = 0;
         for (int i = from; i < to; i++) {
-            words += index.sketches().touchWhole(trackers[i].forecast().rider.slot());
+            words += index.sketches.touchWhole(trackers[i].forecast.rider.slot());
         }
         prefetch.keep(words);
         for (int next = from; next < to && !hurry.getAsBoolean(); ) {
             int size = 0;
             for (; next < to && size < forecasts.length; next++) {
                 Tracker tracker = trackers[next];
-                Forecast forecast = tracker.forecast();
+                Forecast forecast = tracker.forecast;
                 if (!forecast.rider.gone() && forecast.ordinary()) {
                     forecasts[size++] = forecast;
                 } else if (!forecast.rider.gone() && forecast.expected != Forecast.UNKNOWN && !hurry.getAsBoolean()) {
@@ -84,8 +78,8 @@ final class SearchBatch {
             words += trackers[i].touch();
         }
         for (int i = from; i < to; i++) {
-            Forecast forecast = trackers[i].forecast();
-            words += forecast.pairs.touch(head) + paths.touchLatest(forecast.rider.slot());
+            Forecast forecast = trackers[i].forecast;
+            words += forecast.pairs.touch(head) + index.paths.touchLatest(forecast.rider.slot());
         }
         prefetch.keep(words);
     }

@@ -23,13 +23,13 @@ final class Sketches {
         }
     }
 
+    final Scale scale;
     private final short[][] lanes = new short[PathStore.MAX_CHUNKS][];
     private final int[][] places = new int[PathStore.MAX_CHUNKS][];
     private final Horizon horizon;
 
     private final int blocks;
     private final int size;
-    private final Scale scale;
 
     Sketches(RoadIndex roads, Horizon horizon) {
         this.horizon = horizon;
@@ -75,10 +75,6 @@ final class Sketches {
     void copy(int slot, Sketch rider) {
         System.arraycopy(chunk(slot), start(slot), rider.lanes, 0, size);
         rider.centre = centre(slot);
-    }
-
-    Scale scale() {
-        return scale;
     }
 
     private short[] chunk(int slot) {

@@ -40,13 +40,12 @@ final class TermReader {
     private int[] rings = {};
 
     private int queued;
-    private long lookups;
 
-    TermReader(PathStore paths, PathIndex index, Horizon horizon, Distances distances) {
-        this.paths = paths;
+    TermReader(PathIndex index) {
         this.index = index;
-        this.horizon = horizon;
-        this.distances = distances;
+        paths = index.paths;
+        horizon = index.horizon;
+        distances = index.roads.newDistances();
     }
 
     /** Brings the listed pairs' heads and tails up to the loaded tick, and strikes those whose paths were removed. */
@@ -215,13 +214,7 @@ final class TermReader {
 
     private void read() {
         distances.between(riderPoints, 0, pathPoints, 0, queued, terms);
-        lookups += queued;
+        index.lookups.add(queued);
         queued = 0;
-    }
-
-    long takeLookups() {
-        long taken = lookups;
-        lookups = 0;
-        return taken;
     }
 }

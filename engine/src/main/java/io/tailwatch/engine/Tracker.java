@@ -9,12 +9,12 @@ import org.jspecify.annotations.Nullable;
  * continues the one that the forecast is for. Sharing is safe because any sequence of searches gives exact answers.
  */
 final class Tracker {
+    final Forecast forecast;
+    long searchedTick = Long.MIN_VALUE;
     private final PathStore paths;
     private final int window;
-    private final Forecast forecast;
     private final Rider rider;
     private final ReentrantLock lock = new ReentrantLock();
-    private long searchedTick = Long.MIN_VALUE;
 
     // The last answer, which stands until the next load.
     private Matches answer = Matches.NONE;
@@ -123,13 +123,5 @@ final class Tracker {
                 + forecast.pairs.touchRow(0)
                 + forecast.sketch.centre()
                 + rider.slot();
-    }
-
-    long searchedTick() {
-        return searchedTick;
-    }
-
-    Forecast forecast() {
-        return forecast;
     }
 }

@@ -40,11 +40,6 @@ public final class FilteringEngine extends BaselineEngine {
     }
 
     @Override
-    public long placeOf(int slot) {
-        return grid.cellOf(slot);
-    }
-
-    @Override
     public Watch watch(int k, long[] leftOut) {
         return new PairWatch(this, k, leftOut, KEPT_TICKS) {
             private long lastNeeded;

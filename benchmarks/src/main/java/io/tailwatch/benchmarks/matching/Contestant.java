@@ -7,6 +7,7 @@ import io.tailwatch.engine.Engine;
 import io.tailwatch.engine.Matches;
 import io.tailwatch.engine.Watch;
 import io.tailwatch.model.Query;
+import io.tailwatch.paths.PathKeys;
 import io.tailwatch.paths.PathRoster;
 import io.tailwatch.paths.RegionMap;
 import io.tailwatch.paths.RegionView;
@@ -48,6 +49,7 @@ final class Contestant {
 
     private final Plane plane;
     private final Window window;
+    private final PathKeys keys;
     private final PathRoster roster;
     private final Cpu meter;
     private final Map<Long, Asked> byId = new LinkedHashMap<>();
@@ -57,6 +59,7 @@ final class Contestant {
         this.engine = engine;
         this.plane = plane;
         this.window = window;
+        keys = new PathKeys(window, plane);
         roster = new PathRoster(window, TimedLoad.SHARDS, 0);
         meter = new Cpu(threads);
     }
@@ -79,8 +82,9 @@ final class Contestant {
         for (Asked each : byId.values()) {
             each.slot = engine.slotOf(each.query.rider());
             if (each.slot != Engine.ABSENT) {
-                each.place = engine.placeOf(each.slot);
-                each.kind = RiderCosts.kindOf(plane, engine.path(each.slot).points(), each.result);
+                long[] points = engine.path(each.slot).points();
+                each.place = keys.key(keys.centre(points, tick, window.epochOf(tick)));
+                each.kind = RiderCosts.kindOf(plane, points, each.result);
             }
             each.result = Matches.NONE;
         }
