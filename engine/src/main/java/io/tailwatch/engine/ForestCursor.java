@@ -7,6 +7,9 @@ import java.util.concurrent.atomic.AtomicLong;
 final class ForestCursor {
     private static final int SMOOTHING = 4;
 
+    /** A cursor leaves this many times its own size spare, so the largest give way first. */
+    private static final int RESERVE = 4;
+
     /** The index's generation in which prediction last gave the rider up. */
     long givenUpIn = Forecast.UNKNOWN;
 
@@ -45,7 +48,7 @@ final class ForestCursor {
         long wanted = distances.bytes() + (long) slots.length * (Integer.BYTES + Long.BYTES);
         long growth = wanted - bytes;
         bytes = wanted;
-        if (growth != 0 && spareBytes.addAndGet(-growth) < 0) {
+        if (growth != 0 && spareBytes.addAndGet(-growth) < RESERVE * wanted) {
             empty(spareBytes);
         }
     }

@@ -10,8 +10,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  * terms, not a whole window. One thread at a time.
  */
 final class Scorer {
-    /** Holds a cursor to 48 kB. */
-    private static final int MOST_KEPT = 4096;
+    /** Holds a cursor's paths to 600 kB. */
+    private static final int MOST_KEPT = 32_768;
 
     private static final int USUALLY_KEPT = 256;
 
@@ -22,7 +22,7 @@ final class Scorer {
     private final Field field;
     private final long[] rider;
     private final Prefetch prefetch = new Prefetch();
-    private final long[] points;
+    private final long[] points = new long[MOST_KEPT];
     private final long[] terms = new long[MOST_KEPT];
     private ForestCursor cursor = new ForestCursor();
 
@@ -42,7 +42,6 @@ final class Scorer {
         paths = index.paths;
         field = index.roads.newField(rider.length);
         this.rider = rider;
-        points = new long[Math.max(MOST_KEPT, rider.length)];
         ranking = new Ranking(paths);
         seats.defaultReturnValue(Engine.ABSENT);
     }

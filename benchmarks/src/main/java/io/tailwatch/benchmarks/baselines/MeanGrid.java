@@ -59,10 +59,6 @@ final class MeanGrid {
         }
     }
 
-    int cellOf(int slot) {
-        return cells[slot];
-    }
-
     /** Visits the slots whose floor against a path with these sums is at most {@code reach}. */
     void within(long[] sums, long reach, IntConsumer visitor) {
         long x = sums[0] + sums[2];

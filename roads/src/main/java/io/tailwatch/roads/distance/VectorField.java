@@ -14,9 +14,9 @@ final class VectorField implements Field {
     /** The points whose rows are found together. */
     private static final int BATCH = 1024;
 
-    // A memory's rows are dropped when they take more than 16 MB, or more than 256 kB between two paths.
+    // A memory's rows are dropped when they take more than 16 MB, or more than 4 MB between two paths.
     private static final int MOST_CELLS = 1 << 22;
-    private static final int MOST_KEPT_CELLS = 1 << 16;
+    private static final int MOST_KEPT_CELLS = 1 << 20;
 
     private final ChainTable chains;
     private final SourceHubs hubs;
