@@ -11,14 +11,16 @@ import org.jspecify.annotations.Nullable;
  * What a region has yet to do for one tick, in short steps that depend on no other. Any number of threads may work on it,
  * so a step that turns out long holds up one thread and nothing else.
  *
- * <p>The cheapest queries go first, whichever region they are at home in. So a cluster that runs out of time has finished as
- * many whole queries as it could.
+ * <p>Steps go by rank, whichever region their queries are at home in: 0 for warm ordinary riders, 1 for cold ones, and
+ * then the {@link #costlyRank costly} ones. So a region that runs out of time has left as few queries unfinished as it could.
  */
 public final class Agenda {
+    static final int FIRST_COSTLY_RANK = 2;
+
     /** Merging replies finishes queries that are paid for already. */
     private static final int MERGING = -1;
 
-    private static final int[] RUN_BY_RANK = {64, 16, 4, 1};
+    private static final int[] RUN_BY_RANK = {64, 16, 1};
 
     private record Step(int turn, long serial, Runnable job) {}
 
@@ -26,7 +28,15 @@ public final class Agenda {
             new PriorityQueue<>(Comparator.comparingInt(Step::turn).thenComparingLong(Step::serial));
     private long added;
 
-    /** How many searches of that {@link LocalQuery#rankAt rank} make a step: enough to share caches, and a few milliseconds' work. */
+    /**
+     * Rises with the product of what a query took in all regions and what it took in this one. When one region is short of
+     * time, its own cheapest steps save the most queries. When all are, they had better leave the same ones.
+     */
+    static int costlyRank(long wholeNanos, long nanosHere) {
+        return FIRST_COSTLY_RANK + 2 * Long.SIZE - Long.numberOfLeadingZeros(wholeNanos) - Long.numberOfLeadingZeros(nanosHere);
+    }
+
+    /** How many searches of that rank make a step: enough to share caches, and a few milliseconds' work. */
     static int runLength(int rank) {
         return RUN_BY_RANK[Math.min(rank, RUN_BY_RANK.length - 1)];
     }
@@ -58,17 +68,18 @@ public final class Agenda {
     }
 
     /**
-     * Takes steps until told to stop or the next is of another kind. Searches also end once there has been enough, since their probes
-     * are waiting to be sent.
+     * Takes steps until told to stop, or until ordinary ones give way to another kind. After a search it also ends once there
+     * has been enough, since that search's probes are waiting to be sent.
      */
     public void work(BooleanSupplier stop, BooleanSupplier enough) {
+        boolean searched = false;
         Step step = take(_ -> true);
         while (step != null) {
             step.job.run();
             int turn = step.turn;
-            boolean searched = turn % 2 == 1;
+            searched |= turn % 2 == 1;
             boolean ends = stop.getAsBoolean() || (searched && enough.getAsBoolean());
-            step = ends ? null : take(next -> turn == MERGING || next.turn == turn);
+            step = ends ? null : take(next -> turn == MERGING || turn >= 2 * FIRST_COSTLY_RANK || next.turn == turn);
         }
     }
 

@@ -14,19 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A query whose rider's path is in this region, and what its last search learnt. */
 final class LocalQuery {
-    static final int FIRST_COSTLY_RANK = 2;
-
-    // CPU nanoseconds for each match, when the query is warm and when it is cold.
-    private static final int WARM_NANOS = 250;
+    /** CPU nanoseconds for each match of a cold query. */
     private static final int COLD_NANOS = 5500;
 
     /** The same a tick over a whole epoch, with its plan and its pairs. */
     private static final int UPKEEP_NANOS = 1000;
-
-    /** Each rank of cost ends at this many times the one before. */
-    private static final int RANK_BITS = 4;
-
-    private static final int FIRST_RANK_BITS = 19;
 
     /** Until its first costly search has been measured. */
     private static final long LEAPT_NANOS = 250_000;
@@ -94,11 +86,6 @@ final class LocalQuery {
         return entry == null || entry.idleAt(tick);
     }
 
-    /** What its next search is expected to take. */
-    long nanosAt(long tick) {
-        return (long) query.k() * (coldAt(tick) ? COLD_NANOS : WARM_NANOS) + extraNanos;
-    }
-
     /**
      * Its cost a tick in the next epoch, beyond what the engine predicts. That is all of it if there was no time to search
      * it. And queries are expected to go on starting where they did lately, so a new one stands for one more in each epoch.
@@ -109,13 +96,12 @@ final class LocalQuery {
         return query.k() * (unsearched + successor);
     }
 
-    /** For an ordinary rider, 0 if it is warm and 1 if cold. For a costly one, 2 under half a millisecond, 3 under eight, and so on. */
+    /** On an {@link Agenda}. */
     int rankAt(long tick) {
         if (extraNanos == 0) {
             return coldAt(tick) ? 1 : 0;
         }
-        int bits = Long.SIZE - Long.numberOfLeadingZeros(nanosAt(tick) >> FIRST_RANK_BITS);
-        return FIRST_COSTLY_RANK + Math.ceilDiv(bits, RANK_BITS);
+        return Agenda.costlyRank(extraNanos, Watches.nanosOf(entry));
     }
 
     /**

@@ -6,7 +6,7 @@ import io.tailwatch.engine.Watch;
 /** A query that waits for several regions' matches within a limit, and the best so far. Thread-safe. */
 public final class PendingMerge {
     final int index;
-    final int rank;
+    final boolean costly;
     final int[] servers;
     final byte[] probe;
     final long limitDm;
@@ -16,9 +16,9 @@ public final class PendingMerge {
     private int awaited;
 
     /** It waits for those servers, and for the search at home. */
-    PendingMerge(int index, int rank, Probe probe, int[] servers) {
+    PendingMerge(int index, Probe probe, int[] servers) {
         this.index = index;
-        this.rank = rank;
+        costly = probe.extraNanos() > 0;
         this.servers = servers;
         this.probe = probe.encode();
         k = probe.k();

@@ -5,11 +5,15 @@ import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.WindowCodec;
 import java.util.Arrays;
 
-/** Asks another region for its k best matches that score at most the limit. It needs nothing from earlier ticks. */
-record Probe(long query, int k, long[] leftOut, long limitDm, long[] riderPoints) {
+/**
+ * Asks another region for its k best matches that score at most the limit. It needs nothing from earlier ticks.
+ *
+ * @param extraNanos what the query last took in all regions, beyond an ordinary one
+ */
+record Probe(long query, long extraNanos, int k, long[] leftOut, long limitDm, long[] riderPoints) {
     byte[] encode() {
         ByteWriter out = new ByteWriter(32 + 4 * riderPoints.length)
-                .unsigned(query)
+                .unsigned(query).unsigned(extraNanos)
                 .unsigned(k)
                 .unsigned(limitDm);
         out.unsigned(leftOut.length);
@@ -18,15 +22,24 @@ record Probe(long query, int k, long[] leftOut, long limitDm, long[] riderPoints
         return out.toArray();
     }
 
+    /** An encoded probe's rank on the {@link Agenda} of the region with these watches. */
+    static int rank(byte[] bytes, Watches watches) {
+        ByteReader in = new ByteReader(bytes);
+        long query = in.unsigned();
+        long extraNanos = in.unsigned();
+        return extraNanos == 0 ? 0 : Agenda.costlyRank(extraNanos, watches.nanosOf(query));
+    }
+
     static Probe decode(byte[] bytes) {
         ByteReader in = new ByteReader(bytes);
         long query = in.unsigned();
+        long extraNanos = in.unsigned();
         int k = in.unsignedInt();
         long limitDm = in.unsigned();
         long[] leftOut = new long[in.unsignedInt()];
         Arrays.setAll(leftOut, _ -> in.unsigned());
         long[] riderPoints = new long[in.unsignedInt()];
         WindowCodec.read(in, riderPoints);
-        return new Probe(query, k, leftOut, limitDm, riderPoints);
+        return new Probe(query, extraNanos, k, leftOut, limitDm, riderPoints);
     }
 }

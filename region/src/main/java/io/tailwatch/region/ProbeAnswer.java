@@ -21,19 +21,14 @@ public final class ProbeAnswer {
     ProbeAnswer(Watches watches, long tick, byte[] request, Agenda agenda) {
         this.watches = watches;
         this.tick = tick;
-        List<Integer> ranks = new ArrayList<>();
         for (ByteReader in = new ByteReader(request); in.hasMore(); ) {
-            ranks.add(in.unsignedInt());
             probes.add(in.block());
         }
-        for (int end = 0; end < probes.size(); ) {
-            int from = end;
-            int rank = ranks.get(from);
-            while (end < Math.min(probes.size(), from + Agenda.runLength(rank)) && ranks.get(end) == rank) {
-                end++;
-            }
-            int to = end;
-            agenda.addAnswer(rank, () -> search(from, to));
+        // A batch's probes are all ordinary or all costly.
+        int run = Agenda.runLength(Probe.rank(probes.getFirst(), watches));
+        for (int next = 0; next < probes.size(); next += run) {
+            int from = next;
+            agenda.addAnswer(Probe.rank(probes.get(from), watches), () -> search(from, Math.min(probes.size(), from + run)));
         }
     }
 

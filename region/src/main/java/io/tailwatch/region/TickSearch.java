@@ -70,32 +70,28 @@ public final class TickSearch {
                 ahead[index] = probe(index, local.guess(here.watches, here.tick));
             }
         });
-        for (int rank : Arrays.stream(ranks).distinct().toArray()) {
-            int[] due = IntStream.range(0, ranks.length)
-                    .filter(index -> ranks[index] == rank && results.get(index) == null)
-                    .toArray();
-            int run = Math.clamp(due.length / LEAST_STEPS, 1, Agenda.runLength(rank));
-            for (int from = 0; from < due.length; from += run) {
-                int[] indexes = Arrays.copyOfRange(due, from, Math.min(due.length, from + run));
+        Map<Integer, List<Integer>> byRank = IntStream.range(0, ranks.length)
+                .filter(index -> results.get(index) == null)
+                .boxed()
+                .collect(Collectors.groupingBy(index -> ranks[index]));
+        byRank.forEach((rank, due) -> {
+            int run = Math.clamp(due.size() / LEAST_STEPS, 1, Agenda.runLength(rank));
+            for (int from = 0; from < due.size(); from += run) {
+                List<Integer> indexes = due.subList(from, Math.min(due.size(), from + run));
                 agenda.addSearch(rank, step(() -> searchAll(indexes, ahead)));
             }
-        }
+        });
     }
 
     /** The probes that steps have made since the last call. Give each one's answer to {@link #accept}. */
     public List<ProbeBatch> takeProbes() {
         Map<Destination, ProbeBatch> batches = new LinkedHashMap<>();
-        Stream.generate(unsent::poll)
-                .takeWhile(Objects::nonNull)
-                .sorted(Comparator.comparingInt(pending -> pending.rank))
-                .forEach(pending -> {
-                    for (int server : pending.servers) {
-                        Destination to = new Destination(server, pending.rank >= LocalQuery.FIRST_COSTLY_RANK);
-                        batches.computeIfAbsent(to, _ -> new ProbeBatch(server, new ArrayList<>()))
-                                .merges()
-                                .add(pending);
-                    }
-                });
+        for (PendingMerge pending = unsent.poll(); pending != null; pending = unsent.poll()) {
+            for (int server : pending.servers) {
+                batches.computeIfAbsent(new Destination(server, pending.costly), _ -> new ProbeBatch(server, new ArrayList<>()))
+                        .merges().add(pending);
+            }
+        }
         return List.copyOf(batches.values());
     }
 
@@ -123,7 +119,7 @@ public final class TickSearch {
     /** Whether every ordinary rider's query has its result, new ones too. */
     public boolean hasOnlyCostlyLeft() {
         return IntStream.range(0, ranks.length)
-                .allMatch(index -> ranks[index] >= LocalQuery.FIRST_COSTLY_RANK || results.get(index) != null);
+                .allMatch(index -> ranks[index] >= Agenda.FIRST_COSTLY_RANK || results.get(index) != null);
     }
 
     /** The exact results so far. */
@@ -156,9 +152,9 @@ public final class TickSearch {
         };
     }
 
-    private void searchAll(int[] indexes, @Nullable PendingMerge[] ahead) {
+    private void searchAll(List<Integer> indexes, @Nullable PendingMerge[] ahead) {
         here.engine.expect(
-                LocalQuery.watches(Arrays.stream(indexes).mapToObj(queries::get).toList()));
+                LocalQuery.watches(indexes.stream().map(queries::get).toList()));
         for (int index : indexes) {
             if (ranks[index] == 0 && queries.get(index).noticesLeap()) {
                 ranks[index] = queries.get(index).rankAt(here.tick);
@@ -204,13 +200,13 @@ public final class TickSearch {
         }
         Probe probe = new Probe(
                 local.query.id(),
+ local.extraNanos,
                 local.query.k(),
                 local.leftOut,
                 limitDm,
                 here.engine.path(local.slot).points());
         PendingMerge pending = new PendingMerge(
                 index,
-                ranks[index],
                 probe,
                 Arrays.stream(reached).filter(other -> other != here.server).toArray());
         unsent.add(pending);

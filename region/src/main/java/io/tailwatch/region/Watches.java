@@ -1,5 +1,6 @@
 package io.tailwatch.region;
 
+import org.jspecify.annotations.Nullable;
 import io.tailwatch.engine.Engine;
 import io.tailwatch.engine.Watch;
 import java.util.Arrays;
@@ -14,6 +15,9 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Watches {
     /** Queries near a border need a neighbour on some ticks only, so its watch outlives a short silence. */
     private static final int IDLE_TICKS = 4;
+
+    /** About what a costly rider's search takes, for one that has had none here. */
+    private static final int USUAL_NANOS = 50_000;
 
     /** Lock it while searching: a repeated probe may overlap the first. */
     static final class Entry {
@@ -51,6 +55,16 @@ final class Watches {
 
     Watches(Engine engine) {
         this.engine = engine;
+    }
+
+    /** What a costly query's next search here is expected to take. */
+    long nanosOf(long query) {
+        return nanosOf(byQuery.get(query));
+    }
+
+    static long nanosOf(@Nullable Entry entry) {
+        int nanos = entry == null ? 0 : entry.watch.extraNanos();
+        return nanos == 0 ? USUAL_NANOS : nanos;
     }
 
     /** An id may be used again by a different query, which then gets a watch of its own. */

@@ -30,6 +30,16 @@ class AgendaTest {
     }
 
     @Test
+    void aCostlyQueryGoesEarlyWhereItIsCheap() {
+        agenda.addAnswer(Agenda.costlyRank(8_000_000, 2_000_000), () -> done.add("dear everywhere"));
+        agenda.addAnswer(Agenda.costlyRank(500_000, 400_000), () -> done.add("dear here"));
+        agenda.addAnswer(Agenda.costlyRank(2_000_000, 10_000), () -> done.add("dear elsewhere"));
+        agenda.addSearch(1, () -> done.add("new query"));
+        finish();
+        assertThat(done).containsExactly("new query", "dear elsewhere", "dear here", "dear everywhere");
+    }
+
+    @Test
     void anotherThreadTakesAllTheRestWhileOneSearchGoesOn() {
         agenda.addSearch(0, () -> {
             finish();

@@ -54,7 +54,7 @@ class ProbeAnswerTest {
 
         assertThat(search.complete()).isFalse();
         assertThat(search.results())
-                .hasSize(Agenda.runLength(1))
+                .hasSize(Agenda.runLength(0))
                 .allSatisfy(result -> assertThat(result)
                         .hasToString(oracle.answer(queries.get((int) result.query()), 0)
                                 .toString()));
