@@ -138,6 +138,7 @@ final class LocalQuery {
 
     /** Ranks a new query as costly if its rider leaps, so that a flood of those holds up no ordinary one. */
     void inspect(long[] points, Plane plane) {
+        oldest = entry == null ? points[0] : oldest;
         long last = plane.locate(points[0]);
         for (int i = 1; i < points.length && entry == null && extraNanos == 0; i++) {
             long place = plane.locate(points[i]);

@@ -223,7 +223,8 @@ public final class TickSearch {
             local.extraNanos += pending.remoteNanos();
             finish(index, pending.best(), true);
         } else {
-            agenda.addSearch(ranks[index], step(() -> search(index, local.raise(pending.limitDm))));
+            long raisedDm = local.raise(pending.limitDm);
+            agenda.addSearch(ranks[index], step(() -> search(index, raisedDm)));
         }
     }
 
