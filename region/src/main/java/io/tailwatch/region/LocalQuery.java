@@ -1,5 +1,6 @@
 package io.tailwatch.region;
 
+import java.util.Objects;
 import io.tailwatch.engine.Engine;
 import io.tailwatch.engine.Matches;
 import io.tailwatch.engine.Watch;
@@ -58,6 +59,7 @@ final class LocalQuery {
     /** The rider's oldest point in the tick of its last guess. */
     private long oldest = Point.NONE;
 
+    private long leapDm;
     private int failedGuesses;
     private Watches.@Nullable Entry entry;
 
@@ -117,17 +119,17 @@ final class LocalQuery {
         }
         return expectedDm == Watch.NO_LIMIT
                 ? expectedDm
-                : expectedDm + LEAST_MARGIN_DM + Math.min(expectedDm / 4, MOST_MARGIN_DM);
+                : expectedDm + leapDm + LEAST_MARGIN_DM + Math.min(expectedDm / 4, MOST_MARGIN_DM);
     }
 
     /**
      * Takes the rider's window, once a tick. Each score gains a term for the newest point and loses one for the point that has
      * left. For a match that stays where it is, those differ by at most the distance between the two.
+     *
+     * <p>Ticks without a result do not add up. A guess that is too high is dear, and would keep an overload going.
      */
     void follow(long[] points, LongBinaryOperator distance) {
-        if (oldest != Point.NONE && expectedDm != Watch.NO_LIMIT) {
-            expectedDm += distance.applyAsLong(oldest, points[points.length - 1]);
-        }
+        leapDm = oldest == Point.NONE ? 0 : distance.applyAsLong(oldest, points[points.length - 1]);
         oldest = points[0];
     }
 
@@ -171,9 +173,12 @@ final class LocalQuery {
         return false;
     }
 
-    /** There was no time for it. It may have become cheaper, and would never find out from behind the costliest. */
+    /**
+     * There was no time for it. It may have become cheaper, and would never find out from behind the costliest. But it moves up only slowly:
+     * queries that take turns are all searched cold.
+     */
     void missed() {
-        extraNanos = Math.ceilDiv(extraNanos, 2);
+        extraNanos -= extraNanos / 8;
     }
 
     /**
@@ -186,15 +191,17 @@ final class LocalQuery {
         return expectedDm;
     }
 
-    /** Takes the tick's k-th score, or no limit if it has none. */
-    void found(long scoreDm, boolean shared) {
-        expectedDm = shared ? scoreDm : Watch.NO_LIMIT;
+    /** Takes the tick's k-th score if other regions were asked, and what they took; else no limit and 0. */
+    void found(long sharedScoreDm, long remoteNanos) {
+        expectedDm = sharedScoreDm;
+        leapDm = 0;
+        extraNanos = Objects.requireNonNull(entry).watch().extraNanos() + remoteNanos;
     }
 
     Matches search(Watches watches, long tick, long limitDm) {
         Watch watch = entry(watches, tick).at(tick);
         Matches matches = watch.search(slot, limitDm);
-        extraNanos = watch.extraNanos();
+        extraNanos = watch.extraNanos() == 0 ? 0 : Math.max(extraNanos, watch.extraNanos());
         return matches;
     }
 

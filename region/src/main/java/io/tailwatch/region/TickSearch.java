@@ -185,7 +185,8 @@ public final class TickSearch {
         if (pending != null) {
             merge(pending, atHome, 0);
         } else if (atHome.size() == k || guessDm == Watch.NO_LIMIT) {
-            finish(index, atHome, false);
+            local.found(Watch.NO_LIMIT, 0);
+            finish(index, atHome);
         } else {
             search(index, Watch.NO_LIMIT);
         }
@@ -220,17 +221,16 @@ public final class TickSearch {
         int index = pending.index;
         LocalQuery local = queries.get(index);
         if (pending.settled()) {
-            local.extraNanos += pending.remoteNanos();
-            finish(index, pending.best(), true);
+            local.found(pending.best().bar(local.query.k(), Watch.NO_LIMIT), pending.remoteNanos());
+            finish(index, pending.best());
         } else {
             long raisedDm = local.raise(pending.limitDm);
             agenda.addSearch(ranks[index], step(() -> search(index, raisedDm)));
         }
     }
 
-    private void finish(int index, Matches best, boolean shared) {
+    private void finish(int index, Matches best) {
         LocalQuery local = queries.get(index);
-        local.found(best.bar(local.query.k(), Watch.NO_LIMIT), shared);
         int silentTicks = here.engine.silentTicks(local.slot);
         results.setRelease(
                 index,
