@@ -137,13 +137,10 @@ final class MapPlanner {
                 .collect(Collectors.toSet());
     }
 
-    /** With most regions overloaded there is nowhere to move work to, and what moves has to be searched afresh. */
+    /** With nearly all regions overloaded there is nowhere to move work to, and what moves has to be searched afresh. */
     private boolean hasSpareTime(RegionMap map) {
-        return 2
-                        * Arrays.stream(map.servers())
-                                .filter(server -> Progress.of(liveness, server).overloaded())
-                                .count()
-                <= map.servers().length;
+        long overloaded = Arrays.stream(map.servers()).filter(server -> Progress.of(liveness, server).overloaded()).count();
+        return 4 * overloaded < 3L * map.servers().length;
     }
 
     private boolean hasBeenUp(int server, Duration time, long nowNanos) {

@@ -34,13 +34,9 @@ final class Standing {
         shortTicks = shortOfTime ? shortTicks + 1 : 0;
     }
 
-    boolean isOverloaded() {
-        return shortTicks >= OVERLOADED_TICKS;
-    }
-
     /** A replay waits for it on the manual clock. Nothing does in a healthy tick of the wall clock, so there it costs no message of its own. */
     void tell() {
-        Progress progress = new Progress(tick, map, isOverloaded());
+        Progress progress = new Progress(tick, map, shortTicks >= OVERLOADED_TICKS);
         if (progress.equals(told)) {
             return;
         }
