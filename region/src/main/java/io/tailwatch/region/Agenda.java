@@ -33,7 +33,10 @@ public final class Agenda {
      * time, its own cheapest steps save the most queries. When all are, they had better leave the same ones.
      */
     static int costlyRank(long wholeNanos, long nanosHere) {
-        return FIRST_COSTLY_RANK + 2 * Long.SIZE - Long.numberOfLeadingZeros(wholeNanos) - Long.numberOfLeadingZeros(nanosHere);
+        return FIRST_COSTLY_RANK
+                + 2 * Long.SIZE
+                - Long.numberOfLeadingZeros(wholeNanos)
+                - Long.numberOfLeadingZeros(nanosHere);
     }
 
     /** How many searches of that rank make a step: enough to share caches, and a few milliseconds' work. */

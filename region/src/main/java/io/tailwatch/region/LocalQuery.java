@@ -1,6 +1,5 @@
 package io.tailwatch.region;
 
-import java.util.Objects;
 import io.tailwatch.engine.Engine;
 import io.tailwatch.engine.Matches;
 import io.tailwatch.engine.Watch;
@@ -9,6 +8,7 @@ import io.tailwatch.roads.Point;
 import io.tailwatch.roads.distance.Plane;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongBinaryOperator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -99,11 +99,11 @@ final class LocalQuery {
     }
 
     /** On an {@link Agenda}. */
-    int rankAt(long tick) {
+    int rankAt(Watches watches, long tick) {
         if (extraNanos == 0) {
             return coldAt(tick) ? 1 : 0;
         }
-        return Agenda.costlyRank(extraNanos, Watches.nanosOf(entry));
+        return Agenda.costlyRank(extraNanos, watches.nanosOf(query.id()));
     }
 
     /**
@@ -202,6 +202,9 @@ final class LocalQuery {
         Watch watch = entry(watches, tick).at(tick);
         Matches matches = watch.search(slot, limitDm);
         extraNanos = watch.extraNanos() == 0 ? 0 : Math.max(extraNanos, watch.extraNanos());
+        if (limitDm == Watch.NO_LIMIT) {
+            expectedDm = matches.bar(query.k(), limitDm);
+        }
         return matches;
     }
 

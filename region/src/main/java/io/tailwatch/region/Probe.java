@@ -13,7 +13,8 @@ import java.util.Arrays;
 record Probe(long query, long extraNanos, int k, long[] leftOut, long limitDm, long[] riderPoints) {
     byte[] encode() {
         ByteWriter out = new ByteWriter(32 + 4 * riderPoints.length)
-                .unsigned(query).unsigned(extraNanos)
+                .unsigned(query)
+                .unsigned(extraNanos)
                 .unsigned(k)
                 .unsigned(limitDm);
         out.unsigned(leftOut.length);

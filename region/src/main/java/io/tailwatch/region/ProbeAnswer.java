@@ -28,7 +28,8 @@ public final class ProbeAnswer {
         int run = Agenda.runLength(Probe.rank(probes.getFirst(), watches));
         for (int next = 0; next < probes.size(); next += run) {
             int from = next;
-            agenda.addAnswer(Probe.rank(probes.get(from), watches), () -> search(from, Math.min(probes.size(), from + run)));
+            agenda.addAnswer(
+                    Probe.rank(probes.get(from), watches), () -> search(from, Math.min(probes.size(), from + run)));
         }
     }
 

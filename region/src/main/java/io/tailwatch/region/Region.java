@@ -128,7 +128,7 @@ public final class Region {
         engine.plan(workers, hurry);
         List<LocalQuery> cold = atHome.stream()
                 .filter(home -> home.needsWarmUp(now.tick()))
-                .sorted(Comparator.comparingInt(home -> home.rankAt(now.tick())))
+                .sorted(Comparator.comparingLong(home -> home.extraNanos))
                 .toList();
         Chunks.forEach(workers, cold, home -> {
             if (!hurry.getAsBoolean()) {

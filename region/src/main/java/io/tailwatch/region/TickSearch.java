@@ -10,7 +10,6 @@ import io.tailwatch.paths.Cover;
 import io.tailwatch.paths.Workers;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +21,6 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.LongBinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +50,9 @@ public final class TickSearch {
         this.here = here;
         this.agenda = agenda;
         queries = List.copyOf(inCurveOrder);
-        ranks = queries.stream().mapToInt(local -> local.rankAt(here.tick)).toArray();
+        ranks = queries.stream()
+                .mapToInt(local -> local.rankAt(here.watches, here.tick))
+                .toArray();
         results = new AtomicReferenceArray<>(ranks.length);
     }
 
@@ -88,8 +88,10 @@ public final class TickSearch {
         Map<Destination, ProbeBatch> batches = new LinkedHashMap<>();
         for (PendingMerge pending = unsent.poll(); pending != null; pending = unsent.poll()) {
             for (int server : pending.servers) {
-                batches.computeIfAbsent(new Destination(server, pending.costly), _ -> new ProbeBatch(server, new ArrayList<>()))
-                        .merges().add(pending);
+                batches.computeIfAbsent(
+                                new Destination(server, pending.costly), _ -> new ProbeBatch(server, new ArrayList<>()))
+                        .merges()
+                        .add(pending);
             }
         }
         return List.copyOf(batches.values());
@@ -153,11 +155,10 @@ public final class TickSearch {
     }
 
     private void searchAll(List<Integer> indexes, @Nullable PendingMerge[] ahead) {
-        here.engine.expect(
-                LocalQuery.watches(indexes.stream().map(queries::get).toList()));
+        here.engine.expect(LocalQuery.watches(indexes.stream().map(queries::get).toList()));
         for (int index : indexes) {
             if (ranks[index] == 0 && queries.get(index).noticesLeap()) {
-                ranks[index] = queries.get(index).rankAt(here.tick);
+                ranks[index] = queries.get(index).rankAt(here.watches, here.tick);
                 agenda.addSearch(ranks[index], step(() -> search(index, ahead[index])));
             } else {
                 search(index, ahead[index]);
@@ -201,7 +202,7 @@ public final class TickSearch {
         }
         Probe probe = new Probe(
                 local.query.id(),
- local.extraNanos,
+                local.extraNanos,
                 local.query.k(),
                 local.leftOut,
                 limitDm,

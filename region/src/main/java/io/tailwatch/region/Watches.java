@@ -1,6 +1,5 @@
 package io.tailwatch.region;
 
-import org.jspecify.annotations.Nullable;
 import io.tailwatch.engine.Engine;
 import io.tailwatch.engine.Watch;
 import java.util.Arrays;
@@ -16,8 +15,11 @@ final class Watches {
     /** Queries near a border need a neighbour on some ticks only, so its watch outlives a short silence. */
     private static final int IDLE_TICKS = 4;
 
-    /** About what a costly rider's search takes, for one that has had none here. */
+    /** About what a search takes for a rider that has just turned costly. */
     private static final int USUAL_NANOS = 50_000;
+
+    /** A cold search ranks behind every warm one. Ahead of them, it would make them cold in their turn, and an overload would never end. */
+    private static final int COLD_NANOS = Integer.MAX_VALUE;
 
     /** Lock it while searching: a repeated probe may overlap the first. */
     static final class Entry {
@@ -59,12 +61,8 @@ final class Watches {
 
     /** What a costly query's next search here is expected to take. */
     long nanosOf(long query) {
-        return nanosOf(byQuery.get(query));
-    }
-
-    static long nanosOf(@Nullable Entry entry) {
-        int nanos = entry == null ? 0 : entry.watch.extraNanos();
-        return nanos == 0 ? USUAL_NANOS : nanos;
+        Entry entry = byQuery.get(query);
+        return entry == null ? COLD_NANOS : entry.watch.extraNanos() == 0 ? USUAL_NANOS : entry.watch.extraNanos();
     }
 
     /** An id may be used again by a different query, which then gets a watch of its own. */

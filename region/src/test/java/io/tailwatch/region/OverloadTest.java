@@ -6,6 +6,7 @@ import io.tailwatch.control.QuerySet;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
+import io.tailwatch.model.Status;
 import io.tailwatch.paths.Cut;
 import io.tailwatch.paths.PathKeys;
 import io.tailwatch.paths.RegionMap;
@@ -15,10 +16,12 @@ import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.city.CityGenerator;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.roads.distance.RoadIndexes;
+import io.tailwatch.simulator.Ride;
 import io.tailwatch.simulator.Scenario;
 import io.tailwatch.simulator.Traffic;
 import io.tailwatch.simulator.oracle.Oracle;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -64,6 +67,34 @@ class OverloadTest {
         assertThat(cluster.search(new QuerySet(List.of(query))).get(0L))
                 .hasToString(oracle.answer(query, 0).toString());
         assertThat(cluster.probes()).isBetween(1, 9);
+    }
+
+    /** There is time for all costly queries while they are warm, but for few cold ones. */
+    @Test
+    void costlyQueriesThatHaveGoneColdComeBack() {
+        Traffic traffic = new Traffic(GRAPH, Scenario.FLICKER, 20_000, 4000, 5);
+        QuerySet queries = new QuerySet(traffic.rides(100).stream()
+                .filter(ride -> ride.hardship() == Ride.Hardship.FLICKER)
+                .map(ride -> Query.of(ride.seat(), ride.rider(), 10))
+                .toList());
+        SteppedCluster cluster = new SteppedCluster(ROADS, WINDOW);
+        RegionMap map = RegionMap.even(1, new int[] {0});
+        long warm = 0;
+        long[] missed = new long[100];
+        for (long tick = 0; tick < 100; tick++) {
+            cluster.storeAndSeal(traffic.next(tick));
+            cluster.load(new RegionView(tick, WINDOW.epochOf(tick), map));
+            long before = cluster.lookups();
+            long allowed = tick < 50 ? Long.MAX_VALUE : tick < 60 ? 0 : warm * 3 / 2;
+            missed[(int) tick] = cluster.search(queries, () -> cluster.lookups() - before < allowed).values().stream()
+                    .filter(result -> result.status() == Status.INCOMPLETE)
+                    .count();
+            warm += tick >= 40 && tick < 50 ? (cluster.lookups() - before) / 10 : 0;
+            cluster.load(new RegionView(tick, WINDOW.epochOf(tick + 1), map));
+            cluster.prepare(queries);
+        }
+        assertThat(missed[60]).as("just after the outage").isGreaterThan(missed[59] / 3);
+        assertThat(Arrays.stream(missed, 65, 100).average().orElseThrow()).isLessThan(missed[59] / 10.0);
     }
 
     @ParameterizedTest

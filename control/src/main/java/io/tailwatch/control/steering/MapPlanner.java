@@ -139,7 +139,9 @@ final class MapPlanner {
 
     /** With nearly all regions overloaded there is nowhere to move work to, and what moves has to be searched afresh. */
     private boolean hasSpareTime(RegionMap map) {
-        long overloaded = Arrays.stream(map.servers()).filter(server -> Progress.of(liveness, server).overloaded()).count();
+        long overloaded = Arrays.stream(map.servers())
+                .filter(server -> Progress.of(liveness, server).overloaded())
+                .count();
         return 4 * overloaded < 3L * map.servers().length;
     }
 
