@@ -5,6 +5,7 @@ import static io.tailwatch.model.Outcome.LATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.model.Schedule;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -56,6 +57,30 @@ class RoundsTest {
         cluster.entries = 0;
         cluster.advance(TICKS * 1000);
         assertThat(cluster.entries).isLessThan(16 * servers * TICKS);
+    }
+
+    /** An entry of their own would be one more commit between every close and its results. */
+    @Test
+    void theLastPositionsOfATickShareItsSealsEntry() {
+        var cluster = new SimulatedLog(9, 3, 1, Schedule.WALL);
+        var sender = new Sender(cluster, UNLIMITED).plan(0, 1000, 1 + TICKS, () -> 495);
+        cluster.advance(2000);
+        cluster.entries = 0;
+        cluster.advance(TICKS * 1000);
+        assertThat(cluster.entries).isLessThanOrEqualTo(11 * TICKS);
+        cluster.advance(2000);
+        assertThat(sender.outcomes()).containsExactly(ACCEPTED);
+    }
+
+    @Test
+    void readersOfVehiclesShareTheirEntries() {
+        var cluster = new SimulatedLog(10, 3, 1, Schedule.WALL);
+        long tick = cluster.tick();
+        cluster.await(cluster.log(1).save(tick, new long[] {7}, new long[] {5}));
+        cluster.entries = 0;
+        var reads = IntStream.range(0, 1000).mapToObj(_ -> cluster.log(2).recent(7)).toList();
+        assertThat(reads).allSatisfy(read -> assertThat(cluster.await(read)).containsExactly(new PositionLog.Saved(tick, 5)));
+        assertThat(cluster.entries).isOne();
     }
 
     /** The documented rule: one connection for each request that is sent in 150 ms. */

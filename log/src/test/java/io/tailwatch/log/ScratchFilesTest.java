@@ -18,7 +18,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import jdk.jfr.consumer.RecordingStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -107,6 +110,20 @@ class ScratchFilesTest {
         assertThat(scratch.copy(new byte[4095])).isNull();
         tick(scratch, 10_000);
         assertThat(folder).isEmptyDirectory();
+        releaseAll();
+    }
+
+    @Test
+    void syncsEachCopyWithoutWaitingForMore() throws InterruptedException {
+        var synced = new Semaphore(0);
+        try (var events = new RecordingStream()) {
+            events.enable("jdk.FileForce").withoutThreshold();
+            events.onEvent(
+                    event -> synced.release(String.valueOf(event.getString("path")).startsWith(folder.toString()) ? 1 : 0));
+            events.startAsync();
+            tick(new ScratchFiles(this::open), 10_000);
+            assertThat(synced.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
+        }
         releaseAll();
     }
 
