@@ -26,6 +26,9 @@ matching (0.5), the compiler (0.3), serving paths and results (0.3), and what ev
 
 ## What each change gained
 
+In turn on the same five busy machines, the event loops and the log's threads took 1,717 in 959febb and 1,274 with these changes and the transport's, while
+matching stayed at 670. The whole process took 3,729 and 3,267, and the whole machine 5,531 and 5,629: the tunnel's share varied by more than the gain.
+
 | Change | Before | After |
 | --- | --- | --- |
 | An edge's slot holds its length, rounded down, so most positions need no second table | 109 | 65 |
@@ -51,8 +54,13 @@ A watchdog took the network thread's stack and scheduler counts whenever it was 
 mapped file. It was runnable, and had waited for a core three times as long as it had run: 10 to 18 threads wanted the two cores, and each thread that it woke
 took its place. So the stalls are plain saturation, mostly in the first half minute, while the compiler takes a fifth of the cores.
 
-Overload also fed itself, since a late position cost more than a saved one: 170 ms a tick to list them through Jackson, and 210 to look them up. The receipt
-is now written by hand, and a tick's bitmap answers for the positions that it lacks.
+Overload also fed itself, since a late position cost more than a saved one: 170 ms a tick to list them through Jackson, and 210 to look them up. Its 35
+bytes of JSON were also twice its own. Our client now asks for a digit each, the list is written by hand, and a tick's bitmap answers for the positions
+that it lacks, which halved the lookups.
+
+None of this makes three servers of two cores enough. With quiet hosts the city was 99.9999% on time over 260 ticks, before any change here. Once the hosts
+took a tenth or more of the cores' time, the start cost 25 to 60 ticks, and two servers after a kill were under half on time. The longest pauses were then
+the collector's, up to 370 ms, nearly all of it the first touch of a heap that was growing.
 
 ## Forty servers
 

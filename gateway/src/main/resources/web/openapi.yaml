@@ -25,6 +25,8 @@ paths:
       operationId: savePositions
       summary: Save up to 65,536 positions for one tick. Sending one again is safe.
       security: [{}, token: [positions]]
+      parameters:
+        - {name: brief, in: query, description: 'If any is refused, gives outcomes in place of rejected.', schema: {type: boolean}}
       requestBody:
         required: true
         content:
@@ -390,11 +392,12 @@ components:
               bearing: {type: number, description: "Degrees clockwise from north. Roads that run that way are preferred."}
     Receipt:
       type: object
-      required: [tick, accepted, rejected]
+      required: [tick, accepted]
       additionalProperties: false
       properties:
         tick: {$ref: '#/components/schemas/Whole'}
         accepted: {type: integer, minimum: 0}
+        outcomes: {type: string, pattern: '^[0-7]+$', description: 'Only with brief. For each position, 0 if accepted, else the place of its reason below.'}
         rejected:
           type: array
           items:

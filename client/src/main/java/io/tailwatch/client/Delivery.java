@@ -6,13 +6,31 @@ import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.PositionBatchCodec;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** What is known of one request's positions, and the next attempt for those still in doubt. */
 final class Delivery {
     private record Rejection(int index, String reason) {}
 
-    private record Answer(List<Rejection> rejected) {}
+    /** A listed refusal takes twice the bytes of its position, so an overloaded cluster is asked for a digit each. */
+    private static final String PATH = "/v1/positions?brief=true";
+
+    private record Answer(
+            @Nullable List<Rejection> rejected, @Nullable String outcomes) {
+        List<Rejection> rejections() {
+            return outcomes == null
+                    ? Objects.requireNonNull(rejected)
+                    : IntStream.range(0, outcomes.length())
+                            .filter(i -> outcomes.charAt(i) != '0')
+                            .mapToObj(i -> new Rejection(
+                                    i,
+                                    Outcome.ofCode((byte) (outcomes.charAt(i) - '0'))
+                                            .reason()))
+                            .toList();
+        }
+    }
 
     /** Each position's outcome. A new array reads as all accepted, which is what a reply means by not listing one. */
     private final byte[] codes;
@@ -53,7 +71,7 @@ final class Delivery {
             Arrays.stream(openIndexes).forEach(index -> maybeStored[index] = true);
         }
         if (reply.isSuccess()) {
-            settle(Json.read(reply.body(), Answer.class).rejected());
+            settle(Json.read(reply.body(), Answer.class).rejections());
         } else if (!reply.isWorthRepeating()) {
             throw reply.asException();
         }
@@ -61,8 +79,8 @@ final class Delivery {
 
     Call call(boolean json) {
         return json
-                ? new Call("POST", "/v1/positions", Call.JSON, PositionsJson.write(open))
-                : new Call("POST", "/v1/positions", PositionBatchCodec.MEDIA_TYPE, PositionBatchCodec.encode(open));
+                ? new Call("POST", PATH, Call.JSON, PositionsJson.write(open))
+                : new Call("POST", PATH, PositionBatchCodec.MEDIA_TYPE, PositionBatchCodec.encode(open));
     }
 
     private void settle(List<Rejection> rejections) {

@@ -84,6 +84,16 @@ class SendingTest {
     }
 
     @Test
+    void asksForABriefReceiptAndReadsIt() throws IOException {
+        String[] replies = {"{'outcomes':'1045'}", "{'outcomes':'07'}"};
+        try (FakeServer server = new FakeServer((number, exchange) -> reply(
+                exchange, "brief=true".equals(exchange.getRequestURI().getQuery()) ? 200 : 400, replies[number]))) {
+            assertThat(send(options(server)))
+                    .containsExactly(Outcome.INVALID, Outcome.ACCEPTED, Outcome.ACCEPTED, Outcome.LATE);
+        }
+    }
+
+    @Test
     void leavesAPausedServerAndThenAvoidsIt() throws IOException {
         try (FakeServer paused = FakeServer.paused();
                 FakeServer healthy = new FakeServer((_, exchange) -> reply(exchange, 200, ALL_ACCEPTED));

@@ -78,8 +78,10 @@ class RoundsTest {
         long tick = cluster.tick();
         cluster.await(cluster.log(1).save(tick, new long[] {7}, new long[] {5}));
         cluster.entries = 0;
-        var reads = IntStream.range(0, 1000).mapToObj(_ -> cluster.log(2).recent(7)).toList();
-        assertThat(reads).allSatisfy(read -> assertThat(cluster.await(read)).containsExactly(new PositionLog.Saved(tick, 5)));
+        var reads =
+                IntStream.range(0, 1000).mapToObj(_ -> cluster.log(2).recent(7)).toList();
+        assertThat(reads)
+                .allSatisfy(read -> assertThat(cluster.await(read)).containsExactly(new PositionLog.Saved(tick, 5)));
         assertThat(cluster.entries).isOne();
     }
 

@@ -118,8 +118,8 @@ class ScratchFilesTest {
         var synced = new Semaphore(0);
         try (var events = new RecordingStream()) {
             events.enable("jdk.FileForce").withoutThreshold();
-            events.onEvent(
-                    event -> synced.release(String.valueOf(event.getString("path")).startsWith(folder.toString()) ? 1 : 0));
+            events.onEvent(event ->
+                    synced.release(String.valueOf(event.getString("path")).startsWith(folder.toString()) ? 1 : 0));
             events.startAsync();
             tick(new ScratchFiles(this::open), 10_000);
             assertThat(synced.tryAcquire(30, TimeUnit.SECONDS)).isTrue();

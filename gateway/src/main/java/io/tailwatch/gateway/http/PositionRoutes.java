@@ -16,7 +16,6 @@ import io.tailwatch.runtime.Priority;
 import io.vertx.ext.web.RoutingContext;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -38,6 +37,8 @@ final class PositionRoutes {
 
     /** An invalid position's detail, and its place in the reply. It may have been two bytes of the body. */
     private static final int INVALID_BYTES = 300;
+
+    private static final int REJECTION_CHARS = 40;
 
     @JsonInclude(JsonInclude.Include.NON_NULL)
     record SavedPosition(
@@ -77,12 +78,13 @@ final class PositionRoutes {
         long startNanos = System.nanoTime();
         String type = Objects.requireNonNullElse(request.request().getHeader("Content-Type"), "");
         boolean binary = type.toLowerCase(Locale.ROOT).startsWith(PositionBatchCodec.MEDIA_TYPE);
+        boolean brief = Boolean.parseBoolean(request.request().getParam("brief"));
         return bodies.read(request, binary ? MAX_BINARY_BYTES : MAX_JSON_BYTES, (bytes, share) -> {
             Refusal.requireMajority(parts.liveness());
             boolean big = bytes.length > (binary ? SMALL_BINARY_BYTES : SMALL_JSON_BYTES);
             return CompletableFuture.completedFuture(bytes)
                     .thenComposeAsync(
-                            body -> answer(binary ? readBinary(body) : readJson(body), share, startNanos),
+                            body -> answer(binary ? readBinary(body) : readJson(body), brief, share, startNanos),
                             bodies.executor(big, Priority.SAVING));
         });
     }
@@ -108,7 +110,8 @@ final class PositionRoutes {
                 tick, CheckedPositions.of(batch, parts.roads().graph()));
     }
 
-    private CompletableFuture<byte[]> answer(PositionsJson.Body body, RequestMemory.Share share, long startNanos) {
+    private CompletableFuture<byte[]> answer(
+            PositionsJson.Body body, boolean brief, RequestMemory.Share share, long startNanos) {
         CheckedPositions positions = body.positions();
         if (positions.invalidCount() > 0 && !share.add((long) INVALID_BYTES * positions.invalidCount())) {
             throw RequestMemory.full();
@@ -117,7 +120,7 @@ final class PositionRoutes {
                 .thenApplyAsync(
                         outcomes -> {
                             acknowledgement.record(Duration.ofNanos(System.nanoTime() - startNanos));
-                            return receipt(body.tick(), positions, outcomes);
+                            return receipt(body.tick(), positions, outcomes, brief);
                         },
                         bodies.executor(positions.size() > SMALL_REPLY_POSITIONS, Priority.SAVING));
     }
@@ -150,35 +153,48 @@ final class PositionRoutes {
     }
 
     /** Written by hand: under overload most positions are listed, and Jackson's reflection took more than saving them. */
-    private byte[] receipt(long tick, CheckedPositions positions, byte[] outcomes) {
+    private byte[] receipt(long tick, CheckedPositions positions, byte[] outcomes, boolean brief) {
         int[] counts = new int[byOutcome.length];
-        var rejected = new StringBuilder();
-        String now = "the current tick is " + currentTick();
-        byte accepted = Outcome.ACCEPTED.code();
-        for (int i = 0; i < outcomes.length; i++) {
-            if (outcomes[i] != accepted) {
-                counts[outcomes[i]]++;
-                Outcome outcome = Outcome.ofCode(outcomes[i]);
-                rejected.append(rejected.isEmpty() ? "{\"index\":" : ",{\"index\":")
-                        .append(i);
-                rejected.append(",\"reason\":\"").append(outcome.reason());
-                String detail = switch (outcome) {
-                    case EARLY, EXPIRED -> now;
-                    case INVALID -> positions.detail(i);
-                    default -> null;
-                };
-                if (detail != null) {
-                    JsonStringEncoder.getInstance().quoteAsString(detail, rejected.append("\",\"detail\":\""));
-                }
-                rejected.append("\"}");
-            }
+        for (byte code : outcomes) {
+            counts[code]++;
         }
-        counts[accepted] = outcomes.length - Arrays.stream(counts).sum();
         for (int code = 0; code < counts.length; code++) {
             byOutcome[code].increment(counts[code]);
         }
-        return ("{\"tick\":" + tick + ",\"accepted\":" + counts[accepted] + ",\"rejected\":[" + rejected + "]}")
-                .getBytes(StandardCharsets.UTF_8);
+        int accepted = counts[Outcome.ACCEPTED.code()];
+        var json = new StringBuilder(64 + (brief ? 1 : REJECTION_CHARS) * (outcomes.length - accepted));
+        json.append("{\"tick\":").append(tick).append(",\"accepted\":").append(accepted);
+        if (accepted == outcomes.length) {
+            json.append(",\"rejected\":[]}");
+        } else if (brief) {
+            json.append(",\"outcomes\":\"");
+            for (byte code : outcomes) {
+                json.append((char) ('0' + code));
+            }
+            json.append("\"}");
+        } else {
+            listRejected(positions, outcomes, json.append(",\"rejected\":"));
+        }
+        return json.toString().getBytes(StandardCharsets.UTF_8);
+    }
+
+    private void listRejected(CheckedPositions positions, byte[] outcomes, StringBuilder json) {
+        String now = "the current tick is " + currentTick();
+        char separator = '[';
+        for (int i = 0; i < outcomes.length; i++) {
+            Outcome outcome = Outcome.ofCode(outcomes[i]);
+            if (outcome != Outcome.ACCEPTED) {
+                json.append(separator).append("{\"index\":").append(i);
+                json.append(",\"reason\":\"").append(outcome.reason());
+                String detail = outcome == Outcome.EARLY || outcome == Outcome.EXPIRED ? now : positions.detail(i);
+                if (detail != null) {
+                    JsonStringEncoder.getInstance().quoteAsString(detail, json.append("\",\"detail\":\""));
+                }
+                json.append("\"}");
+                separator = ',';
+            }
+        }
+        json.append("]}");
     }
 
     private SavedPosition describe(PositionLog.Saved saved, boolean coordinates) {

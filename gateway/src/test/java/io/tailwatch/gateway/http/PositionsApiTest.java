@@ -59,6 +59,16 @@ class PositionsApiTest {
     }
 
     @Test
+    void aBriefReceiptHasADigitForEachPositionUnlessAllAreAccepted() {
+        String positions =
+                "{'vehicle':5,'edge':3,'offset_m':1},{'vehicle':6,'edge':4,'offset_m':1},{'vehicle':5,'edge':3,'offset_m':2}";
+        api.send("POST", "/v1/positions?brief=true", "{'tick':1,'positions':[" + positions + "]}")
+                .assertJson("{'tick':1,'accepted':1,'outcomes':'016'}");
+        api.send("POST", "/v1/positions?brief=true", "{'tick':2,'positions':[" + GOOD + "]}")
+                .assertJson("{'tick':2,'accepted':1,'rejected':[]}");
+    }
+
+    @Test
     void snapsCoordinatesToTheSameShareOfTheEdge() {
         post("{'tick':1,'positions':[{'vehicle':5,'lat':10.00025,'lon':19.9998}]}")
                 .assertJson("{'tick':1,'accepted':1,'rejected':[]}");
