@@ -53,6 +53,7 @@ The cost follows entries, not bytes. At 80 a second the profile showed 14% in fd
 the file, 17% in the network thread and 5% in Ratis's metrics; much of the rest is five threads waking each other for
 every entry. The checksum was 2%. The wrong guess was that preallocation would make fdatasync cheaper: system time
 stayed at 0.8 cores. The budget is still missed by 0.4 cores, and the lever left is fewer, larger entries.
+Once a shard had about 10 a second, our 104 lines that turned those metrics off went again. That was not measured by itself.
 
 ### Fewer wake-ups
 

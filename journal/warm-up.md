@@ -45,7 +45,7 @@ With 100,000 vehicles and a short log, and the compiler still at nice 5:
 **The cache is the best start, and we cannot have it.** JDK 25 keeps profiles only with linked classes, and links none when an incubator
 module is in the boot layer. Compact headers and G1 are no obstacle. Loading the vector module later, through the JDK's internals, ran, but
 the cache could then not be assembled. Plain loops cost a quarter more matching [for good](prediction.md). The cache also
-took 87 MB, and 50 s of training that each machine would have to repeat. Try again when the Vector API leaves incubation.
+took 87 MB, and 50 s of training that each machine would have to repeat. [A later attempt](power-cut.md#the-ahead-of-time-cache-again) got round the module, and lost.
 
 The third row shows what a cold search is. Vector code allocates every vector until the optimising compiler has had it, so the first ticks
 took twenty times the CPU of later ones, and grew each heap by 0.8 GB.
@@ -74,11 +74,11 @@ thresholds for those classes stay.
 ## What stays
 
 - **One warm-up**, `WarmUp`, until the region has real paths. At first it was cut off after 5 s, in which a starting server gave it under one
-  core-second. It needs about 10. Readiness still waits only 5 s for it.
+  core-second. It needs about 10. A new server's readiness waits 5 s for it, and a restart [puts most of it off](power-cut.md).
 - **Rehearsal and `Standby`** are for a server that joins or takes over in a running cluster. They load real paths and keys, which no warm-up can. Neither was measured by itself again. With both, on three servers that shared four cores, a shard's leader crashed and
   returned twice. Nothing was refused, and 1.9% of one tick was stale.
 - **`Stint` and the class archive** serve `replay` and `demo`, whose whole run is a start ([starts.md](starts.md)). The archive takes a
-  server on two cores from 3.2–3.7 s to 2.4–2.6 s before it listens. A release's server does not make one: that takes 17 s, in the middle of an upgrade.
+  server on two cores from 3.2–3.7 s to 2.4–2.6 s before it listens. A release's server makes its own [later](power-cut.md).
 
 None of the restart figures is from separate machines. A warm-up through HTTP and Raft was not built. The commit before this work, with all six, is `782b04d`.
 

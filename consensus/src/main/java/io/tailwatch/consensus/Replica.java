@@ -41,6 +41,7 @@ final class Replica implements AutoCloseable {
     private static final int MAX_PURGE_DELAY_MILLIS = 120_000;
     private static final int SPARE_CHECKPOINTS = 2;
     private static final int MAX_UNNEEDED_ENTRIES = 128;
+    private static final int MAX_UNAPPLIED_ENTRIES = 32;
 
     private final int group;
     private final RaftGroupId groupId;
@@ -146,6 +147,10 @@ final class Replica implements AutoCloseable {
         } catch (IOException | RuntimeException malformedOrClosing) {
             return false;
         }
+    }
+
+    boolean isReplaying() {
+        return log().getLastCommittedIndex() - info().getLastAppliedIndex() > MAX_UNAPPLIED_ENTRIES;
     }
 
     boolean isFlushed() {

@@ -95,6 +95,7 @@ final class ReplicaKeeper {
                 open.votersIndex(),
                 open.leads() && open.votersSettled(),
                 wouldSucceed(open),
+                open.isReplaying(),
                 noteIndispensable(open),
                 local.diskRecord().restarts(group)));
     }

@@ -9,6 +9,7 @@ import org.apache.ratis.server.protocol.TermIndex;
  * @param voters empty if it has no replica
  * @param settledLeader it leads the group, and its voters are committed
  * @param wouldSucceed it misses its leader, and could stand for election now
+ * @param replaying it has many committed entries yet to apply, and could not lead until it has
  * @param indispensable see {@link IndispensableVoters}
  */
 record ReplicaStatus(
@@ -20,10 +21,11 @@ record ReplicaStatus(
         long votersIndex,
         boolean settledLeader,
         boolean wouldSucceed,
+        boolean replaying,
         List<Integer> indispensable,
         List<UnprovenRestart> restarts) {
     static final ReplicaStatus ABSENT =
-            new ReplicaStatus(Doubt.LOST, 0, 0, 0, List.of(), 0, false, false, List.of(), List.of());
+            new ReplicaStatus(Doubt.LOST, 0, 0, 0, List.of(), 0, false, false, false, List.of(), List.of());
 
     TermIndex last() {
         return TermIndex.valueOf(lastTerm, lastIndex);

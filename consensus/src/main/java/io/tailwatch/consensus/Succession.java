@@ -2,6 +2,7 @@ package io.tailwatch.consensus;
 
 import io.tailwatch.runtime.Futures;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -50,10 +51,8 @@ final class Succession {
         }
         TermIndex longest = Fence.newest(statuses.values()).last();
         Optional<Integer> chosen = Stream.concat(preferred.get().stream(), replica.voters().stream())
-                .filter(voter -> statuses.getOrDefault(voter, ReplicaStatus.ABSENT)
-                        .last()
-                        .equals(longest))
-                .findFirst();
+                .filter(voter -> statusOf(voter, statuses).last().equals(longest))
+                .min(Comparator.comparing(voter -> statusOf(voter, statuses).replaying()));
         if (chosen.equals(Optional.of(local.self())) && replica.voters().contains(local.self())) {
             try {
                 keeper.gate().noteHeard();
@@ -62,5 +61,9 @@ final class Succession {
                 // Ratis's own timer takes over.
             }
         }
+    }
+
+    private static ReplicaStatus statusOf(int voter, Map<Integer, ReplicaStatus> statuses) {
+        return statuses.getOrDefault(voter, ReplicaStatus.ABSENT);
     }
 }

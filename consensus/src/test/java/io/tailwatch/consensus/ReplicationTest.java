@@ -287,6 +287,31 @@ class ReplicationTest {
 
     @Test
     @Execution(CONCURRENT)
+    void aReplicaThatIsStillApplyingLeavesTheLeadToOneThatIsNot() {
+        var released = new CompletableFuture<Void>();
+        try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
+            cluster.startAll();
+            cluster.commit(SHARD, 1, 8);
+            cluster.awaitWhole(SHARD, 0, 1, 2);
+            int leader = cluster.leader(SHARD);
+            List<Integer> heirs = Placement.of(1, List.of(0, 1, 2), List.of()).get(SHARD).stream()
+                    .filter(server -> server != leader)
+                    .toList();
+            cluster.tally(heirs.getFirst(), SHARD).stallUntil(released);
+            try {
+                cluster.commit(SHARD, 100, 8);
+                cluster.awaitWhole(SHARD, heirs.getLast());
+                cluster.stop(leader);
+
+                assertThat(cluster.leader(SHARD)).isEqualTo(heirs.getLast());
+            } finally {
+                released.complete(null);
+            }
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void avoidedServersGiveUpTheirReplicasOnlyIfThreeOthersRemain() {
         try (var cluster = new TestCluster(folder, 4, 3, TestCluster.WHOLE_LOG)) {
             cluster.startAll();

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** Counts entries, each of which must carry the next number, so any loss, repeat or disorder shows. */
 final class Tally implements Machine {
@@ -13,6 +14,7 @@ final class Tally implements Machine {
     private volatile boolean closed;
     private volatile boolean failOnce;
     private volatile boolean buggy;
+    private volatile CompletableFuture<Void> mayApply = CompletableFuture.completedFuture(null);
     private long index;
 
     static byte[] entry(long number, int bytes) {
@@ -35,6 +37,10 @@ final class Tally implements Machine {
         buggy = true;
     }
 
+    void stallUntil(CompletableFuture<Void> released) {
+        mayApply = released;
+    }
+
     void failOnce() {
         failOnce = true;
     }
@@ -42,6 +48,7 @@ final class Tally implements Machine {
     /** Replies with the count. A number that is already counted is a retry, and changes nothing. */
     @Override
     public byte[] apply(long index, ByteBuffer entry) {
+        mayApply.join();
         if (failOnce) {
             throw new UncheckedIOException(new IOException("planted"));
         }
