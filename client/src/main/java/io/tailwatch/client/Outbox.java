@@ -25,8 +25,9 @@ final class Outbox {
      */
     private static final Duration LINGER = Duration.ofMillis(20);
 
-    /** About 400 MB, or seven seconds of a city. */
-    private static final int MAX_POSITIONS = 1 << 24;
+    /** A tenth of the heap, and at least 400 MB, which is seven seconds of a city. */
+    private static final int MAX_POSITIONS =
+            (int) Math.min(1 << 28, Math.max(1 << 24, Runtime.getRuntime().maxMemory() / 256));
 
     private static final int MAX_OLD_POSITIONS = MAX_POSITIONS / 3 * 2;
 

@@ -16,7 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,10 +37,6 @@ public final class ScratchFiles implements Scratch {
 
     private static final int COPIES_PER_FILE = 16;
     private static final Logger LOG = LoggerFactory.getLogger(ScratchFiles.class);
-
-    /** Left to itself, the kernel writes hundreds of megabytes at once, and the log's syncs wait seconds behind them. */
-    private static final Executor WRITE_BACK = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().daemon().name("scratch-syncs").factory());
 
     /** Opens a new, empty file that is deleted when it is closed. */
     interface Opener {
@@ -84,6 +79,7 @@ public final class ScratchFiles implements Scratch {
     }
 
     private final Opener opener;
+    private final Executor writeBack;
     private final ByteBuffer buffer = ByteBuffer.allocateDirect(WRITE_BYTES);
     private @Nullable File filling;
     private @Nullable File spare;
@@ -91,13 +87,17 @@ public final class ScratchFiles implements Scratch {
 
     private volatile @Nullable DamagedException damage;
 
-    ScratchFiles(Opener opener) {
+    ScratchFiles(Executor writeBack, Opener opener) {
+        this.writeBack = writeBack;
         this.opener = opener;
     }
 
-    /** Each file has this name for a moment. */
-    public ScratchFiles(Path name) {
-        this(() -> {
+    /**
+     * @param name each file has it for a moment
+     * @param writeBack syncs each copy. The kernel would write hundreds of megabytes at once, ahead of the log's syncs.
+     */
+    public ScratchFiles(Path name, Executor writeBack) {
+        this(writeBack, () -> {
             Files.createDirectories(name.toAbsolutePath().getParent());
             Files.deleteIfExists(name);
             return FileChannel.open(name, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
@@ -118,7 +118,7 @@ public final class ScratchFiles implements Scratch {
             write(bytes, serial, length, file);
             ByteBuffer blocks = file.mapped.asSlice(file.end, length).asByteBuffer();
             file.end += length;
-            WRITE_BACK.execute(file::sync);
+            writeBack.execute(file::sync);
             File holder = file;
             return new CheckedBlocks(blocks, bytes.length, serial, this::noteDamage, () -> release(holder));
         } catch (IOException e) {

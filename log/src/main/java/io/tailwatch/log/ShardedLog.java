@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -32,10 +33,10 @@ import java.util.stream.Stream;
 public final class ShardedLog implements PositionLog {
     /** What the log needs of the disk, besides its Raft groups. */
     public record Storage(Supplier<DiskWatch.Disk> disk, IntFunction<Scratch> scratchOfShard) {
-        public static Storage in(Path dataDir) {
+        public static Storage in(Path dataDir, Executor writeBack) {
             return new Storage(
                     () -> DiskWatch.Disk.of(dataDir),
-                    shard -> new ScratchFiles(dataDir.resolve("scratch").resolve("shard-" + shard)));
+                    shard -> new ScratchFiles(dataDir.resolve("scratch").resolve("shard-" + shard), writeBack));
         }
     }
 

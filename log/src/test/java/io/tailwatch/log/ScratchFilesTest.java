@@ -38,7 +38,7 @@ class ScratchFilesTest {
 
     @Test
     void usesItsFilesAgainAndFollowsTheFleetsSize() {
-        var scratch = new ScratchFiles(this::open);
+        var scratch = new ScratchFiles(_ -> {}, this::open);
         for (int size : new int[] {5000, 50_000, 8192}) {
             IntStream.range(0, 100).forEach(_ -> tick(scratch, size));
             int files = opened.size();
@@ -51,7 +51,7 @@ class ScratchFilesTest {
 
     @Test
     void aDiskThatFailsSaysSoAndHarmsNoEarlierCopy() throws IOException {
-        var scratch = new ScratchFiles(this::open);
+        var scratch = new ScratchFiles(_ -> {}, this::open);
         for (int round = 0; round < 30; round++) {
             for (int left = random.nextInt(1, 50); left > 0; left--) {
                 tick(scratch, random.nextInt(4096, 30_000));
@@ -71,7 +71,7 @@ class ScratchFilesTest {
     @Test
     void aReadGivesWhatWasWrittenOrFailsWhateverHappensToTheFile() throws IOException {
         for (int trial = 0; trial < 60; trial++) {
-            var scratch = new ScratchFiles(this::open);
+            var scratch = new ScratchFiles(_ -> {}, this::open);
             kept.clear();
             tick(scratch, 20_000);
             tick(scratch, 20_000);
@@ -106,7 +106,7 @@ class ScratchFilesTest {
 
     @Test
     void leavesNoFileBehindAndMakesNoneForASmallShard() {
-        var scratch = new ScratchFiles(folder.resolve("scratch"));
+        var scratch = new ScratchFiles(folder.resolve("scratch"), Runnable::run);
         assertThat(scratch.copy(new byte[4095])).isNull();
         tick(scratch, 10_000);
         assertThat(folder).isEmptyDirectory();
@@ -121,7 +121,7 @@ class ScratchFilesTest {
             events.onEvent(event ->
                     synced.release(String.valueOf(event.getString("path")).startsWith(folder.toString()) ? 1 : 0));
             events.startAsync();
-            tick(new ScratchFiles(this::open), 10_000);
+            tick(new ScratchFiles(Runnable::run, this::open), 10_000);
             assertThat(synced.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
         }
         releaseAll();

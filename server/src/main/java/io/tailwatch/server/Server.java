@@ -93,6 +93,7 @@ public final class Server implements AutoCloseable {
 
         RatisGroups groups = own(new RatisGroups(config, self, data, network, liveness));
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+        var writeBack = platform.newLoop("scratch-syncs");
         Core parts = new Core(
                 platform,
                 network,
@@ -100,8 +101,8 @@ public final class Server implements AutoCloseable {
                 groups,
                 config,
                 roads,
-                ShardedLog.Storage.in(data),
-                ResultSpace.in(data),
+                ShardedLog.Storage.in(data, writeBack),
+                ResultSpace.in(data, writeBack),
                 registry);
         core = parts;
         var _ = parts.ticks().whenBusy().thenRun(() -> busy.set(true));

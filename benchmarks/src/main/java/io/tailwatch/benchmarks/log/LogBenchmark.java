@@ -166,7 +166,7 @@ public final class LogBenchmark implements Callable<Integer> {
                     counting(Groups.class, groups, "propose", entries),
                     new TickClock(config.schedule(), network.liveness()),
                     VehicleRoom.UNLIMITED,
-                    ShardedLog.Storage.in(data));
+                    ShardedLog.Storage.in(data, Thread::startVirtualThread));
             groups.start(group -> log.newMachine(group == Groups.CONTROL ? shards : group - 1));
             log.start();
             logs.add(log);

@@ -52,7 +52,8 @@ public final class StoreBenchmark {
         this.roads = roads;
         tables = new PositionTable[shards];
         Arrays.setAll(
-                tables, shard -> new PositionTable(WINDOW, new ScratchFiles(scratch.resolve("scratch-" + shard))));
+                tables,
+                shard -> new PositionTable(WINDOW, new ScratchFiles(scratch.resolve("scratch-" + shard), _ -> {})));
         servers = new PathServer[shards];
         forgetCaches();
         rosters = new PathRoster[regions];

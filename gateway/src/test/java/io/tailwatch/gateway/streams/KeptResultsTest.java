@@ -41,7 +41,8 @@ class KeptResultsTest {
 
     @Test
     void whatTheHeapCannotHoldComesBackFromFilesUntilItExpires() {
-        SteppedGateway gateway = begin(new ResultSpace(HEAP, new ScratchFiles(folder.resolve("results")), 1 << 30));
+        SteppedGateway gateway =
+                begin(new ResultSpace(HEAP, new ScratchFiles(folder.resolve("results"), _ -> {}), 1 << 30));
         ResultStore store = gateway.stores.getFirst();
         assertThat(store.heapBytes()).isLessThan(HEAP / 2);
         assertThat(store.fileBytes()).isGreaterThan(5 * HEAP);
@@ -83,7 +84,7 @@ class KeptResultsTest {
 
     @Test
     void filesStayWithinTheirShare() {
-        ResultStore store = begin(new ResultSpace(HEAP, new ScratchFiles(folder.resolve("results")), HEAP))
+        ResultStore store = begin(new ResultSpace(HEAP, new ScratchFiles(folder.resolve("results"), _ -> {}), HEAP))
                 .stores
                 .getFirst();
         assertThat(store.fileBytes()).isBetween(HEAP / 2, HEAP);

@@ -3,6 +3,7 @@ package io.tailwatch.region.results;
 import io.tailwatch.log.ScratchFiles;
 import io.tailwatch.paths.Scratch;
 import java.nio.file.Path;
+import java.util.concurrent.Executor;
 
 /**
  * The room for a region's past results, and for the copies of another's.
@@ -19,10 +20,10 @@ public record ResultSpace(long heapBytes, Scratch scratch, long fileBytes) {
     private static final long MAX_FILE_BYTES = 2L << 30;
 
     /** Takes at most a tenth of the disk's free space. */
-    public static ResultSpace in(Path data) {
+    public static ResultSpace in(Path data, Executor writeBack) {
         return new ResultSpace(
                 HEAP_BYTES,
-                new ScratchFiles(data.resolve("scratch").resolve("results")),
+                new ScratchFiles(data.resolve("scratch").resolve("results"), writeBack),
                 Math.min(MAX_FILE_BYTES, data.toFile().getUsableSpace() / 10));
     }
 }
