@@ -24,7 +24,7 @@ final class BoxTree {
     private int size;
 
     /** By level; then by parent, field and child. Highs are used for lanes alone, and at level 0 are the lows. */
-    private int[][] lows = {};
+    private int[][] lows = new int[1][];
 
     private int[][] highs = {};
 
@@ -40,9 +40,9 @@ final class BoxTree {
         while (count(height) > 1) {
             height++;
         }
-        lows = Arrays.copyOf(lows, height);
-        highs = Arrays.copyOf(highs, height);
-        for (int level = 0; level < height; level++) {
+        lows = Arrays.copyOf(lows, height + 1);
+        highs = Arrays.copyOf(highs, height + 1);
+        for (int level = 0; level <= height; level++) {
             int room = start(level, count(level + 1));
             if (lows[level] == null || lows[level].length < room) {
                 lows[level] = new int[room + room / 8];
@@ -56,9 +56,7 @@ final class BoxTree {
                     if (level == 0) {
                         gather(node, order);
                     }
-                    if (level + 1 < height()) {
-                        enclose(level, node);
-                    }
+                    enclose(level, node);
                 }
             });
         }
@@ -136,8 +134,7 @@ final class BoxTree {
             floors[child] = -low[at + SLACK * FAN_OUT + child];
         }
         LaneGaps.BEST.weigh(rider, low, highs[level - 1], at + FIRST_PAIR * FAN_OUT, level > 1, floors);
-        if (level == 1
-                && (height() == 1 ? rows.rowSize > FIRST_PAIR + rows.pairSize : (low[at + TAG * FAN_OUT] & 1) != 0)) {
+        if (level == 1 && (low[at + TAG * FAN_OUT] & 1) != 0) {
             LaneGaps.BEST.weigh(rider, low, low, at + (FIRST_PAIR + rows.pairSize) * FAN_OUT, false, floors);
         }
     }
@@ -157,7 +154,7 @@ final class BoxTree {
 
     /** The root's level; 0 if there is no item. */
     int height() {
-        return lows.length;
+        return lows.length - 1;
     }
 
     int count(int level) {

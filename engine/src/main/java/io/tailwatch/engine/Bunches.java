@@ -109,36 +109,21 @@ final class Bunches {
         return starts.toIntArray();
     }
 
-    /** An entry's centre is that of the child which is nearest to their middle. */
+    /** An entry's centre is that of its middle child. The one nearest to their mean place did no better. */
     private void chooseCentres(int level, Workers workers) {
         Level below = levels[level - 1];
         Batches.run(tree.count(level), BUNCHES_PER_TASK, workers, (from, to) -> {
             Distances distances = roads.newDistances();
             for (int node = from; node < to; node++) {
                 int first = node * BoxTree.FAN_OUT;
-                long[] children = Arrays.copyOfRange(below.centres, first, first + tree.children(level, node));
-                long centre = mostCentral(children);
+                int children = tree.children(level, node);
+                long centre = below.centres[first + children / 2];
                 levels[level].centres[node] = centre;
-                for (int i = 0; i < children.length; i++) {
-                    below.toParents[first + i] = distances.between(centre, children[i]) * window;
+                for (int child = first; child < first + children; child++) {
+                    below.toParents[child] = distances.between(centre, below.centres[child]) * window;
                 }
             }
         });
-    }
-
-    private long mostCentral(long[] points) {
-        long[] places = new long[points.length];
-        roads.plane().locate(points, points.length, places);
-        double x = Arrays.stream(places).mapToInt(Plane::x).average().orElse(0);
-        double y = Arrays.stream(places).mapToInt(Plane::y).average().orElse(0);
-        int best = 0;
-        double least = Double.MAX_VALUE;
-        for (int i = 0; i < places.length; i++) {
-            double apart = Math.abs(Plane.x(places[i]) - x) + Math.abs(Plane.y(places[i]) - y);
-            best = apart < least ? i : best;
-            least = Math.min(least, apart);
-        }
-        return points[best];
     }
 
     /** Takes in the newest points, once for each tick, and lists the paths that have strayed. */

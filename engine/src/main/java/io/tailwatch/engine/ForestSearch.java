@@ -11,7 +11,7 @@ import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
  */
 final class ForestSearch {
     /** As many leads are followed at once, so that their cache misses overlap. */
-    private static final int BATCH = 32;
+    static final int BATCH = 32;
 
     /** Fewer, until there is a k-th score to rule any out. */
     private static final int FIRST_BATCH = 6;
@@ -30,7 +30,7 @@ final class ForestSearch {
 
     private final PathStore paths;
     private final Forest forest;
-    private final Stays stays;
+    final Stays stays;
     private final Seeker rider;
     private final Scorer scorer;
     private final Ranking ranking;
@@ -62,11 +62,6 @@ final class ForestSearch {
         rider = new Seeker(window);
         scorer = new Scorer(index, stays.lanes.points);
         ranking = scorer.ranking;
-    }
-
-    boolean leaps(Rider path) {
-        path.copy(0, rider.window, stays.lanes.points, 0);
-        return stays.leaps();
     }
 
     Matches run(Forecast forecast, ForestCursor cursor, long limit) {

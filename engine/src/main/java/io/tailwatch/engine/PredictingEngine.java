@@ -7,9 +7,13 @@ import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.roads.Hilbert;
 import io.tailwatch.roads.distance.RoadIndex;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -26,12 +30,16 @@ public final class PredictingEngine implements Engine {
 
     private static final int WATCHES_PER_TASK = 64;
 
+    private record Question(int k, LongArrayList leftOut) {}
+
     private final Horizon horizon;
     private final PathStore paths;
     private final PathIndex index;
     private final Forest forest;
     private final long farthestDm;
-    private final Trackers trackers;
+
+    /** One for each distinct question of the open watches. */
+    private final Map<Question, Tracker> trackers = Collections.synchronizedMap(new LinkedHashMap<>());
 
     /** Not a ThreadLocal, through which a pool's threads would keep a dropped engine's paths in memory. */
     private final Map<Thread, SearchBatch> batches = new ConcurrentHashMap<>();
@@ -48,7 +56,6 @@ public final class PredictingEngine implements Engine {
         paths = new PathStore(window.size());
         index = new PathIndex(roads, horizon, paths);
         forest = new Forest(index, cursorBytes);
-        trackers = new Trackers(paths, horizon);
     }
 
     /** The heap that a path takes if it leaps. One that does not takes about 190 + 8 W. */
@@ -102,7 +109,7 @@ public final class PredictingEngine implements Engine {
             return;
         }
         forest.follow(workers);
-        Tracker[] active = Arrays.stream(trackers.all())
+        Tracker[] active = Arrays.stream(trackers.values().toArray(new Tracker[0]))
                 .filter(tracker -> tracker.searchedTick == paths.tick())
                 .toArray(Tracker[]::new);
         // Neighbours look at the same paths and roads, which are then still in the cache.
@@ -130,7 +137,12 @@ public final class PredictingEngine implements Engine {
         if (k < 1 || k > Query.MAX_K || k + leftOut.length > ParkedCrowds.SHOWN) {
             throw new IllegalArgumentException("Cannot watch for " + k + " matches leaving out " + leftOut.length);
         }
-        return new SharedWatch(trackers.open(k, leftOut));
+        Question question = new Question(k, new LongArrayList(leftOut));
+        return new SharedWatch(question, Objects.requireNonNull(trackers.compute(question, (_, known) -> {
+            Tracker tracker = known == null ? new Tracker(index, forest, k, leftOut.clone()) : known;
+            tracker.watches++;
+            return tracker;
+        })));
     }
 
     @Override
@@ -163,7 +175,7 @@ public final class PredictingEngine implements Engine {
 
     @Override
     public float[] predictedCosts() {
-        return Costs.predict(paths, horizon, trackers.all(), forest);
+        return Costs.predict(paths, horizon, trackers.values().toArray(new Tracker[0]), forest);
     }
 
     @Override
@@ -172,10 +184,12 @@ public final class PredictingEngine implements Engine {
     }
 
     private final class SharedWatch implements Watch {
+        private final Question question;
         private final Tracker tracker;
         private boolean closed;
 
-        SharedWatch(Tracker tracker) {
+        SharedWatch(Question question, Tracker tracker) {
+            this.question = question;
             this.tracker = tracker;
         }
 
@@ -207,9 +221,8 @@ public final class PredictingEngine implements Engine {
         public void close() {
             if (!closed) {
                 closed = true;
-                if (trackers.close(tracker)) {
-                    forest.release(tracker.forecast);
-                }
+                trackers.compute(question, (_, _) -> --tracker.watches == 0 ? null : tracker);
+                tracker.closed();
             }
         }
     }

@@ -22,7 +22,7 @@ final class Scorer {
     private final Field field;
     private final long[] rider;
     private final Prefetch prefetch = new Prefetch();
-    private final long[] points = new long[MOST_KEPT];
+    private final long[] points;
     private final long[] terms = new long[MOST_KEPT];
     private ForestCursor cursor = new ForestCursor();
 
@@ -42,6 +42,7 @@ final class Scorer {
         paths = index.paths;
         field = index.roads.newField(rider.length);
         this.rider = rider;
+        points = new long[Math.max(MOST_KEPT, ForestSearch.BATCH * rider.length)];
         ranking = new Ranking(paths);
         seats.defaultReturnValue(Engine.ABSENT);
     }
@@ -108,17 +109,16 @@ final class Scorer {
             wanted += forecast.leavesOut(paths.vehicle(slots[i])) ? 0 : 1;
         }
         int window = rider.length;
-        for (int done = 0, size; done < wanted; done += size) {
-            size = Math.min(wanted - done, points.length / window);
-            for (int i = 0; i < size; i++) {
-                paths.copy(slots[done + i], 0, window, points, i * window);
-            }
-            field().fromEachTick(points, size, terms);
-            for (int i = 0; i < size; i++) {
-                rank(slots[done + i], terms[i]);
-                neededSlots.add(slots[done + i]);
-                neededScores.add(terms[i]);
-            }
+        for (int i = 0; i < wanted; i++) {
+            paths.copy(slots[i], 0, window, points, i * window);
+        }
+        if (wanted > 0) {
+            field().fromEachTick(points, wanted, terms);
+        }
+        for (int i = 0; i < wanted; i++) {
+            rank(slots[i], terms[i]);
+            neededSlots.add(slots[i]);
+            neededScores.add(terms[i]);
         }
         index.lookups.add((long) wanted * window);
         nanos += (long) wanted * window * Costs.MEASURED_TICK;

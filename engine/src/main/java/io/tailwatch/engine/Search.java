@@ -135,7 +135,7 @@ final class Search {
     }
 
     boolean leaps(Rider path) {
-        return forestSearch.leaps(path);
+        return forestSearch.stays.leaps(path);
     }
 
     private ForestCursor giveUp(Forecast forecast) {

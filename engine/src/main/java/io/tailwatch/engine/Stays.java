@@ -129,8 +129,9 @@ final class Stays {
         LongArrays.swap(ticks, one * words, other * words, words);
     }
 
-    /** Whether the {@link #lanes}' points leap from any one to the next. */
-    boolean leaps() {
+    /** Whether this rider leaps from any point to the next. */
+    boolean leaps(Rider rider) {
+        rider.copy(0, window, lanes.points, 0);
         lanes.read(window);
         for (int point = 1; point < window; point++) {
             if (gap(lanes.values, point - 1, lanes.values, point) > leap) {

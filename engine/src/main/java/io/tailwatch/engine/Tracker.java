@@ -12,7 +12,7 @@ final class Tracker {
     final Forecast forecast;
     long searchedTick = Long.MIN_VALUE;
     private final PathStore paths;
-    private final int window;
+    private final Forest forest;
     private final Rider rider;
     private final ReentrantLock lock = new ReentrantLock();
 
@@ -24,10 +24,10 @@ final class Tracker {
     /** How many open watches share it. */
     int watches;
 
-    Tracker(PathStore paths, Horizon horizon, int k, long[] leftOut) {
-        this.paths = paths;
-        window = horizon.window();
-        forecast = new Forecast(paths, horizon, k, leftOut);
+    Tracker(PathIndex index, Forest forest, int k, long[] leftOut) {
+        paths = index.paths;
+        this.forest = forest;
+        forecast = new Forecast(paths, index.horizon, k, leftOut);
         rider = forecast.rider;
     }
 
@@ -51,12 +51,29 @@ final class Tracker {
             }
             return matches;
         } finally {
-            lock.unlock();
+            unlock();
         }
     }
 
+    /** Call it when a watch has closed. The last one's room in the forest is given back, also after a search that came late. */
+    void closed() {
+        lock.lock();
+        unlock();
+    }
+
+    private void unlock() {
+        if (watches == 0) {
+            forest.release(forecast);
+        }
+        lock.unlock();
+    }
+
     private void followRemote(long[] points) {
-        if (!continues(points)) {
+        long[] known = rider.remotePoints();
+        int window = points.length;
+        boolean continues = known.length > 0 && searchedTick <= paths.tick() && searchedTick > paths.tick() - window;
+        int passed = (int) (paths.tick() - searchedTick);
+        if (!continues || !Arrays.equals(known, passed, window, points, 0, window - passed)) {
             startOver(Engine.ABSENT, window);
         }
         System.arraycopy(points, 0, rider.remotePoints(), 0, window);
@@ -66,15 +83,6 @@ final class Tracker {
         forecast.forget();
         answerLoad = Forecast.UNKNOWN;
         rider.become(slot, new long[remotePoints]);
-    }
-
-    private boolean continues(long[] points) {
-        long[] remoteRider = rider.remotePoints();
-        if (remoteRider.length == 0 || searchedTick > paths.tick() || searchedTick <= paths.tick() - window) {
-            return false;
-        }
-        int passed = (int) (paths.tick() - searchedTick);
-        return Arrays.equals(remoteRider, passed, window, points, 0, window - passed);
     }
 
     private void keep(@Nullable Matches matches, long limitDm) {

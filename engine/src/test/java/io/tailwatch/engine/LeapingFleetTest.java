@@ -48,6 +48,37 @@ class LeapingFleetTest {
         assertThat(heapOf(30, 1000, 100, share) - least).isBetween(share / 4, share);
     }
 
+    /** A region may close a watch whose id has gone to another query while a late probe still searches it. */
+    @Test
+    void aClosedWatchKeepsNothingThoughItIsSearchedAgain() {
+        PathStore paths = new PathStore(12);
+        PathIndex index = new PathIndex(ROADS, Horizon.of(new Window(12)), paths);
+        SplittableRandom random = new SplittableRandom(1);
+        paths.moveTo(0);
+        for (int vehicle = 0; vehicle < 100; vehicle++) {
+            long[] points = random.ints(12, 0, 5000)
+                    .mapToLong(edge -> Point.of(edge, 0))
+                    .toArray();
+            paths.add(new VehiclePath(vehicle, points, 0));
+        }
+        index.update(Workers.INLINE);
+        long share = 1 << 24;
+        Forest forest = new Forest(index, share);
+        Search search = new Search(index, forest, -1);
+        Tracker tracker = new Tracker(index, forest, 3, new long[] {0});
+        tracker.watches = 1;
+        long[] found =
+                tracker.search(search, 0, Rider.NO_POINTS, Watch.NO_LIMIT).vehicles();
+        assertThat(forest.spareBytes).hasValueLessThan(share);
+
+        tracker.watches = 0;
+        tracker.closed();
+        assertThat(forest.spareBytes).hasValue(share);
+        assertThat(tracker.search(search, 0, Rider.NO_POINTS, Watch.NO_LIMIT).vehicles())
+                .isEqualTo(found);
+        assertThat(forest.spareBytes).hasValue(share);
+    }
+
     private static long heapOf(int window, int vehicles, int riders, long cursorBytes) throws IllegalAccessException {
         Engine engine = new PredictingEngine(ROADS, new Window(window), Search.FARTHEST_DM, cursorBytes);
         SplittableRandom random = new SplittableRandom(1);
