@@ -51,7 +51,7 @@ final class BoxTree {
         }
         for (int each = 0; each < height; each++) {
             int level = each;
-            Batches.run(count(level + 1), NODES_PER_TASK, workers, (from, to) -> {
+            workers.inBatches(count(level + 1), NODES_PER_TASK, (from, to) -> {
                 for (int node = from; node < to; node++) {
                     if (level == 0) {
                         gather(node, order);

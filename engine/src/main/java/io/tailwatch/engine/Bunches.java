@@ -60,7 +60,7 @@ final class Bunches {
         int count = starts.length - 1;
         long[] centres = new long[count];
         rows.reserve(count);
-        Batches.run(count, BUNCHES_PER_TASK, workers, (from, to) -> {
+        workers.inBatches(count, BUNCHES_PER_TASK, (from, to) -> {
             CoarseLanes lanes = new CoarseLanes(roads.landmarks(), to - from);
             Arrays.setAll(lanes.points, i -> paths.point(slots[(starts[from + i] + starts[from + i + 1]) / 2], middle));
             lanes.read(to - from);
@@ -89,7 +89,7 @@ final class Bunches {
     /** Returns where each square's slots start, and then their end. */
     private int[] sortIntoSquares(int[] slots, Workers workers) {
         long[] keys = new long[slots.length];
-        Batches.run(slots.length, SLOTS_PER_TASK, workers, (from, to) -> {
+        workers.inBatches(slots.length, SLOTS_PER_TASK, (from, to) -> {
             long[] points = new long[to - from];
             long[] places = new long[to - from];
             Arrays.setAll(points, i -> paths.point(slots[from + i], middle));
@@ -112,7 +112,7 @@ final class Bunches {
     /** An entry's centre is that of its middle child. The one nearest to their mean place did no better. */
     private void chooseCentres(int level, Workers workers) {
         Level below = levels[level - 1];
-        Batches.run(tree.count(level), BUNCHES_PER_TASK, workers, (from, to) -> {
+        workers.inBatches(tree.count(level), BUNCHES_PER_TASK, (from, to) -> {
             Distances distances = roads.newDistances();
             for (int node = from; node < to; node++) {
                 int first = node * BoxTree.FAN_OUT;
@@ -133,7 +133,7 @@ final class Bunches {
 
     private void measure(IntArrayList strays, Workers workers, Consumer<Slacks.Meter> step) {
         Level bunches = levels[0];
-        Batches.run(tree.count(0), BUNCHES_PER_TASK, workers, (from, to) -> {
+        workers.inBatches(tree.count(0), BUNCHES_PER_TASK, (from, to) -> {
             Slacks.Meter meter = idleMeters.poll();
             meter = meter == null ? members.new Meter(roads.newDistances()) : meter;
             meter.forEachRun(firstMembers[from], firstMembers[to], step, strays);

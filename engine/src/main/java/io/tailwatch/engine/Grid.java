@@ -36,7 +36,7 @@ final class Grid {
                 entries[next[strip(y(placeOf(entry)))]++] = entry;
             }
         }
-        Batches.run(strips, STRIPS_PER_TASK, workers, (from, to) -> {
+        workers.inBatches(strips, STRIPS_PER_TASK, (from, to) -> {
             for (int strip = from; strip < to; strip++) {
                 Arrays.sort(entries, stripStart[strip], stripStart[strip + 1]);
             }

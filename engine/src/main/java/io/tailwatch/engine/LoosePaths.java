@@ -35,7 +35,7 @@ final class LoosePaths {
     void advance(Workers workers) {
         int bit = Math.floorMod(paths.tick(), window);
         int leap = new Stays(landmarks, window).leap;
-        Batches.run(size, ROWS_PER_TASK, workers, (from, to) -> {
+        workers.inBatches(size, ROWS_PER_TASK, (from, to) -> {
             CoarseLanes lanes = new CoarseLanes(landmarks, to - from);
             for (int row = from; row < to; row++) {
                 lanes.points[row - from] = Math.max(0, paths.latest(rows.number(row)));
@@ -51,7 +51,7 @@ final class LoosePaths {
         int first = size;
         size += loose.size();
         rows.reserve(size);
-        Batches.run(loose.size(), ROWS_PER_TASK, workers, (from, to) -> {
+        workers.inBatches(loose.size(), ROWS_PER_TASK, (from, to) -> {
             Stays stays = new Stays(landmarks, window);
             for (int row = first + from; row < first + to; row++) {
                 int slot = loose.getInt(row - first);

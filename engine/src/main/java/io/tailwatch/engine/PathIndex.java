@@ -47,10 +47,9 @@ final class PathIndex {
         if (expired) {
             epoch = horizon.epochFor(paths.tick());
         }
-        Batches.run(
+        workers.inBatches(
                 newcomers.size(),
                 SLOTS_PER_TASK,
-                workers,
                 (from, to) -> draw(i -> newcomers.getInt(from + i), to - from, horizon.blocks()));
         if (expired || grids.size() == MAX_GRIDS || newcomers.size() > paths.pathCount() / 2) {
             rebuild(expired && newcomers.size() < paths.pathCount(), workers);
@@ -76,7 +75,7 @@ final class PathIndex {
 
     private void rebuild(boolean newBlock, Workers workers) {
         long[] entries = new long[paths.slotCount()];
-        Batches.run(entries.length, SLOTS_PER_TASK, workers, (from, to) -> {
+        workers.inBatches(entries.length, SLOTS_PER_TASK, (from, to) -> {
             if (newBlock) {
                 draw(i -> from + i, to - from, 1);
             }

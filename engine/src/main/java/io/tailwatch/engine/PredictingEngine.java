@@ -120,11 +120,8 @@ public final class PredictingEngine implements Engine {
         int[] order = IntStream.range(0, active.length).toArray();
         RadixSort.sort(places, order);
         Tracker[] ordered = Arrays.stream(order).mapToObj(i -> active[i]).toArray(Tracker[]::new);
-        Batches.run(
-                ordered.length,
-                WATCHES_PER_TASK,
-                workers,
-                (from, to) -> ownBatch().plan(ordered, from, to, hurry));
+        workers.inBatches(
+                ordered.length, WATCHES_PER_TASK, (from, to) -> ownBatch().plan(ordered, from, to, hurry));
     }
 
     @Override

@@ -27,8 +27,8 @@ final class PathService {
     /** Then the reader asks again, which shows that it is still there. */
     static final Duration LONGEST_HOLD = Duration.ofSeconds(5);
 
-    /** Well beyond a healthy commit, since moving costs the next replica all of the tick's shared work. */
-    private static final Duration OVERDUE = Duration.ofMillis(150);
+    /** A leader that is merely late is waited for. The next replica learns of the seal from it, and would first have to key every path. */
+    private static final Duration OVERDUE = Duration.ofSeconds(1);
 
     /** Of each priority, so that reads that yield cannot crowd out live ones. */
     private static final int MAX_READS = 8192;

@@ -140,11 +140,10 @@ final class Centres {
     }
 
     private void inBatches(int slots, Batch batch) {
-        int perTask = 64 * SealedTicks.BATCH;
-        workers.run(Math.ceilDiv(slots, perTask), task -> {
+        workers.inBatches(slots, 64 * SealedTicks.BATCH, (first, end) -> {
             byte[] buffer = SealedTicks.bufferFor(Math.clamp(slots, Long.SIZE, SealedTicks.BATCH));
-            for (int from = task * perTask; from < Math.min(slots, (task + 1) * perTask); from += SealedTicks.BATCH) {
-                batch.run(from, Math.min(SealedTicks.BATCH, slots - from), buffer);
+            for (int from = first; from < end; from += SealedTicks.BATCH) {
+                batch.run(from, Math.min(SealedTicks.BATCH, end - from), buffer);
             }
         });
     }

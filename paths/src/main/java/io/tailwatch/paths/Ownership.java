@@ -102,8 +102,10 @@ final class Ownership {
                 tick, epoch, List.of(Cut.FIRST, keyed(ticks, tick, epoch).index.cutAfter(ticks, paths)));
     }
 
-    private Keyed keyed(SealedTicks ticks, long tick, long epoch) {
-        return epochs.get(epoch, known -> known.tick <= tick && isOpen(ticks, known), () -> {
+    /** An epoch is keyed at the tick before it, which serves its readers in whatever order they come. A window of one tick does not reach that. */
+    private Keyed keyed(SealedTicks ticks, long asked, long epoch) {
+        long tick = ticks.reachesBackTo(epoch - keys.window().size()) ? epoch - 1 : asked;
+        return epochs.get(epoch, known -> known.tick <= asked && isOpen(ticks, known), () -> {
             BitSet slots = live(ticks, tick);
             KeyIndex earlier = latest != null && isOpen(ticks, latest) ? latest.index : null;
             int[] keyBySlot = centres.keys(ticks, slots, tick, epoch, each -> turnover(ticks, each).slots);

@@ -119,7 +119,7 @@ final class LocalQueries implements PathSink {
         List<LocalQuery> moved = inCurveOrder.stream()
                 .filter(home -> home.centreEpoch != held.epoch())
                 .toList();
-        Chunks.forEach(workers, moved, home -> {
+        workers.forEach(moved, home -> {
             long[] points = engine.path(home.slot).points();
             home.inspect(points, keys.plane());
             home.centre = keys.centre(points, held.tick(), held.epoch());

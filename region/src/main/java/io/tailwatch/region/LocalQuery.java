@@ -78,7 +78,7 @@ final class LocalQuery {
         List<Watch> watches = new ArrayList<>(homes.size());
         for (LocalQuery home : homes) {
             if (home.entry != null) {
-                watches.add(home.entry.watch());
+                watches.add(home.entry.watch);
             }
         }
         return watches;
@@ -166,7 +166,7 @@ final class LocalQuery {
 
     /** Whether the rider has turned costly in this tick, which puts its query behind the others. After {@link Engine#expect}. */
     boolean noticesLeap() {
-        if (entry != null && extraNanos == 0 && entry.watch().hasLeapt(slot)) {
+        if (entry != null && extraNanos == 0 && entry.watch.hasLeapt(slot)) {
             extraNanos = LEAPT_NANOS;
             return true;
         }
@@ -195,7 +195,7 @@ final class LocalQuery {
     void found(long sharedScoreDm, long remoteNanos) {
         expectedDm = sharedScoreDm;
         leapDm = 0;
-        extraNanos = Objects.requireNonNull(entry).watch().extraNanos() + remoteNanos;
+        extraNanos = Objects.requireNonNull(entry).watch.extraNanos() + remoteNanos;
     }
 
     Matches search(Watches watches, long tick, long limitDm) {

@@ -46,7 +46,7 @@ public final class ProbeAnswer {
             synchronized (entry) {
                 entry.probedDm = probe.limitDm();
                 Matches matches = entry.at(tick).search(probe.riderPoints(), probe.limitDm());
-                matches.write(out.unsigned(place).unsigned(entry.watch().extraNanos()));
+                matches.write(out.unsigned(place).unsigned(entry.watch.extraNanos()));
             }
         }
         keep(out, to - from);

@@ -130,7 +130,7 @@ public final class Region {
                 .filter(home -> home.needsWarmUp(now.tick()))
                 .sorted(Comparator.comparingLong(home -> home.extraNanos))
                 .toList();
-        Chunks.forEach(workers, cold, home -> {
+        workers.forEach(cold, home -> {
             if (!hurry.getAsBoolean()) {
                 home.warmUp(watches, now.tick());
             }

@@ -60,7 +60,7 @@ public final class TickSearch {
     void begin(List<Result> known, Workers workers) {
         Map<Long, Result> byQuery = known.stream().collect(Collectors.toMap(Result::query, result -> result));
         @Nullable PendingMerge[] ahead = new PendingMerge[ranks.length];
-        Chunks.forEachIndex(workers, ranks.length, index -> {
+        workers.forEach(IntStream.range(0, ranks.length).boxed().toList(), index -> {
             LocalQuery local = queries.get(index);
             Result result = byQuery.get(local.query.id());
             if (result != null) {

@@ -23,7 +23,7 @@ final class Watches {
 
     /** Lock it while searching: a repeated probe may overlap the first. */
     static final class Entry {
-        private final Watch watch;
+        final Watch watch;
         private final int k;
         private final long[] leftOut;
         private long usedTick;
@@ -36,10 +36,6 @@ final class Watches {
             this.k = k;
             this.leftOut = leftOut;
             this.usedTick = tick;
-        }
-
-        Watch watch() {
-            return watch;
         }
 
         Watch at(long tick) {

@@ -12,7 +12,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** A region's computing. Jobs that read it may overlap, and one that changes it runs alone. For the loop only. */
 final class Jobs {
@@ -20,7 +19,6 @@ final class Jobs {
     private final Loop loop;
     private final Runnable onEnd;
     private AtomicBoolean cancelled = new AtomicBoolean();
-    private @Nullable Runnable waiting;
     private int running;
     private final LongAdder wallNanos = new LongAdder();
     private final LongAdder cpuNanos = new LongAdder();
@@ -77,18 +75,17 @@ final class Jobs {
         start(Priority.LIVE, job, then);
     }
 
-    /** Asks the running jobs to end, and starts this one when they have. Start no other until all is idle again. */
+    /** For a job that changes the region. Start it only when all is idle, and no other until then again. */
     void startAlone(Consumer<BooleanSupplier> job) {
-        cancel();
+        if (!idle()) {
+            throw new IllegalStateException("a region is being searched while it should change");
+        }
         AtomicBoolean flag = cancelled;
-        waiting = () -> start(
-                Priority.MATCHING,
-                () -> {
-                    job.accept(flag::get);
-                    return true;
-                },
-                _ -> {});
-        startWaiting();
+        Supplier<Boolean> alone = () -> {
+            job.accept(flag::get);
+            return true;
+        };
+        start(Priority.MATCHING, alone, _ -> {});
     }
 
     /** Raises the flag of every job so far. */
@@ -102,16 +99,7 @@ final class Jobs {
         loop.then(CompletableFuture.supplyAsync(job, platform.workers(priority)), outcome -> {
             running--;
             then.accept(outcome);
-            startWaiting();
             onEnd.run();
         });
-    }
-
-    private void startWaiting() {
-        Runnable next = waiting;
-        if (next != null && running == 0) {
-            waiting = null;
-            next.run();
-        }
     }
 }
