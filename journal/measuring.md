@@ -34,9 +34,15 @@ The oracle then had to be quicker. For the everyday city, on one core of a busy 
 We guessed that the scan of 2M paths was the cost, but it was half: the rest is Dijkstra, at 120 ms for each node that the rider passes. The claimed k-th score
 is a horizon for those searches that keeps the comparison exact. It does nothing for costly riders, whose scores span the map, so they are a third of the samples.
 
+The aim was 30 s for the city's 64 samples. A virtual machine of 4 cores takes 0.5 to 0.9 s for each tick of the run, so a minute or two. It is bound by CPU: generating and storing every tick
+again, and up to 120 whole searches for a flickering rider.
+
 Keeping the positions instead of generating them again would take 32 MB a tick, and touching fresh memory stalls the sender.
 
 ## Keeping up
 
 One core generates a clean city in 0.13 s and an everyday one in 0.28 s, so five cities cannot be one fleet. A part is now fleets of at most 2M, generated side
 by side: 10M vehicles on the tenfold map take 0.5 s a tick on five cores, after 37 s of preparation.
+
+When three small servers started cold and slowly, the client's repeats starved the generator, and `bench` fell 3.5 s behind. Every batch was then late, and reading 2M refusals a second kept it
+there: for 15 ticks nothing was saved. It now generates eight ticks ahead, and a batch that it has itself kept past the close is counted as lost but not sent. That case has not been run again.

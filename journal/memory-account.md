@@ -100,5 +100,13 @@ The account is hardest pressed by a full cluster that loses a server:
 | Load | Servers, heap | Fullest heap after a collection | Full collections |
 | --- | --- | --- | --- |
 | The everyday city, charged 750 B a path and nothing for costly riders | 5 × 4, 2.1 GB | 1.69 GB | 8 on one server, of 180 ms |
+| The same, charged 1,000 B and a sixteenth of the heap | 5 × 4, 2.7 GB | 1.65 GB | None |
 | The clean city | 3 × 2, 3.6 GB | 2.0 GB | None |
 | 185,000 everyday vehicles, 1,400 queries with k = 100 | 3 local, 700 MB | 0.30 to 0.40 GB | None |
+
+## What cannot be paged out
+
+Five servers with default heaps hold 7.9 to 8.6 GB of anonymous memory for the clean city, which is 4.0 to 4.3 kB a vehicle, and 11.2 to 12.7 GB for the everyday one.
+The aim was 1.5 kB. A smaller heap cannot reach it. Each JVM has about 380 MB outside its heap (the collector's tables 83, code 53, classes 70, buffers 45), which is 0.95 kB a vehicle
+by itself. With everyday traffic the least loaded heap held 0.8 GB live, nearly all in arrays of numbers, which is 2 kB more. A heap limit of 2.1 GB gave 11.4 GB in all, and full collections.
+Getting there needs paths in under 8 bytes a slot, or in mapped files, and fewer servers.
