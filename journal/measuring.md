@@ -46,3 +46,15 @@ by side: 10M vehicles on the tenfold map take 0.5 s a tick on five cores, after 
 
 When three small servers started cold and slowly, the client's repeats starved the generator, and `bench` fell 3.5 s behind. Every batch was then late, and reading 2M refusals a second kept it
 there: for 15 ticks nothing was saved. It now generates eight ticks ahead, and a batch that it has itself kept past the close is counted as lost but not sent. That case has not been run again.
+
+## A surge
+
+`--surge 100000` nearly triples the everyday city's queries, all on costly riders, for 20 ticks. On 5 × 4, one run each:
+
+| Commit | Ordinary riders on time | Saved meanwhile | Disturbed ticks after it | Marked down |
+| --- | --- | --- | --- | --- |
+| `605912b` | 73% | 99.6% | 1 | One, after a pause of 408 ms, 14 ticks later |
+| `a0f8836` | 80% | 99.8% | 9, each 98% on time | None |
+
+The aim is 99%, every position, and 3 ticks. In the second run searches had from about 120 to 770 ms after the close, which is 13 core-seconds, and used 4 to 7. Events then
+took 160 to 360 ms more to arrive, so some were late whatever their rider. Afterwards one region still needed twice the mean.
