@@ -55,7 +55,6 @@ public final class FailureDetector implements Liveness {
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private volatile Map<Integer, PeerWatch> byId = Map.of();
     private volatile long majorityUntil;
-    private volatile boolean alone;
 
     private MemberList list = new MemberList(-1, List.of());
     private List<PeerWatch> peers = List.of();
@@ -106,7 +105,7 @@ public final class FailureDetector implements Liveness {
 
     @Override
     public boolean hasMajority() {
-        return alone || nanos.getAsLong() - majorityUntil < 0;
+        return nanos.getAsLong() - majorityUntil < 0;
     }
 
     @Override
@@ -236,7 +235,6 @@ public final class FailureDetector implements Liveness {
     }
 
     void stop() {
-        alone = false;
         majorityUntil = nanos.getAsLong();
         byId = Map.of();
     }
@@ -341,8 +339,8 @@ public final class FailureDetector implements Liveness {
         enough &= !setup.needsTime() || clock.agreedOffset().isPresent();
         boolean aside = verdicts.mustStandAside(peers, list.majority(), awake) && enough;
         enough &= !aside;
-        majorityUntil = enough ? now - age + LEASE : now;
-        alone = enough && peers.isEmpty();
+        // A cluster of one needs no lease.
+        majorityUntil = enough ? now - age + (peers.isEmpty() ? Long.MAX_VALUE / 2 : LEASE) : now;
 
         boolean changed = enough != report.hasMajority();
 

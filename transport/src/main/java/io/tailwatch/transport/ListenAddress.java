@@ -23,10 +23,14 @@ public final class ListenAddress {
      */
     public static Member of(Member self, List<Member> members, @Nullable String chosen, boolean secured) {
         String host = chosen != null ? chosen : secured && isElsewhere(self, members) ? EVERYWHERE : self.host();
+        requireLoopbackUnless(secured, host);
+        return new Member(self.id(), host, self.httpPort(), self.peerPort());
+    }
+
+    public static void requireLoopbackUnless(boolean secured, String host) {
         if (!resolve(host).isLoopbackAddress() && !secured) {
             throw new BadInputException("to listen on " + host + ", beyond loopback, a server needs keys and tokens");
         }
-        return new Member(self.id(), host, self.httpPort(), self.peerPort());
     }
 
     private static boolean isElsewhere(Member self, List<Member> members) {

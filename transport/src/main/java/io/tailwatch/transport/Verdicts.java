@@ -81,17 +81,24 @@ final class Verdicts {
      * one that stays has nothing to give way to. It waits far longer than it takes everyone to notice a crash.
      */
     boolean mustStandAside(List<PeerWatch> peers, int majority, long awake) {
-        long up = peers.stream().filter(peer -> peer.verdict == Verdict.UP).count();
-        List<PeerWatch> unreached = peers.stream()
-                .filter(peer -> peer.verdict != Verdict.UP && up - missers(peer, peers) + 1 >= majority)
-                .toList();
-        if (unreached.stream().noneMatch(other -> {
-            long more = unreached.size() - (1 + missers(other, peers));
-            return more > 0 || (more == 0 && self > other.id);
-        })) {
+        int up = 0;
+        for (PeerWatch peer : peers) {
+            up += peer.verdict == Verdict.UP ? 1 : 0;
+        }
+        if (up == peers.size() || !shouldGiveWay(peers, up, majority)) {
             wholeAwake = awake;
         }
         return awake - wholeAwake > 2 * LEASE;
+    }
+
+    private boolean shouldGiveWay(List<PeerWatch> peers, int up, int majority) {
+        List<PeerWatch> unreached = peers.stream()
+                .filter(peer -> peer.verdict != Verdict.UP && up - missers(peer, peers) + 1 >= majority)
+                .toList();
+        return unreached.stream().anyMatch(other -> {
+            long more = unreached.size() - (1 + missers(other, peers));
+            return more > 0 || (more == 0 && self > other.id);
+        });
     }
 
     private static long missers(PeerWatch peer, List<PeerWatch> peers) {

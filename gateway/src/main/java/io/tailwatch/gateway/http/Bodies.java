@@ -53,17 +53,13 @@ final class Bodies {
                     upload.share.release();
                     upload.chunks.clear();
                 })
-                .exceptionallyCompose(failure -> refuse(context.vertx(), Refusal.of(failure), upload.size));
-    }
-
-    private static <T> CompletableFuture<T> refuse(Vertx vertx, Refusal refusal, int bytes) {
-        long millis = refusal.status() < 500 ? Math.min(1000, bytes / REFUSED_BYTES_PER_MILLI) : 0;
-        if (millis == 0) {
-            return CompletableFuture.failedFuture(refusal);
-        }
-        CompletableFuture<T> later = new CompletableFuture<>();
-        vertx.setTimer(millis, _ -> later.completeExceptionally(refusal));
-        return later;
+                .exceptionallyCompose(failure -> {
+                    Refusal refusal = Refusal.of(failure);
+                    long millis = refusal.status() < 500 ? Math.min(1000, upload.size / REFUSED_BYTES_PER_MILLI) : 0;
+                    CompletableFuture<T> later = new CompletableFuture<>();
+                    context.vertx().setTimer(Math.max(1, millis), _ -> later.completeExceptionally(refusal));
+                    return later;
+                });
     }
 
     /** Where to do work that would hold up an event loop if it is big. Small work is not worth a thread switch. */

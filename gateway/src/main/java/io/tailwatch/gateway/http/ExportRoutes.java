@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.http;
 
+import io.vertx.core.Future;
 import io.tailwatch.log.PositionLog.TickPositions;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.wire.ByteWriter;
@@ -130,16 +131,8 @@ final class ExportRoutes {
             shard = (shard + 1) % parts.config().shards();
             boolean endsTick = shard == 0;
             tick += endsTick ? 1 : 0;
-            var _ = read.thenApplyAsync(
-                            saved -> encode(wanted, saved, endsTick),
-                            parts.platform().workers(Priority.BACKGROUND))
-                    .whenComplete((bytes, failure) -> eventLoop.runOnContext(_ -> {
-                        if (failure == null) {
-                            write(bytes);
-                        } else {
-                            fail(failure);
-                        }
-                    }));
+            var encoded = read.thenApplyAsync(saved -> encode(wanted, saved, endsTick), parts.platform().workers(Priority.BACKGROUND));
+            Future.fromCompletionStage(encoded, eventLoop).onComplete(this::write, this::fail);
         }
 
         private void write(byte[] bytes) {

@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.http;
 
+import io.tailwatch.transport.ListenAddress;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.gateway.streams.Streams;
@@ -81,7 +82,7 @@ public final class Gateway implements AutoCloseable {
     }
 
     static Gateway start(Parts parts, int maxConnections, RequestMemory memory) {
-        requireSecurityBeyondLoopback(parts);
+        ListenAddress.requireLoopbackUnless(parts.keys() != null && parts.tokens() != null, parts.self().host());
         int loops = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
         ConnectionLimit limit = new ConnectionLimit(maxConnections, parts.platform(), parts.streams()::isBusy);
         Vertx eventLoops = Vertx.builder()
@@ -155,16 +156,5 @@ public final class Gateway implements AutoCloseable {
                 .listen(parts.self().httpPort(), parts.self().host());
     }
 
-    private static void requireSecurityBeyondLoopback(Parts parts) {
-        String host = parts.self().host();
-        try {
-            boolean secured = parts.keys() != null && parts.tokens() != null;
-            if (!secured && !Stream.of(InetAddress.getAllByName(host)).allMatch(InetAddress::isLoopbackAddress)) {
-                throw new BadInputException(
-                        "to listen on " + host + ", beyond loopback, a server needs keys and tokens");
-            }
-        } catch (UnknownHostException e) {
-            throw new BadInputException("cannot resolve this server's host, " + host, e);
-        }
-    }
+
 }

@@ -17,8 +17,8 @@ final class Outbox {
     /** Above this, streams that are slow to read are closed, and those that are behind get nothing new. */
     static final long MAX_BYTES = 64L << 20;
 
-    /** With more writes than this under way, their ends are picked up together rather than each waking the loop. */
-    private static final int FEW_WRITES = 64;
+    /** The ends of writes are picked up together, rather than each waking the loop. */
+    private static final Duration PICK_UP = Duration.ofMillis(1);
 
     /** How long a subscriber may take nothing. */
     private static final long STALL_MILLIS = 30_000;
@@ -52,7 +52,7 @@ final class Outbox {
                 if (events.ticks() == 0) {
                     streams.end(stream, Ending.FINISHED);
                 } else if (!stream.ended) {
-                    Write write = new Write(stream, events, begun, now, writes.size() > FEW_WRITES);
+                    Write write = new Write(stream, events, begun, now);
                     writes.put(stream, write);
                     count(events, 1, events.holders++ == 0);
                     unbegun.incrementAndGet();
@@ -121,16 +121,14 @@ final class Outbox {
         final EncodedEvents events;
         final Runnable begun;
         final long startMillis;
-        final boolean amongMany;
         volatile long progressMillis;
         volatile boolean hasBegun;
 
-        Write(Subscriber stream, EncodedEvents events, Runnable begun, long startMillis, boolean amongMany) {
+        Write(Subscriber stream, EncodedEvents events, Runnable begun, long startMillis) {
             this.stream = stream;
             this.events = events;
             this.begun = begun;
             this.startMillis = startMillis;
-            this.amongMany = amongMany;
         }
 
         @Override
@@ -167,7 +165,7 @@ final class Outbox {
         public void finished() {
             finished.add(this);
             if (!pickUpDue.getAndSet(true)) {
-                parts.loop().after(Duration.ofMillis(amongMany ? 1 : 0), Outbox.this::pickUp);
+                parts.loop().after(PICK_UP, Outbox.this::pickUp);
             }
         }
     }
