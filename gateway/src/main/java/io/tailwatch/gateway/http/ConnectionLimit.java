@@ -21,7 +21,7 @@ import java.util.function.BooleanSupplier;
 /**
  * Sits on the listening socket. It keeps clients from using up the file descriptors that the log and the other servers
  * need, and admits them at a rate that spares the present tick. A crowd of subscribers then waits for its handshakes,
- * while a machine that has sent positions goes ahead of it.
+ * but machines that have sent positions or checked the server's health do not wait behind it.
  */
 final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     private static final int MOST = 80_000;
@@ -33,19 +33,18 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     private static final int ACCEPTED_A_CORE_SECOND = 200;
 
     private static final int REST_MILLIS = 5;
-    private static final int MOST_SENDERS = 4096;
+    private static final int MOST_KNOWN = 4096;
 
     private final int max;
-    private final Allowance admissions;
     private final AtomicInteger open = new AtomicInteger();
-    private final Set<String> senders = ConcurrentHashMap.newKeySet();
-    private final Queue<Channel> ofSenders = new ArrayDeque<>();
-    private final Queue<Channel> ofOthers = new ArrayDeque<>();
-    private boolean resting;
+    private final Set<String> known = ConcurrentHashMap.newKeySet();
+    private final Line ofKnown;
+    private final Line ofOthers;
 
     ConnectionLimit(int max, Platform platform, BooleanSupplier busy) {
         this.max = max;
-        admissions = new Allowance(platform, ACCEPTED_A_CORE_SECOND, busy);
+        ofKnown = new Line(new Allowance(platform, ACCEPTED_A_CORE_SECOND, () -> false));
+        ofOthers = new Line(new Allowance(platform, ACCEPTED_A_CORE_SECOND, busy));
     }
 
     /** The most connections that this process can afford. */
@@ -60,10 +59,10 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
         return (int) Math.min(MOST, descriptors - Math.max(KEPT_DESCRIPTORS, descriptors / 5));
     }
 
-    /** On any thread. */
-    void noteSender(String address) {
-        if (senders.add(address) && senders.size() > MOST_SENDERS) {
-            senders.clear();
+    /** That machine's next connections wait in a line of their own. On any thread. */
+    void favour(String address) {
+        if (known.add(address) && known.size() > MOST_KNOWN) {
+            known.clear();
         }
     }
 
@@ -75,38 +74,43 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
             return;
         }
         open.incrementAndGet();
-        boolean sender = connection.remoteAddress() instanceof InetSocketAddress from
-                && senders.contains(from.getAddress().getHostAddress());
-        (sender ? ofSenders : ofOthers).add(connection);
-        if (!resting) {
-            admit(listener);
+        boolean favoured = connection.remoteAddress() instanceof InetSocketAddress from
+                && known.contains(from.getAddress().getHostAddress());
+        Line line = favoured ? ofKnown : ofOthers;
+        line.waiting.add(connection);
+        if (line.waiting.size() == 1) {
+            line.admit(listener);
         }
-    }
-
-    private void admit(ChannelHandlerContext listener) {
-        while (isAnyWaiting() && admissions.hasLeft()) {
-            Channel connection = (ofSenders.isEmpty() ? ofOthers : ofSenders).remove();
-            admissions.spend(1);
-            listener.fireChannelRead(connection);
-            // Only now has it the event loop on which a listener runs.
-            connection.closeFuture().addListener(_ -> open.decrementAndGet());
-        }
-        resting = isAnyWaiting();
-        if (resting) {
-            var _ = listener.executor().schedule(() -> admit(listener), REST_MILLIS, TimeUnit.MILLISECONDS);
-        }
-    }
-
-    private boolean isAnyWaiting() {
-        return !ofSenders.isEmpty() || !ofOthers.isEmpty();
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext listener) {
-        List.of(ofSenders, ofOthers).forEach(line -> {
-            line.forEach(connection -> connection.unsafe().closeForcibly());
-            line.clear();
-        });
+        for (Line line : List.of(ofKnown, ofOthers)) {
+            line.waiting.forEach(connection -> connection.unsafe().closeForcibly());
+            line.waiting.clear();
+        }
         listener.fireChannelInactive();
+    }
+
+    private final class Line {
+        final Queue<Channel> waiting = new ArrayDeque<>();
+        private final Allowance allowance;
+
+        Line(Allowance allowance) {
+            this.allowance = allowance;
+        }
+
+        void admit(ChannelHandlerContext listener) {
+            while (!waiting.isEmpty() && allowance.hasLeft()) {
+                Channel connection = waiting.remove();
+                allowance.spend(1);
+                listener.fireChannelRead(connection);
+                // Only now has it the event loop on which a listener runs.
+                connection.closeFuture().addListener(_ -> open.decrementAndGet());
+            }
+            if (!waiting.isEmpty()) {
+                var _ = listener.executor().schedule(() -> admit(listener), REST_MILLIS, TimeUnit.MILLISECONDS);
+            }
+        }
     }
 }

@@ -69,10 +69,7 @@ final class Routes {
         if (parts.tokens() == null) {
             router.route().handler(new LocalOnly(parts.self().host())::check);
         }
-        router.post("/v1/positions").handler(access.with(Right.POSITIONS, json(request -> {
-            limit.noteSender(request.request().remoteAddress().hostAddress());
-            return positions.post(request);
-        })));
+        router.post("/v1/positions").handler(access.with(Right.POSITIONS, favoured(positions::post)));
         router.get("/v1/positions").handler(access.with(Right.EXPORT, audit.ofStream(exports::get)));
         router.post("/v1/queries").handler(access.with(Right.QUERY, json(audit.of(queries::post))));
         router.get("/v1/queries/version").handler(access.with(Right.QUERY, json(_ -> queries.version())));
@@ -97,8 +94,8 @@ final class Routes {
         router.get("/v1/map/regions").handler(access.with(Right.QUERY, json(_ -> map.regions())));
         router.get("/v1/status").handler(access.withAnyRight(json(_ -> operator.status())));
         router.get("/metrics").handler(access.withAnyRight(operator::metrics));
-        router.get("/healthz").method(HttpMethod.HEAD).handler(json(_ -> OperatorRoutes.health()));
-        router.get("/readyz").method(HttpMethod.HEAD).handler(json(_ -> operator.readiness()));
+        router.get("/healthz").method(HttpMethod.HEAD).handler(favoured(_ -> OperatorRoutes.health()));
+        router.get("/readyz").method(HttpMethod.HEAD).handler(favoured(_ -> operator.readiness()));
         router.errorHandler(
                 400, request -> refuse(request.request(), new Refusal(400, "the request's path or Host is malformed")));
         pages.addTo(router, members);
@@ -108,6 +105,13 @@ final class Routes {
         router.errorHandler(
                 500, request -> refuse(request.request(), Refusal.of(Objects.requireNonNull(request.failure()))));
         return router;
+    }
+
+    private Handler<RoutingContext> favoured(Replies.Endpoint endpoint) {
+        return json(request -> {
+            limit.favour(request.request().remoteAddress().hostAddress());
+            return endpoint.answer(request);
+        });
     }
 
     /** Answers a request that is not even HTTP, or whose first lines are too long. */

@@ -18,15 +18,15 @@ class ConnectionLimitTest {
         SimulatedTime time = new SimulatedTime(1, Instant.EPOCH);
         ConnectionLimit limit = new ConnectionLimit(1000, time, () -> false);
         EmbeddedChannel listener = new EmbeddedChannel(limit);
-        limit.noteSender("10.0.0.2");
+        limit.favour("10.0.0.2");
         for (int i = 0; i < 100; i++) {
             listener.writeInbound(from("10.0.0.1"));
         }
         EmbeddedChannel sender = from("10.0.0.2");
         listener.writeInbound(sender);
-        assertThat(listener.inboundMessages()).hasSize(40);
+        assertThat(listener.inboundMessages()).hasSize(41);
 
-        for (int admitted : new int[] {80, 101}) {
+        for (int admitted : new int[] {81, 101}) {
             time.advance(Duration.ofSeconds(1));
             listener.advanceTimeBy(1, TimeUnit.SECONDS);
             listener.runScheduledPendingTasks();
