@@ -1,5 +1,7 @@
 # Two copies of each result, and no waiting for the past
 
+[Copy first](copy-first.md) has since closed the gaps that this entry admits.
+
 ## The problem
 
 A result lived only on the server that computed it. When that was lost, a resumed stream asked for a backfill and waited up to 45 s, with all its later events

@@ -4,26 +4,17 @@ import io.vertx.core.Context;
 import io.vertx.core.net.NetSocket;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The connections that other servers have opened to this one, and the answers sent on them. Network thread only. */
 final class Callers implements Connection.Listener {
-    private static final Logger LOG = LoggerFactory.getLogger(Callers.class);
-    private static final int MAX_REMEMBERED_OBJECTIONS = 256;
-
     private final Context thread;
     private final Hello hello;
     private final FailureDetector detector;
     private final Handlers handlers;
     private final Map<Connection, Hello> open = new HashMap<>();
-    private final Set<String> objections = new HashSet<>();
 
     Callers(Context thread, Hello hello, Handlers handlers, FailureDetector detector) {
         this.handlers = handlers;
@@ -36,23 +27,14 @@ final class Callers implements Connection.Listener {
         var _ = new Connection(thread.owner(), socket, hello, this);
     }
 
-    void handshakeFailed(Throwable failure) {
-        if (Failures.isTlsRefusal(failure)) {
-            logOnce("Refusing a caller whose TLS handshake failed: "
-                    + failure.getClass().getSimpleName());
-        }
-    }
-
     void closeAll() {
         List.copyOf(open.keySet()).forEach(Connection::close);
     }
 
-    /** A caller that is refused stays connected for a moment, so that it can log the reason too. */
+    /** A caller that is refused stays connected for a moment, so that it can log the reason. */
     @Override
     public boolean greeted(Connection connection, Hello theirs) {
-        Optional<String> objection = hello.objectionTo(theirs);
-        if (objection.isPresent()) {
-            logOnce("Refusing server " + theirs.server() + ", which called this one: " + objection.get());
+        if (hello.objectionTo(theirs).isPresent()) {
             return false;
         }
         // A connection abandoned during a partition is never seen to close from this side.
@@ -89,11 +71,5 @@ final class Callers implements Connection.Listener {
         return request.answer(
                 failure instanceof NotSentException ? Frame.Kind.UNSERVED : Frame.Kind.FAILED,
                 String.valueOf(Failures.cause(failure).getMessage()).getBytes(StandardCharsets.UTF_8));
-    }
-
-    private void logOnce(String objection) {
-        if (objections.size() < MAX_REMEMBERED_OBJECTIONS && objections.add(objection)) {
-            LOG.error("{}", objection);
-        }
     }
 }

@@ -52,16 +52,14 @@ public final class CertificateAuthority {
     /** A server whose clock is behind must still accept a new certificate. */
     private static final Duration BACKDATING = Duration.ofDays(1);
 
-    private static final SecureRandom RANDOM = new SecureRandom();
-
     private final Path certFile;
     private final X509CertificateHolder cert;
     private final PrivateKey key;
 
-    private CertificateAuthority(Path certFile, X509CertificateHolder cert, PrivateKey key) {
-        this.certFile = certFile;
-        this.cert = cert;
-        this.key = key;
+    private CertificateAuthority(Path folder) throws IOException {
+        certFile = folder.resolve(CERT_FILE);
+        cert = readPem(certFile, X509CertificateHolder.class);
+        key = new JcaPEMKeyConverter().getPrivateKey(readPem(folder.resolve(KEY_FILE), PrivateKeyInfo.class));
     }
 
     /** Writes a new authority's {@code ca.pem} and {@code ca.key}. */
@@ -69,14 +67,12 @@ public final class CertificateAuthority {
         try {
             KeyPair pair = newKeyPair();
             X500Name name = name("Tailwatch " + clusterId);
-            X509CertificateHolder cert = sign(
-                    draft(name, name, pair)
-                            .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-                            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)),
-                    pair.getPrivate());
+            X509v3CertificateBuilder draft = draft(name, name, pair)
+                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
             writePem(folder.resolve(KEY_FILE), new JcaPKCS8Generator(pair.getPrivate(), null));
-            writePem(folder.resolve(CERT_FILE), cert);
-            return new CertificateAuthority(folder.resolve(CERT_FILE), cert, pair.getPrivate());
+            writePem(folder.resolve(CERT_FILE), sign(draft, pair.getPrivate()));
+            return open(folder);
         } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
             throw new BadInputException("Cannot write the cluster's keys in " + folder + ": " + e, e);
         }
@@ -85,10 +81,7 @@ public final class CertificateAuthority {
     /** Reads what {@link #create} wrote, to sign for a server that is added later. */
     public static CertificateAuthority open(Path folder) {
         try {
-            return new CertificateAuthority(
-                    folder.resolve(CERT_FILE),
-                    readPem(folder.resolve(CERT_FILE), X509CertificateHolder.class),
-                    new JcaPEMKeyConverter().getPrivateKey(readPem(folder.resolve(KEY_FILE), PrivateKeyInfo.class)));
+            return new CertificateAuthority(folder);
         } catch (IOException e) {
             throw new BadInputException("Cannot read the cluster's authority in " + folder + ": " + e, e);
         }
@@ -122,7 +115,7 @@ public final class CertificateAuthority {
 
     private static KeyPair newKeyPair() throws GeneralSecurityException {
         KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-        generator.initialize(new ECGenParameterSpec("secp256r1"), RANDOM);
+        generator.initialize(new ECGenParameterSpec("secp256r1"));
         return generator.generateKeyPair();
     }
 
@@ -135,7 +128,7 @@ public final class CertificateAuthority {
         Instant now = Instant.now();
         return new JcaX509v3CertificateBuilder(
                         issuer,
-                        new BigInteger(127, RANDOM).setBit(127),
+                        new BigInteger(127, new SecureRandom()).setBit(127),
                         Date.from(now.minus(BACKDATING)),
                         Date.from(now.plus(LIFETIME)),
                         subject,

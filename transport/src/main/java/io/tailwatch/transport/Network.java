@@ -175,7 +175,8 @@ public final class Network implements Peers, AutoCloseable {
 
     private Future<?> listen() {
         return server.connectHandler(callers::accept)
-                .exceptionHandler(callers::handshakeFailed)
+                // A handshake that fails here fails when this server dials too, and is logged then.
+                .exceptionHandler(_ -> {})
                 .listen()
                 .onSuccess(_ -> stepTimer =
                         thread.owner().setPeriodic(1, DetectorTimes.STEP / DetectorTimes.MILLI, _ -> step()));

@@ -5,7 +5,6 @@ import io.tailwatch.model.Query;
 import io.tailwatch.roads.csv.PackedFiles;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.Priority;
-import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;

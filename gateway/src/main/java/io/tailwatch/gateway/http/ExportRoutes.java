@@ -1,6 +1,5 @@
 package io.tailwatch.gateway.http;
 
-import io.vertx.core.Future;
 import io.tailwatch.log.PositionLog.TickPositions;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.wire.ByteWriter;
@@ -9,6 +8,7 @@ import io.tailwatch.roads.Point;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.runtime.Priority;
 import io.vertx.core.Context;
+import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.ext.web.RoutingContext;
@@ -131,7 +131,8 @@ final class ExportRoutes {
             shard = (shard + 1) % parts.config().shards();
             boolean endsTick = shard == 0;
             tick += endsTick ? 1 : 0;
-            var encoded = read.thenApplyAsync(saved -> encode(wanted, saved, endsTick), parts.platform().workers(Priority.BACKGROUND));
+            var encoded = read.thenApplyAsync(
+                    saved -> encode(wanted, saved, endsTick), parts.platform().workers(Priority.BACKGROUND));
             Future.fromCompletionStage(encoded, eventLoop).onComplete(this::write, this::fail);
         }
 

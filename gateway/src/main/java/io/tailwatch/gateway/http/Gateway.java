@@ -1,6 +1,5 @@
 package io.tailwatch.gateway.http;
 
-import io.tailwatch.transport.ListenAddress;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.gateway.streams.Streams;
@@ -11,6 +10,7 @@ import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.Priority;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Keys;
+import io.tailwatch.transport.ListenAddress;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
 import io.vertx.core.Context;
@@ -21,15 +21,12 @@ import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.PemKeyCertOptions;
-import java.net.InetAddress;
-import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,7 +79,8 @@ public final class Gateway implements AutoCloseable {
     }
 
     static Gateway start(Parts parts, int maxConnections, RequestMemory memory) {
-        ListenAddress.requireLoopbackUnless(parts.keys() != null && parts.tokens() != null, parts.self().host());
+        ListenAddress.requireLoopbackUnless(
+                parts.keys() != null && parts.tokens() != null, parts.self().host());
         int loops = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
         ConnectionLimit limit = new ConnectionLimit(maxConnections, parts.platform(), parts.streams()::isBusy);
         Vertx eventLoops = Vertx.builder()
@@ -155,6 +153,4 @@ public final class Gateway implements AutoCloseable {
                 .connectionHandler(connection -> Connections.prepare(connection, memory))
                 .listen(parts.self().httpPort(), parts.self().host());
     }
-
-
 }

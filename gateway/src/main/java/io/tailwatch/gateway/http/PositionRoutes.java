@@ -16,6 +16,7 @@ import io.tailwatch.runtime.Priority;
 import io.vertx.ext.web.RoutingContext;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -84,7 +85,7 @@ final class PositionRoutes {
             boolean big = bytes.length > (binary ? SMALL_BINARY_BYTES : SMALL_JSON_BYTES);
             return CompletableFuture.completedFuture(bytes)
                     .thenComposeAsync(
-                            body -> answer(binary ? readBinary(body) : readJson(body), brief, share, startNanos),
+                            body -> answer(read(body, binary), brief, share, startNanos),
                             bodies.executor(big, Priority.SAVING));
         });
     }
@@ -99,39 +100,36 @@ final class PositionRoutes {
                         saved.stream().map(one -> describe(one, coordinates)).toList()));
     }
 
-    private PositionsJson.Body readJson(byte[] json) {
-        return PositionsJson.read(json, parts.roads().graph(), snapper);
-    }
-
-    private PositionsJson.Body readBinary(byte[] bytes) {
-        PositionBatch batch = PositionBatchCodec.decode(bytes);
-        long tick = Numbers.tick("tick", Long.toString(batch.tick()));
-        return new PositionsJson.Body(
-                tick, CheckedPositions.of(batch, parts.roads().graph()));
+    private CheckedPositions read(byte[] body, boolean binary) {
+        RoadGraph graph = parts.roads().graph();
+        return binary
+                ? CheckedPositions.of(PositionBatchCodec.decode(body), new HashMap<>(), graph)
+                : PositionsJson.read(body, graph, snapper);
     }
 
     private CompletableFuture<byte[]> answer(
-            PositionsJson.Body body, boolean brief, RequestMemory.Share share, long startNanos) {
-        CheckedPositions positions = body.positions();
-        if (positions.invalidCount() > 0 && !share.add((long) INVALID_BYTES * positions.invalidCount())) {
+            CheckedPositions positions, boolean brief, RequestMemory.Share share, long startNanos) {
+        if (positions.details().size() > 0
+                && !share.add((long) INVALID_BYTES * positions.details().size())) {
             throw RequestMemory.full();
         }
-        return save(body.tick(), positions)
+        return save(positions)
                 .thenApplyAsync(
                         outcomes -> {
                             acknowledgement.record(Duration.ofNanos(System.nanoTime() - startNanos));
-                            return receipt(body.tick(), positions, outcomes, brief);
+                            return receipt(positions.tick(), positions, outcomes, brief);
                         },
                         bodies.executor(positions.size() > SMALL_REPLY_POSITIONS, Priority.SAVING));
     }
 
-    private CompletableFuture<byte[]> save(long tick, CheckedPositions positions) {
+    private CompletableFuture<byte[]> save(CheckedPositions positions) {
+        long tick = positions.tick();
         Schedule schedule = parts.config().schedule();
         boolean early = !schedule.manual() && tick > currentTick() + MAX_TICKS_AHEAD;
-        if (early || positions.invalidCount() == positions.size()) {
+        if (early || positions.details().size() == positions.size()) {
             byte[] outcomes = new byte[positions.size()];
             for (int i = 0; i < outcomes.length; i++) {
-                outcomes[i] = (positions.detail(i) == null ? Outcome.EARLY : Outcome.INVALID).code();
+                outcomes[i] = (positions.details().get(i) == null ? Outcome.EARLY : Outcome.INVALID).code();
             }
             return CompletableFuture.completedFuture(outcomes);
         }
@@ -186,7 +184,9 @@ final class PositionRoutes {
             if (outcome != Outcome.ACCEPTED) {
                 json.append(separator).append("{\"index\":").append(i);
                 json.append(",\"reason\":\"").append(outcome.reason());
-                String detail = outcome == Outcome.EARLY || outcome == Outcome.EXPIRED ? now : positions.detail(i);
+                String detail = outcome == Outcome.EARLY || outcome == Outcome.EXPIRED
+                        ? now
+                        : positions.details().get(i);
                 if (detail != null) {
                     JsonStringEncoder.getInstance().quoteAsString(detail, json.append("\",\"detail\":\""));
                 }

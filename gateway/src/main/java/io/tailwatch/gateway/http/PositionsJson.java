@@ -16,6 +16,7 @@ import io.tailwatch.roads.Snapper;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -27,11 +28,6 @@ import org.jspecify.annotations.Nullable;
  * inside a position makes that one invalid.
  */
 final class PositionsJson {
-    record Body(long tick, CheckedPositions positions) {}
-
-    private static final int USUAL_POSITION_BYTES = 48;
-    private static final int MOST_HELD = 64;
-
     private static final Map<String, Field> FIELDS =
             Stream.of(Field.values()).collect(Collectors.toMap(Field::word, field -> field));
 
@@ -41,11 +37,8 @@ final class PositionsJson {
     private final JsonParser in;
     private final RoadGraph graph;
     private final Snapper snapper;
-    private final CheckedPositions positions;
-
-    // Positions on edges that wait to be checked together.
-    private final long[] held = new long[3 * MOST_HELD];
-    private int heldCount;
+    private final PositionBatch.Builder positions = new PositionBatch.Builder(0);
+    private final Map<Integer, String> faults = new HashMap<>();
 
     /** The index and then the tick of each position that has its own. The batch's may come after them. */
     private final LongArrayList ownTicks = new LongArrayList();
@@ -54,23 +47,21 @@ final class PositionsJson {
     private final PositionFields fields = new PositionFields();
     private final Set<Field> named = EnumSet.noneOf(Field.class);
 
-    private PositionsJson(JsonParser in, RoadGraph graph, Snapper snapper, CheckedPositions positions) {
+    private PositionsJson(JsonParser in, RoadGraph graph, Snapper snapper) {
         this.in = in;
         this.graph = graph;
         this.snapper = snapper;
-        this.positions = positions;
     }
 
-    static Body read(byte[] json, RoadGraph graph, Snapper snapper) {
+    static CheckedPositions read(byte[] json, RoadGraph graph, Snapper snapper) {
         try (JsonParser in = READER.createParser(json)) {
-            int expected = Math.min(PositionBatch.MAX_SIZE, json.length / USUAL_POSITION_BYTES);
-            return new PositionsJson(in, graph, snapper, new CheckedPositions(graph, expected)).envelope();
+            return new PositionsJson(in, graph, snapper).envelope();
         } catch (IOException e) {
             throw Refusal.badJson(e);
         }
     }
 
-    private Body envelope() throws IOException {
+    private CheckedPositions envelope() throws IOException {
         if (in.nextToken() != JsonToken.START_OBJECT) {
             throw new Refusal(400, "the body must be a JSON object with tick and positions");
         }
@@ -97,17 +88,18 @@ final class PositionsJson {
         return bodyAt(Numbers.tick("tick", tick));
     }
 
-    private Body bodyAt(long tick) {
-        CheckedPositions all = flushed();
+    private CheckedPositions bodyAt(long tick) {
         for (int i = 0; i < ownTicks.size(); i += 2) {
             long own = ownTicks.getLong(i + 1);
             if (own != tick) {
-                all.invalidate(
+                faults.putIfAbsent(
                         (int) ownTicks.getLong(i),
                         "its own tick, " + own + ", differs from that of its batch, " + tick);
             }
         }
-        return new Body(tick, all);
+        PositionBatch read = positions.build();
+        return CheckedPositions.of(
+                new PositionBatch(tick, read.vehicles(), read.edgeIds(), read.offsetsDm()), faults, graph);
     }
 
     private void list() throws IOException {
@@ -115,14 +107,14 @@ final class PositionsJson {
             throw new Refusal(400, "positions must be an array");
         }
         while (in.nextToken() != JsonToken.END_ARRAY) {
-            if (positions.size() + heldCount == PositionBatch.MAX_SIZE) {
+            if (positions.size() == PositionBatch.MAX_SIZE) {
                 throw new Refusal(413, "a request takes at most " + PositionBatch.MAX_SIZE + " positions");
             }
             if (in.hasToken(JsonToken.START_OBJECT)) {
                 position();
             } else {
                 in.skipChildren();
-                flushed().addInvalid("a position must be a JSON object");
+                addInvalid("a position must be a JSON object");
             }
         }
     }
@@ -140,41 +132,30 @@ final class PositionsJson {
         }
         fault = fault == null ? fields.fault() : fault;
         if (fault != null) {
-            flushed().addInvalid(fault);
-        } else if (fields.isOnEdge()) {
-            hold();
-        } else {
+            addInvalid(fault);
+        } else if (!fields.isOnEdge()) {
             snap(fields.fix());
+        } else if (((fields.edgeId() | fields.offsetDm()) & ~(long) Integer.MAX_VALUE) != 0) {
+            addInvalid(CheckedPositions.whyOff(graph, fields.edgeId(), fields.offsetDm()));
+        } else {
+            positions.add(fields.vehicle(), (int) fields.edgeId(), (int) fields.offsetDm());
         }
     }
 
     private void snap(Fix fix) {
         long point = snapper.snap(fix);
         if (point != Point.NONE) {
-            flushed().add(fields.vehicle(), point);
+            positions.add(fields.vehicle(), graph.edgeId(Point.edge(point)), Point.offset(point));
         } else if (graph.whyNoSnapping().isPresent()) {
-            flushed().addInvalid("lat and lon cannot be snapped to this graph's curved edges; give edge and offset_m");
+            addInvalid("lat and lon cannot be snapped to this graph's curved edges; give edge and offset_m");
         } else {
-            flushed().addInvalid("no road within 50 m of lat " + fix.lat() + ", lon " + fix.lon());
+            addInvalid("no road within 50 m of lat " + fix.lat() + ", lon " + fix.lon());
         }
     }
 
-    private void hold() {
-        held[3 * heldCount] = fields.vehicle();
-        held[3 * heldCount + 1] = fields.edgeId();
-        held[3 * heldCount + 2] = fields.offsetDm();
-        if (++heldCount == MOST_HELD) {
-            flushed();
-        }
-    }
-
-    /** The positions, once the held ones have taken their places. */
-    private CheckedPositions flushed() {
-        if (heldCount > 0) {
-            positions.addOnEdges(held, heldCount);
-            heldCount = 0;
-        }
-        return positions;
+    private void addInvalid(String detail) {
+        faults.put(positions.size(), detail);
+        positions.add(0, 0, 0);
     }
 
     /** Returns a fault that {@link PositionFields} cannot see, if there is one. */
@@ -188,7 +169,7 @@ final class PositionsJson {
     }
 
     private @Nullable String ownTick() throws IOException {
-        int index = positions.size() + heldCount;
+        int index = positions.size();
         if (!ownTicks.isEmpty() && ownTicks.getLong(ownTicks.size() - 2) == index) {
             return "tick is given twice";
         }
