@@ -134,7 +134,7 @@ final class Appender extends LogAppenderBase {
         } else if (local.liveness().isUp(follower)) {
             Futures.ifSucceeds(append(List.of(), null), bytes -> {
                 if (bytes.length > Long.BYTES) {
-                    heard(AppendReply.decode(bytes).proto());
+                    RatisRaces.tolerate(() -> heard(AppendReply.decode(bytes).proto()));
                 }
             });
         }
@@ -164,7 +164,7 @@ final class Appender extends LogAppenderBase {
                     sendAfter(failure != null ? RETRY_MILLIS : pause);
                 } else {
                     busy.set(false);
-                    notifyLogAppender();
+                    RatisRaces.tolerate(this::notifyLogAppender);
                 }
             });
         }

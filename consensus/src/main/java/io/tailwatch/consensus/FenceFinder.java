@@ -80,7 +80,7 @@ final class FenceFinder {
             asking = Futures.after(
                     local.messenger().survey(servers, Messenger.Kind.STATUS, group, ReplicaStatus.class),
                     thread,
-                    (answers, _) -> weigh(replica, answers, leeway));
+                    (answers, _) -> RatisRaces.tolerate(() -> weigh(replica, answers, leeway)));
         }
     }
 

@@ -163,7 +163,7 @@ final class Group {
         } catch (IOException | UncheckedIOException e) {
             LOG.warn("Cannot tend {}: {}", LocalServer.name(number), e.toString());
         } catch (RuntimeException e) {
-            Optional.ofNullable(keeper.replica()).orElseThrow(() -> e).rethrowUnlessFailed(e);
+            RatisRaces.rethrowIfOurs(e);
         } finally {
 
             tending.set(false);

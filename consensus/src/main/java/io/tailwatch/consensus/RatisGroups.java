@@ -268,7 +268,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         return threads;
     }
 
-    /** A disk may recover. Any other failure is a bug. */
+    /** A disk may recover. */
     private void attempt(String what, Chore chore) {
         Futures.runOrStop(() -> {
             try {
@@ -278,6 +278,8 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
                 if (failingChores.put(what, "cannot " + what + ": " + e) == null) {
                     LOG.warn("Cannot {}: {}", what, e.toString());
                 }
+            } catch (RuntimeException e) {
+                RatisRaces.rethrowIfOurs(e);
             }
         });
     }

@@ -299,21 +299,10 @@ final class Replica implements AutoCloseable {
             return;
         }
         checkpoints.addLast(machine.snapshot().at().getIndex());
-        try {
-            if (checkpoints.size() >= SPARE_CHECKPOINTS) {
-                purge(checkpoints.removeFirst());
-            }
-            machine.checkpoint(log());
-        } catch (RuntimeException e) {
-            rethrowUnlessFailed(e);
+        if (checkpoints.size() >= SPARE_CHECKPOINTS) {
+            purge(checkpoints.removeFirst());
         }
-    }
-
-    /** Ratis closes a log whose disk fails, at any moment, and then throws at whoever uses it. */
-    void rethrowUnlessFailed(RuntimeException thrown) {
-        if (failure().isEmpty()) {
-            throw thrown;
-        }
+        machine.checkpoint(log());
     }
 
     /** Waits for a follower that is catching up, or it might be sent snapshots for ever; but not so long that the disk fills. */

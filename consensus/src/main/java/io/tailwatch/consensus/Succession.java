@@ -39,7 +39,7 @@ final class Succession {
             asking = Futures.after(
                     local.messenger().survey(others, Messenger.Kind.STATUS, group, ReplicaStatus.class),
                     thread,
-                    (statuses, _) -> standIfChosen(replica, statuses));
+                    (statuses, _) -> RatisRaces.tolerate(() -> standIfChosen(replica, statuses)));
         }
     }
 

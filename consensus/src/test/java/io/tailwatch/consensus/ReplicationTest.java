@@ -20,6 +20,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -450,6 +451,30 @@ class ReplicationTest {
             assertThat(uncaught.thenApply(Throwable::getMessage))
                     .succeedsWithin(Duration.ofSeconds(20))
                     .isEqualTo("planted");
+        } finally {
+            Thread.setDefaultUncaughtExceptionHandler(before);
+        }
+    }
+
+    @Test
+    void repliesThatReachADeposedLeaderAreNoBug() {
+        List<Throwable> uncaught = new CopyOnWriteArrayList<>();
+        var before = Thread.getDefaultUncaughtExceptionHandler();
+        Thread.setDefaultUncaughtExceptionHandler((_, bug) -> uncaught.add(bug));
+        try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
+            cluster.startAll();
+            cluster.commit(SHARD, 1, 8);
+            cluster.awaitWhole(SHARD, 0, 1, 2);
+            int deposed = cluster.leader(SHARD);
+            var released = new CompletableFuture<Void>();
+            cluster.delayUntil(deposed, released);
+            await("another leader", () -> cluster.get(deposed).leader(SHARD).orElse(deposed) != deposed);
+            cluster.commit(SHARD, 5, 8);
+
+            released.complete(null);
+            cluster.commit(SHARD, 20, 8);
+            cluster.awaitWhole(SHARD, 0, 1, 2);
+            assertThat(uncaught).isEmpty();
         } finally {
             Thread.setDefaultUncaughtExceptionHandler(before);
         }

@@ -57,6 +57,7 @@ final class TestCluster implements AutoCloseable {
     private final Relays relays = new Relays();
     private boolean relayed;
     private volatile Set<Integer> deaf = Set.of();
+    private volatile Map<Integer, CompletableFuture<Void>> delayed = Map.of();
     private volatile BiPredicate<Integer, byte[]> lost = (_, _) -> false;
 
     TestCluster(Path folder, int servers, int shards, Tuning tuning) {
@@ -184,6 +185,11 @@ final class TestCluster implements AutoCloseable {
         lost = toServerAndRequest;
     }
 
+    /** The server's requests set out only then. */
+    void delayUntil(int server, CompletableFuture<Void> released) {
+        delayed = Map.of(server, released);
+    }
+
     void unmute(int server) {
         muted.remove(server);
     }
@@ -273,7 +279,8 @@ final class TestCluster implements AutoCloseable {
                             || deaf.contains(self())
                             || lost.test(server, request)
                     ? new CompletableFuture<byte[]>().orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
-                    : real.call(server, topic, request, timeout);
+                    : delayed.getOrDefault(self(), CompletableFuture.completedFuture(null))
+                            .thenCompose(_ -> real.call(server, topic, request, timeout));
         }
     }
 }

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -117,7 +116,7 @@ public final class ControlView {
         }
     }
 
-    /** At a start the voters replay the distant past, which nobody should be shown. */
+    /** Until then this server's own voter may be replaying the distant past. */
     private boolean hasBegun() {
         return shown.version() > 0;
     }
@@ -126,7 +125,9 @@ public final class ControlView {
         switch (stage) {
             case Idle _ -> ask();
             case Asking asking -> {
-                if (asking.voter() != bestVoter()) {
+                if (hasBegun()
+                        ? asking.voter() != bestVoter()
+                        : !here.liveness().isUp(asking.voter())) {
                     asking.call().cancel(false);
                 }
             }
@@ -134,17 +135,19 @@ public final class ControlView {
         }
     }
 
-    /** The leader knows of a commit first and has replayed its log, but any voter that is up has only committed commands. */
+    /**
+     * The leader knows of a commit first, but any voter that is up has only committed commands. A first snapshot comes from
+     * any, since one server would need seconds to send it to a whole cluster.
+     */
     private int bestVoter() {
-        boolean anyWillDo = hasBegun() || !here.groups().hasQuorum(Groups.CONTROL);
-        return IntStream.concat(
-                        here.groups().leader(Groups.CONTROL).stream(),
-                        here.groups().replicas(Groups.CONTROL).stream()
-                                .filter(_ -> anyWillDo)
-                                .mapToInt(Integer::intValue))
+        int leader = here.groups().leader(Groups.CONTROL).orElse(NOBODY);
+        if (hasBegun() && leader != NOBODY && here.liveness().isUp(leader)) {
+            return leader;
+        }
+        List<Integer> up = here.groups().replicas(Groups.CONTROL).stream()
                 .filter(here.liveness()::isUp)
-                .findFirst()
-                .orElse(NOBODY);
+                .toList();
+        return up.isEmpty() ? NOBODY : up.get(here.peers().self() % up.size());
     }
 
     private void ask() {

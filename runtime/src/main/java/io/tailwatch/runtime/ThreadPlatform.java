@@ -1,6 +1,5 @@
 package io.tailwatch.runtime;
 
-import java.lang.management.ManagementFactory;
 import java.time.InstantSource;
 import java.util.EnumMap;
 import java.util.List;
@@ -55,7 +54,7 @@ public final class ThreadPlatform implements Platform {
 
     @Override
     public long threadCpuNanos() {
-        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        return ThreadPool.THREADS.getCurrentThreadCpuTime();
     }
 
     @Override

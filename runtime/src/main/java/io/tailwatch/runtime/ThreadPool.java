@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The workers of one priority, and the CPU time they have used. */
 final class ThreadPool implements Executor {
-    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    /** Finding it is slower than any question to it. */
+    static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final int size;
     private final List<Thread> threads = new CopyOnWriteArrayList<>();
