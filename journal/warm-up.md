@@ -78,7 +78,7 @@ thresholds for those classes stay.
 - **Rehearsal and `Standby`** are for a server that joins or takes over in a running cluster. They load real paths and keys, which no warm-up can. Neither was measured by itself again. With both, on three servers that shared four cores, a shard's leader crashed and
   returned twice. Nothing was refused, and 1.9% of one tick was stale.
 - **`Stint` and the class archive** serve `replay` and `demo`, whose whole run is a start ([starts.md](starts.md)). The archive takes a
-  server on two cores from 3.2–3.7 s to 2.4–2.6 s before it listens. A release's server makes its own [later](power-cut.md).
+  server on two cores from 3.2–3.7 s to 2.4–2.6 s before it listens. A release's server does not make one: that takes 17 s, and [later is no better](power-cut.md).
 
 None of the restart figures is from separate machines. A warm-up through HTTP and Raft was not built. The commit before this work, with all six, is `782b04d`.
 

@@ -35,7 +35,7 @@ public final class WarmUp {
     private static final int VEHICLES_PER_QUERY = 40;
     private static final int SERVERS = 3;
 
-    /** The first round is this much smaller, so that the vector loops meet the compiler before its queue has grown long. */
+    /** The first round is short and this much smaller, so that the vector loops meet the compiler before its queue has grown long. */
     private static final int FIRST_ROUND_DIVISOR = 10;
 
     /** Each starts from nothing, so that a first load is compiled too. */
@@ -82,9 +82,10 @@ public final class WarmUp {
         int vehicles = Math.min(MOST_VEHICLES, roads.graph().nodeCount() / NODES_PER_VEHICLE);
         IntToLongFunction round = number -> {
             int count = number == 0 ? vehicles / FIRST_ROUND_DIVISOR : vehicles;
+            int ticks = 2 * window.period() + (number == 0 ? 0 : window.size());
             return count < VEHICLES_PER_QUERY || realWork.getAsBoolean()
                     ? 0
-                    : new WarmUp(roads, window, count, number).play(realWork);
+                    : new WarmUp(roads, window, count, number).play(ticks, realWork);
         };
         Executor workers = platform.workers(Priority.BACKGROUND);
         return CompletableFuture.supplyAsync(() -> round.applyAsLong(0), workers)
@@ -97,10 +98,10 @@ public final class WarmUp {
                         workers);
     }
 
-    private long play(BooleanSupplier realWork) {
+    private long play(int ticks, BooleanSupplier realWork) {
         long results = 0;
         RegionMap map = dividing(1, SERVERS);
-        for (long tick = 0; tick < window.size() + 2L * window.period() && !realWork.getAsBoolean(); tick++) {
+        for (long tick = 0; tick < ticks && !realWork.getAsBoolean(); tick++) {
             traffic.report(tick, table);
             table.seal(tick);
             results += search(tick, map);
