@@ -27,15 +27,15 @@ matching (0.5), the compiler (0.3), serving paths and results (0.3), and what ev
 ## What each change gained
 
 In turn on the same five busy machines, the event loops and the log's threads took 1,717 in 959febb and 1,274 with these changes and the transport's, while
-matching stayed at 670. The whole process took 3,729 and 3,267, and the whole machine 5,531 and 5,629: the tunnel's share varied by more than the gain.
+matching stayed at 670. The whole process took 3,729 and 3,267. The whole machine took 5,531 and 5,629, but the launcher's archiving of classes probably fell into the second.
 
 | Change | Before | After |
 | --- | --- | --- |
 | An edge's slot holds its length, rounded down, so most positions need no second table | 109 | 65 |
 | A closed segment of the log leaves the page cache | 103 | 29; 40 to 60 in later runs |
 | One batch for each tick of an entry, sorted by number | 6.6 bytes; 58 to find slots | 5.4 bytes; 39, and 11 for the sort |
-| Requests and messages wake the loop once a round | 956 wake-ups a second, on 5 servers | 485, on 3 with more vehicles |
-| The last positions of a tick go in its seal's entry | Two commits after the close | One |
+| Requests and messages wake the loop once a round | 956 wake-ups a second with 500 requests on 5 servers | 485 with 600 on 3 |
+| The last positions of a tick go in its seal's entry | Two commits after the close | One, and 11.5 entries a second; not timed |
 | A table of slots with 4 bytes an entry | 32 bytes a vehicle and replica, 22 to 26 ns | 13 bytes, 25 to 32 ns |
 
 **Fresh pages.** These machines give free memory back to their host, so each new page of the cache is a fault there. We had put that cost down to the log's
@@ -46,7 +46,7 @@ is that a restart reads its log from the disk, as it does after a power cut.
 
 With disks capped at 100 MiB/s, six times what the log writes, the city on three servers was 58% on time and acknowledgements took 4 s at the 99th
 percentile. The kernel let 500 MB of scratch pages get dirty and then wrote them at once, ahead of the log's syncs. One thread now syncs each copy as it is made.
-That gave 94% and 0.4 s, which is what those hosts gave without the cap.
+That gave 94% and 0.4 s. The two runs before, without the cap, had 93% and 98%.
 
 ## The stalls of three small servers
 
@@ -56,11 +56,17 @@ took its place. So the stalls are plain saturation, mostly in the first half min
 
 Overload also fed itself, since a late position cost more than a saved one: 170 ms a tick to list them through Jackson, and 210 to look them up. Its 35
 bytes of JSON were also twice its own. Our client now asks for a digit each, the list is written by hand, and a tick's bitmap answers for the positions
-that it lacks, which halved the lookups.
+that it lacks, which about halved the lookups.
 
 None of this makes three servers of two cores enough. With quiet hosts the city was 99.9999% on time over 260 ticks, before any change here. Once the hosts
 took a tenth or more of the cores' time, the start cost 25 to 60 ticks, and two servers after a kill were under half on time. The longest pauses were then
-the collector's, up to 370 ms, nearly all of it the first touch of a heap that was growing.
+the collector's, up to 370 ms, nearly all of it the first touch of a heap that was growing. Run in turn on such hosts, saving gained and results did not:
+
+| Build | Refused in the first 40 ticks | Saved in the next 40 | On time in those |
+| --- | --- | --- | --- |
+| aa5b266 | 6.5M | 99.3% | 37% |
+| 959febb, with the new client | 38M | 98.8% | 49% |
+| aa5b266 | 4.9M | 99.7% | 44% |
 
 ## Forty servers
 
@@ -71,7 +77,7 @@ A message costs about 140 µs at each end, whatever it holds, and 37 gateways ca
 | Relays | A fifth of the calls, but a relay that pauses makes others' positions late. They were [removed](saving-through-faults.md) for that. |
 | Rounds of 200 ms | Half the calls, and every fixed pool must double. Not built. |
 | Seven shards | Half the calls, but one shard that is down costs 14% of positions. Not built. |
-| **The client sends each server a run of 8 requests** | A third of the calls, by count. Other senders gain only if they do the same. |
+| **The client sends each server a run of 8 requests** | A third of the calls, by count. Other senders gain only if they do the same. Its CPU was not measured alone. |
 
 ## What lost
 
@@ -79,6 +85,7 @@ A message costs about 140 µs at each end, whatever it holds, and 37 gateways ca
 | --- | --- |
 | An open tick stored by slot, in cce2ef0 | 181 against 28 for storing, and only 12 less for sealing. With a bare loop of stores it was 14 ns a position against 8. |
 | Three shards on three servers, not six | 2,410 against 2,431 in all |
+| Twice the client's lanes at all times | 2% saved in an overloaded start, against 46%; one run each, sharing five cores with the servers |
 | A perfect hash for edge ids | 17 to 33 ns against 22 to 28, and seconds to build |
 | More passes to fetch displaced edge ids | 35 and 41 ns against 32 |
 

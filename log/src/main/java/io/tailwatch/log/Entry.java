@@ -3,7 +3,6 @@ package io.tailwatch.log;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -20,13 +19,7 @@ record Entry(long sealThrough, boolean sealsLast, long published, List<PackedPos
     /** Reads to the array's end. The batches are views of it. */
     static Entry read(ByteReader in) {
         boolean sealsLast = checkFormat(in) >= 3 && in.unsigned() == 1;
-        long sealThrough = in.signed();
-        long published = in.signed();
-        var batches = new ArrayList<PackedPositions>();
-        while (in.hasMore()) {
-            batches.add(PackedPositions.read(in));
-        }
-        return new Entry(sealThrough, sealsLast, published, batches);
+        return new Entry(in.signed(), sealsLast, in.signed(), PackedPositions.readAll(in));
     }
 
     static long checkFormat(ByteReader in) {
@@ -39,12 +32,12 @@ record Entry(long sealThrough, boolean sealsLast, long published, List<PackedPos
     }
 
     byte[] write() {
-        var out = ByteWriter.ofSize(2
-                + ByteWriter.signedBytes(sealThrough)
-                + ByteWriter.signedBytes(published)
-                + batches.stream().mapToInt(PackedPositions::bytes).sum());
-        out.unsigned(FORMAT).unsigned(sealsLast ? 1 : 0).signed(sealThrough).signed(published);
-        batches.forEach(batch -> batch.write(out));
-        return out.toArray();
+        return PackedPositions.writeAll(
+                new ByteWriter(32)
+                        .unsigned(FORMAT)
+                        .unsigned(sealsLast ? 1 : 0)
+                        .signed(sealThrough)
+                        .signed(published),
+                batches);
     }
 }

@@ -35,11 +35,7 @@ record NumberedPositions(PackedPositions batch, int[] origins) {
         Workspace space = Workspace.ofThisThread(count);
         int[] origins = new int[count];
         Arrays.setAll(origins, i -> i);
-        int at = 0;
-        for (PackedPositions batch : batches) {
-            batch.unpack(space.vehicles, space.points, at);
-            at += batch.count();
-        }
+        PackedPositions.unpackAll(batches, space.vehicles, space.points);
         long[] numbers = new long[count];
         NumberedVehicles vehicles = table.number(tick, space.vehicles, count, numbers);
         if (vehicles == null) {

@@ -4,6 +4,7 @@ import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.PositionTable;
 import io.tailwatch.roads.Point;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -54,11 +55,25 @@ record PackedPositions(long tick, int count, byte[] source, int from, int length
         return batches.stream().mapToInt(PackedPositions::count).sum();
     }
 
-    static PackedPositions read(ByteReader in) {
-        long tick = in.signed();
-        int count = in.unsignedInt();
-        int length = in.unsignedInt();
-        return new PackedPositions(tick, count, in.array(), in.skip(length), length);
+    /** Reads to the array's end. */
+    static List<PackedPositions> readAll(ByteReader in) {
+        var batches = new ArrayList<PackedPositions>();
+        while (in.hasMore()) {
+            long tick = in.signed();
+            int count = in.unsignedInt();
+            int length = in.unsignedInt();
+            batches.add(new PackedPositions(tick, count, in.array(), in.skip(length), length));
+        }
+        return batches;
+    }
+
+    /** The header and then the batches, each copied once. */
+    static byte[] writeAll(ByteWriter header, List<PackedPositions> batches) {
+        var out = ByteWriter.ofSize(header.size()
+                + batches.stream().mapToInt(PackedPositions::bytes).sum());
+        out.raw(header.array(), 0, header.size());
+        batches.forEach(batch -> batch.write(out));
+        return out.toArray();
     }
 
     void write(ByteWriter out) {
@@ -84,6 +99,15 @@ record PackedPositions(long tick, int count, byte[] source, int from, int length
         unpack(space.vehicles, space.points, 0);
         table.store(tick, space.vehicles, space.points, count, space.bytes);
         return Outcomes.decided(space.bytes, count);
+    }
+
+    /** End to end. */
+    static void unpackAll(List<PackedPositions> batches, long[] vehicles, long[] points) {
+        int to = 0;
+        for (PackedPositions batch : batches) {
+            batch.unpack(vehicles, points, to);
+            to += batch.count;
+        }
     }
 
     /** Fills the arrays from index {@code to} on. */

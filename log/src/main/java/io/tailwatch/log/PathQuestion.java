@@ -5,7 +5,6 @@ import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.PathServer;
 import io.tailwatch.paths.PositionTable;
 import io.tailwatch.runtime.Priority;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
@@ -36,14 +35,11 @@ record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
 
     /** The answer to {@link #positions}. */
     static PositionLog.TickPositions positionsIn(byte[] body) {
-        var vehicles = new LongArrayList();
-        var points = new LongArrayList();
-        for (var in = new ByteReader(body, 1); in.hasMore(); ) {
-            Save batch = Save.unpack(PackedPositions.read(in));
-            vehicles.addElements(vehicles.size(), batch.vehicles());
-            points.addElements(points.size(), batch.points());
-        }
-        return new PositionLog.TickPositions(vehicles.toLongArray(), points.toLongArray());
+        List<PackedPositions> batches = PackedPositions.readAll(new ByteReader(body, 1));
+        int count = PackedPositions.countOf(batches);
+        var all = new PositionLog.TickPositions(new long[count], new long[count]);
+        PackedPositions.unpackAll(batches, all.vehicles(), all.points());
+        return all;
     }
 
     /** An export yields to the regions. */

@@ -2,7 +2,6 @@ package io.tailwatch.log;
 
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
@@ -15,11 +14,7 @@ import java.util.List;
 record SaveRequest(int shard, long toldClosed, boolean timely, List<PackedPositions> batches) {
     static SaveRequest read(byte[] bytes) {
         var in = new ByteReader(bytes);
-        var request = new SaveRequest(in.unsignedInt(), in.signed(), in.unsigned() == 1, new ArrayList<>());
-        while (in.hasMore()) {
-            request.batches.add(PackedPositions.read(in));
-        }
-        return request;
+        return new SaveRequest(in.unsignedInt(), in.signed(), in.unsigned() == 1, PackedPositions.readAll(in));
     }
 
     List<Outcomes> all(Outcomes each) {
@@ -27,12 +22,7 @@ record SaveRequest(int shard, long toldClosed, boolean timely, List<PackedPositi
     }
 
     byte[] write() {
-        var out = ByteWriter.ofSize(ByteWriter.unsignedBytes(shard)
-                + ByteWriter.signedBytes(toldClosed)
-                + 1
-                + batches.stream().mapToInt(PackedPositions::bytes).sum());
-        out.unsigned(shard).signed(toldClosed).unsigned(timely ? 1 : 0);
-        batches.forEach(batch -> batch.write(out));
-        return out.toArray();
+        return PackedPositions.writeAll(
+                new ByteWriter(16).unsigned(shard).signed(toldClosed).unsigned(timely ? 1 : 0), batches);
     }
 }

@@ -162,10 +162,9 @@ final class ShardMachine implements Machine {
         retentionIndex = in.signed();
         retention.read(in);
         dropExpired();
-        while (in.hasMore()) {
-            var stray = new Stray(applied, PackedPositions.read(in).copy());
-            strays.add(stray);
-            stray.batch().storeIn(table);
+        for (PackedPositions stray : PackedPositions.readAll(in)) {
+            strays.add(new Stray(applied, stray.copy()));
+            stray.storeIn(table);
         }
         table.seal(sealed);
     }
