@@ -10,7 +10,6 @@ import io.tailwatch.runtime.Platform;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,7 +20,7 @@ import java.util.function.BooleanSupplier;
 /**
  * Sits on the listening socket. It keeps clients from using up the file descriptors that the log and the other servers
  * need, and admits them at a rate that spares the present tick. A crowd of subscribers then waits for its handshakes,
- * but machines that have sent positions or checked the server's health do not wait behind it.
+ * but machines that have sent positions or checked its readiness do not wait behind it.
  */
 final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     private static final int MOST = 80_000;
@@ -38,13 +37,13 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     private final int max;
     private final AtomicInteger open = new AtomicInteger();
     private final Set<String> known = ConcurrentHashMap.newKeySet();
-    private final Line ofKnown;
-    private final Line ofOthers;
+    private final Queue<Channel> ofKnown = new ArrayDeque<>();
+    private final Queue<Channel> ofOthers = new ArrayDeque<>();
+    private final Allowance admissions;
 
     ConnectionLimit(int max, Platform platform, BooleanSupplier busy) {
         this.max = max;
-        ofKnown = new Line(new Allowance(platform, ACCEPTED_A_CORE_SECOND, () -> false));
-        ofOthers = new Line(new Allowance(platform, ACCEPTED_A_CORE_SECOND, busy));
+        admissions = new Allowance(platform, ACCEPTED_A_CORE_SECOND, busy);
     }
 
     /** The most connections that this process can afford. */
@@ -59,7 +58,7 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
         return (int) Math.min(MOST, descriptors - Math.max(KEPT_DESCRIPTORS, descriptors / 5));
     }
 
-    /** That machine's next connections wait in a line of their own. On any thread. */
+    /** That machine's next connections go ahead of the others. On any thread. */
     void favour(String address) {
         if (known.add(address) && known.size() > MOST_KNOWN) {
             known.clear();
@@ -76,41 +75,34 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
         open.incrementAndGet();
         boolean favoured = connection.remoteAddress() instanceof InetSocketAddress from
                 && known.contains(from.getAddress().getHostAddress());
-        Line line = favoured ? ofKnown : ofOthers;
-        line.waiting.add(connection);
-        if (line.waiting.size() == 1) {
-            line.admit(listener);
+        (favoured ? ofKnown : ofOthers).add(connection);
+        if (waiting() == 1) {
+            admit(listener);
         }
+    }
+
+    private void admit(ChannelHandlerContext listener) {
+        while (waiting() > 0 && admissions.hasLeft()) {
+            Channel connection = (ofKnown.isEmpty() ? ofOthers : ofKnown).remove();
+            admissions.spend(1);
+            listener.fireChannelRead(connection);
+            // Only now has it the event loop on which a listener runs.
+            connection.closeFuture().addListener(_ -> open.decrementAndGet());
+        }
+        if (waiting() > 0) {
+            var _ = listener.executor().schedule(() -> admit(listener), REST_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private int waiting() {
+        return ofKnown.size() + ofOthers.size();
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext listener) {
-        for (Line line : List.of(ofKnown, ofOthers)) {
-            line.waiting.forEach(connection -> connection.unsafe().closeForcibly());
-            line.waiting.clear();
+        while (waiting() > 0) {
+            (ofKnown.isEmpty() ? ofOthers : ofKnown).remove().unsafe().closeForcibly();
         }
         listener.fireChannelInactive();
-    }
-
-    private final class Line {
-        final Queue<Channel> waiting = new ArrayDeque<>();
-        private final Allowance allowance;
-
-        Line(Allowance allowance) {
-            this.allowance = allowance;
-        }
-
-        void admit(ChannelHandlerContext listener) {
-            while (!waiting.isEmpty() && allowance.hasLeft()) {
-                Channel connection = waiting.remove();
-                allowance.spend(1);
-                listener.fireChannelRead(connection);
-                // Only now has it the event loop on which a listener runs.
-                connection.closeFuture().addListener(_ -> open.decrementAndGet());
-            }
-            if (!waiting.isEmpty()) {
-                var _ = listener.executor().schedule(() -> admit(listener), REST_MILLIS, TimeUnit.MILLISECONDS);
-            }
-        }
     }
 }

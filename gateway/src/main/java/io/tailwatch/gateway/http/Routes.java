@@ -94,7 +94,7 @@ final class Routes {
         router.get("/v1/map/regions").handler(access.with(Right.QUERY, json(_ -> map.regions())));
         router.get("/v1/status").handler(access.withAnyRight(json(_ -> operator.status())));
         router.get("/metrics").handler(access.withAnyRight(operator::metrics));
-        router.get("/healthz").method(HttpMethod.HEAD).handler(favoured(_ -> OperatorRoutes.health()));
+        router.get("/healthz").method(HttpMethod.HEAD).handler(json(_ -> OperatorRoutes.health()));
         router.get("/readyz").method(HttpMethod.HEAD).handler(favoured(_ -> operator.readiness()));
         router.errorHandler(
                 400, request -> refuse(request.request(), new Refusal(400, "the request's path or Host is malformed")));

@@ -24,9 +24,9 @@ class ConnectionLimitTest {
         }
         EmbeddedChannel sender = from("10.0.0.2");
         listener.writeInbound(sender);
-        assertThat(listener.inboundMessages()).hasSize(41);
+        assertThat(listener.inboundMessages()).hasSize(40);
 
-        for (int admitted : new int[] {81, 101}) {
+        for (int admitted : new int[] {80, 101}) {
             time.advance(Duration.ofSeconds(1));
             listener.advanceTimeBy(1, TimeUnit.SECONDS);
             listener.runScheduledPendingTasks();

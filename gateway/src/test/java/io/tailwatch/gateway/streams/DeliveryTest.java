@@ -225,6 +225,18 @@ class DeliveryTest {
     }
 
     @Test
+    void aServerThatHasJustRestartedWaitsForThoseThatItHasNotMetYet() {
+        begin(2);
+        gateway.unmet.add(1);
+        gateway.restart(0, 0);
+        Client resumed = gateway.feed("a", START - 1);
+        gateway.pass(50);
+        gateway.unmet.clear();
+        gateway.pass(50);
+        assertThat(resumed.statuses()).startsWith("lll");
+    }
+
+    @Test
     void whatNoStoreHasIsIncompleteAtOnceAndIsNotComputedAgain() {
         begin(5);
         gateway.restart(1100, 1, 2);

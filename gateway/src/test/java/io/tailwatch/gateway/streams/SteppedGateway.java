@@ -58,6 +58,10 @@ final class SteppedGateway {
     final Set<Integer> silent = new HashSet<>();
 
     final Set<Integer> down = new HashSet<>();
+
+    /** Servers that are running, but that have not been heard from since a start. */
+    final Set<Integer> unmet = new HashSet<>();
+
     final FakeCluster cluster;
     final Streams streams;
     int requests;
@@ -118,7 +122,14 @@ final class SteppedGateway {
 
                     @Override
                     public boolean isUp(int server) {
-                        return server >= 0 && !down.contains(server);
+                        return verdict(server) == Verdict.UP;
+                    }
+
+                    @Override
+                    public Verdict verdict(int server) {
+                        return down.contains(server)
+                                ? Verdict.LOST
+                                : unmet.contains(server) ? Verdict.SUSPECTED : Verdict.UP;
                     }
                 };
         Peers gateway = peers(0);

@@ -184,7 +184,9 @@ public final class ResultCollector implements ResultSource {
                 return;
             }
             long now = liveness.nowMillis();
-            boolean nobodyHasMore = liveness.hasMajority() && unheard.stream().noneMatch(this::isUp);
+            // A server that has just started suspects all that it has not met yet, and they may hold both copies.
+            boolean nobodyHasMore = liveness.hasMajority()
+                    && unheard.stream().allMatch(member -> liveness.verdict(member.id()) == Liveness.Verdict.LOST);
             long patience = live ? schedule.tickMillis() / 4 : unheard.size() == 1 ? GRACE_MILLIS : PATIENCE_MILLIS;
             if (!schedule.manual()) {
                 boolean overdue = now >= schedule.cutoffMillis(first.tick()) && now - startMillis >= patience;
