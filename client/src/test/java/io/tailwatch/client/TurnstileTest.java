@@ -12,6 +12,18 @@ class TurnstileTest {
     private final Turnstile turnstile = new Turnstile(1);
 
     @Test
+    void anOverdraftIsBoundedAndPaidBackFirst() throws InterruptedException {
+        var one = new Turnstile(1);
+        assertThat(one.enter(Duration.ZERO)).isTrue();
+        assertThat(one.overdraw(1)).isTrue();
+        assertThat(one.overdraw(1)).isFalse();
+        one.leave();
+        assertThat(one.enter(Duration.ZERO)).isFalse();
+        one.leave();
+        assertThat(one.enter(Duration.ZERO)).isTrue();
+    }
+
+    @Test
     void letsTheHighestRankInFirstAndOfEqualsTheNewest() throws InterruptedException {
         assertThat(turnstile.enter(Duration.ZERO)).isTrue();
         List<Integer> order = new CopyOnWriteArrayList<>();
