@@ -74,11 +74,6 @@ public final class ControlView {
         return shown.queries().isEmptyAt(tick);
     }
 
-    /** No query starts or ends between this tick and the one returned, as far as is known. */
-    public long nextTurn(long tick) {
-        return shown.queries().nextTurn(tick);
-    }
-
     public QueryLoad queryLoad() {
         return shown.queries().load();
     }

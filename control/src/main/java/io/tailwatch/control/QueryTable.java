@@ -148,20 +148,6 @@ final class QueryTable {
         return byId.scan(_ -> 0, query -> !query.covers(tick));
     }
 
-    /** The first tick after this one at which a query starts or has just ended; the largest long if there is none. */
-    long nextTurn(long tick) {
-        long[] next = {Long.MAX_VALUE};
-        byStart.scan(query -> query.firstTick() > tick ? 0 : -1, query -> {
-            next[0] = query.firstTick();
-            return false;
-        });
-        byEnd.scan(query -> query.lastTick() >= tick ? 0 : -1, query -> {
-            next[0] = Math.min(next[0], query.lastTick() + 1);
-            return false;
-        });
-        return next[0];
-    }
-
     List<Query> ofRider(long rider, long tick) {
         List<Query> found = new ArrayList<>(0);
         byRider.forEachIn(query -> Long.compare(query.rider(), rider), query -> {

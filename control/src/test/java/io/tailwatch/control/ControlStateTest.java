@@ -64,7 +64,6 @@ class ControlStateTest {
         assertThat(log.add(110, Query.of(1, 5, 10)).ticks()).containsExactly(101, Query.FOREVER);
         assertThat(log.at(100)).isEmpty();
         assertThat(log.at(149)).hasSize(2);
-        assertThat(log.state.queries().nextTurn(150)).isEqualTo(201);
     }
 
     @Test

@@ -26,11 +26,6 @@ public interface Engine extends PathSink {
      */
     void plan(Workers workers, BooleanSupplier hurry);
 
-    /** Whether the {@link #plan} after this tick is one of the few long ones. */
-    default boolean plansLongAfter(long tick) {
-        return false;
-    }
-
     /** A new watch, whose results leave out the given vehicles: the rider, and at most a query's excluded ids. */
     Watch watch(int k, long[] leftOut);
 

@@ -125,11 +125,6 @@ public final class PredictingEngine implements Engine {
     }
 
     @Override
-    public boolean plansLongAfter(long tick) {
-        return horizon.epochFor(tick + 1) != horizon.epochFor(tick);
-    }
-
-    @Override
     public Watch watch(int k, long[] leftOut) {
         if (k < 1 || k > Query.MAX_K || k + leftOut.length > ParkedCrowds.SHOWN) {
             throw new IllegalArgumentException("Cannot watch for " + k + " matches leaving out " + leftOut.length);

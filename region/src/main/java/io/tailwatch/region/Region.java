@@ -64,11 +64,6 @@ public final class Region {
         return held == null || (tick >= held.tick() && tick - held.tick() <= PathRoster.MOST_STEPS);
     }
 
-    /** Whether there is much to do after this tick and before the next: a handover, or a long plan. */
-    public boolean turnsAfter(long tick) {
-        return window.epochOf(tick + 1) > tick || engine.plansLongAfter(tick);
-    }
-
     /** Whether a load of that view would change nothing. */
     public boolean holds(RegionView want) {
         return held != null

@@ -118,12 +118,6 @@ public final class TickSearch {
         return IntStream.range(0, ranks.length).allMatch(index -> results.get(index) != null);
     }
 
-    /** Whether every ordinary rider's query has its result, new ones too. */
-    public boolean hasOnlyCostlyLeft() {
-        return IntStream.range(0, ranks.length)
-                .allMatch(index -> ranks[index] >= Agenda.FIRST_COSTLY_RANK || results.get(index) != null);
-    }
-
     /** The exact results so far. */
     public List<Result> results() {
         return IntStream.range(0, ranks.length)

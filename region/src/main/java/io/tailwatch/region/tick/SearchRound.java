@@ -70,10 +70,6 @@ final class SearchRound {
         return search != null && !search.hasWork() && awaited.isEmpty();
     }
 
-    boolean hasOnlyCostlyLeft() {
-        return search != null && search.hasOnlyCostlyLeft();
-    }
-
     /** Whether it is the cores that its queries wait for, and not another server. */
     boolean isShortOfTime() {
         return search == null ? begun : search.hasWork();

@@ -5,7 +5,7 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.runtime.Loop;
 
 /**
- * The stretches of manual ticks with no query or no live vehicle. They are skipped, so that a close far ahead costs nothing. No
+ * The stretches of manual ticks with no live vehicle. They are skipped, so that a close far ahead costs nothing. No
  * result in such a stretch depends on the regions, so each may skip on its own.
  */
 final class Silences {
@@ -15,7 +15,6 @@ final class Silences {
     private final TickParts parts;
     private final Loop loop;
     private final Runnable onSilence;
-    private long queriedTick = -1;
     private long silentFrom;
     private long silentUntil;
 
@@ -30,28 +29,12 @@ final class Silences {
 
     /** This tick, or a later one if those between are not worth doing. */
     long skipFrom(long tick) {
-        long next = skipUnqueried(silentFrom <= tick && tick < silentUntil ? silentUntil : tick);
+        long next = silentFrom <= tick && tick < silentUntil ? silentUntil : tick;
         long closed = parts.control().closed();
         if (closed - next >= LEAST_SILENT_TICKS && next >= nextSurvey) {
             survey(next, closed);
         }
         return next;
-    }
-
-    private long skipUnqueried(long tick) {
-        ControlView control = parts.control();
-        if (tick == queriedTick) {
-            return tick;
-        }
-        long turn = Math.min(control.closed(), control.nextTurn(tick));
-        if (turn - tick <= parts.config().window()) {
-            return tick;
-        }
-        if (control.hasNoQueriesAt(tick)) {
-            return turn;
-        }
-        queriedTick = tick;
-        return tick;
     }
 
     /** Finds the first tick, from this one on, that has a position in its window. */

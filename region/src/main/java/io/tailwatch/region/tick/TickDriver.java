@@ -48,10 +48,6 @@ public final class TickDriver {
     private Found found = new Found(-1, List.of());
     private CompletableFuture<Void> released = new CompletableFuture<>();
     private boolean shortOfTime;
-
-    /** How many searches in a row had all of their time, whichever region was short of it. One may be a fault's doing. */
-    private int overruns;
-
     private long loadedMs;
     private long handoverMillis;
     private long alarmMillis;
@@ -204,12 +200,10 @@ public final class TickDriver {
 
     private Phase search(RegionView now) {
         SearchRound own = Objects.requireNonNull(round);
-        boolean stops = hasCome(stopMillis(now));
-        if (!own.ended() && !stops && !makesWayForTurn(now, own)) {
+        if (!own.ended() && !hasCome(stopMillis(now))) {
             return phase;
         }
         shortOfTime = own.isShortOfTime();
-        overruns = answersAreOver(now.tick()) ? overruns + 1 : 0;
         own.conclude(!own.ended() || answersAreOver(now.tick()), results -> found = new Found(now.tick(), results));
         return finish(now);
     }
@@ -218,14 +212,6 @@ public final class TickDriver {
         released = barrier.arrive(now);
         loop.when(released, (_, _) -> step());
         return Phase.FINISHED;
-    }
-
-    /** Without time for a turn, the tick after it would be too slow for ordinary riders as well. */
-    private boolean makesWayForTurn(RegionView now, SearchRound own) {
-        return overruns >= 2
-                && feed.region().turnsAfter(now.tick())
-                && hasCome(parts.clock().afterClose(now.tick(), parts.timing().searchBeforeTurnMillis()))
-                && own.hasOnlyCostlyLeft();
     }
 
     private Phase leaveTick(RegionView now) {

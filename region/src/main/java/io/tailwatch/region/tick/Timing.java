@@ -37,9 +37,4 @@ record Timing(long tickMillis) {
     long mergeMillis() {
         return tickMillis / 25;
     }
-
-    /** When an overloaded region leaves its costly riders before a handover or a long plan, which needs the rest. */
-    long searchBeforeTurnMillis() {
-        return tickMillis * 2 / 5;
-    }
 }
