@@ -68,7 +68,26 @@ A batch of mixed ranks would be lost whole when time runs out. So a region now g
 | Its cost in this region | 162 | 2,118 |
 | **The product of the two** | 236 | 1,373 |
 
-**Not built.**
+## An overload that fed itself
+
+After 100,000 more queries had come and gone on 5 × 4, the cluster stayed at 90% on time for as long as the run lasted. One region took four times its usual CPU for the same queries.
+
+A costly search is several times cheaper if it was also made in the last tick. A missed query's cost was halved, and one never searched counted as cheap, so queries took turns and every one was searched cold.
+Guesses also grew by a leap in every missed tick. Mending the guesses and the halving alone did not end it. Ranking every cold search behind every warm one did.
+
+| Build | Ordinary riders in the surge | After it |
+| --- | --- | --- |
+| Ranked by the product | 59% | 90% to the run's end, 15 ticks on |
+| Guesses that do not grow; costs that fall by an eighth | not read | About 95%, to the end |
+| Cold searches last | 87% | 97% for 6 ticks, then whole |
+
+These are one run each, on hosts whose speed changed between them. In `OverloadTest`, with time for 1.5 times the warm work, 20 of 58 queries stayed out for good; now they are back in 5 ticks.
+Ordinary riders lose mostly the surge's first two ticks, in which the queries are made and the events are late. The goal of 99% is missed.
+
+A region that kept overrunning used to leave its costly riders at 400 ms before a handover. Regions decided that one by one, and the barrier waited for the rest, so it lost results and gained no time. It is gone.
+
+## Probing designs that were not built
+
 
 - *Leaving out regions that cannot reach the limit.* A lonely rider is 150 km away, where coordinates and landmarks err by more than the city's width. Only exact distances rule a region out, and
   it takes them in 8 µs. A floor kept from the last tick fails as soon as any vehicle leaps or starts there, which happens in every region and tick.
@@ -83,6 +102,8 @@ The first version reported the wall time of its searches alone. On the clean cit
 
 Profiles are no longer pieced into a lasting picture of the curve. Any full round of them covers it, and before the first the roads stand in.
 
+Without chains of neighbours the leveller is 45 lines shorter, but 40 regions had 94 ranges where they had 70, so the chains stay.
+
 ## Joining
 
 A joiner used to rehearse its whole future region under a map that was never in force, and then took it over at once. That rehearsed no probes, and the handover of a whole share once cost 7 ticks.
@@ -94,3 +115,19 @@ A cluster with one late region also let joiners in at once and in mid-epoch. Aft
 
 A path that was silent for a whole period had its place looked up in up to 120 ticks, at every handover. On everyday traffic that was two fifths of what shards did for it. A shard now follows every
 path's latest point, and a new trip overwrites its means, so an epoch's keys are five additions.
+
+An epoch is keyed at the tick before it. Keyed at the first tick asked for, it was keyed again for each reader that was further behind. And a seal that was 150 ms late sent every reader to a follower with
+no keys at all; the leader now has a second. Both were seen in a profile of ten cities, and neither was measured alone.
+
+## Faults
+
+The everyday city on 40 × 2, on busy hosts, in one run of 50ed948: 99.12% on time over 150 ticks. Each single fault happened to fall on a handover.
+
+| Fault | On time in the ticks that it touched | When it took a region again |
+| --- | --- | --- |
+| A shard's leader loses power | 92%, 90%, 99.75%, and several at 92% to 99.9% while it restarted | 99.1% |
+| The control leader is paused for 8 s | 95%, 91%, 99.99% | Hidden by the next fault |
+| A shard's leader is cut off for 10 s | 95%, 90% | Hidden by the next fault |
+| Five servers are cut off for 10 s, no two of them one shard's | 76%, 74%, 80%, 97%, 95% | After the run |
+
+The goal is one stale tick. The second comes because the recovery ends after the next close, and that tick is then cold.

@@ -6,8 +6,6 @@ import io.tailwatch.engine.Watch;
 import io.tailwatch.model.Query;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.distance.Plane;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.LongBinaryOperator;
 import java.util.stream.LongStream;
@@ -73,15 +71,10 @@ final class LocalQuery {
                 .toArray();
     }
 
-    /** The watches that these queries used last. */
-    static List<Watch> watches(List<LocalQuery> homes) {
-        List<Watch> watches = new ArrayList<>(homes.size());
-        for (LocalQuery home : homes) {
-            if (home.entry != null) {
-                watches.add(home.entry.watch);
-            }
-        }
-        return watches;
+    /** The watch that it used last. */
+    @Nullable
+    Watch watch() {
+        return entry == null ? null : entry.watch;
     }
 
     boolean coldAt(long tick) {

@@ -11,8 +11,12 @@ public final class PendingMerge {
     final byte[] probe;
     final long limitDm;
     private final int k;
-    private Matches best = Matches.NONE;
-    private long remoteNanos;
+
+    // To be read once the last merge is done: the best matches, and what the other regions' searches took beyond an
+    // ordinary one's.
+    Matches best = Matches.NONE;
+    long remoteNanos;
+
     private int awaited;
 
     /** It waits for those servers, and for the search at home. */
@@ -40,14 +44,5 @@ public final class PendingMerge {
      */
     synchronized boolean settled() {
         return best.size() == k || limitDm == Watch.NO_LIMIT;
-    }
-
-    synchronized Matches best() {
-        return best;
-    }
-
-    /** What the other regions' searches took beyond an ordinary one's. */
-    synchronized long remoteNanos() {
-        return remoteNanos;
     }
 }

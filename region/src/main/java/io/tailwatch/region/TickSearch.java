@@ -149,7 +149,10 @@ public final class TickSearch {
     }
 
     private void searchAll(List<Integer> indexes, @Nullable PendingMerge[] ahead) {
-        here.engine.expect(LocalQuery.watches(indexes.stream().map(queries::get).toList()));
+        here.engine.expect(indexes.stream()
+                .map(index -> queries.get(index).watch())
+                .filter(Objects::nonNull)
+                .toList());
         for (int index : indexes) {
             if (ranks[index] == 0 && queries.get(index).noticesLeap()) {
                 ranks[index] = queries.get(index).rankAt(here.watches, here.tick);
@@ -216,8 +219,8 @@ public final class TickSearch {
         int index = pending.index;
         LocalQuery local = queries.get(index);
         if (pending.settled()) {
-            local.found(pending.best().bar(local.query.k(), Watch.NO_LIMIT), pending.remoteNanos());
-            finish(index, pending.best());
+            local.found(pending.best.bar(local.query.k(), Watch.NO_LIMIT), pending.remoteNanos);
+            finish(index, pending.best);
         } else {
             long raisedDm = local.raise(pending.limitDm);
             agenda.addSearch(ranks[index], step(() -> search(index, raisedDm)));

@@ -1,6 +1,5 @@
 package io.tailwatch.region.tick;
 
-import io.tailwatch.control.ControlView;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.runtime.Loop;
 

@@ -49,6 +49,7 @@ public final class TickDriver {
     private CompletableFuture<Void> released = new CompletableFuture<>();
     private boolean shortOfTime;
     private long loadedMs;
+    private TickMeter.Timeline timeline = new TickMeter.Timeline(0, 0, 1);
     private long handoverMillis;
     private long alarmMillis;
     private boolean resting;
@@ -222,8 +223,7 @@ public final class TickDriver {
         }
         boolean nextIsWaiting = isNextWaiting(now);
         standing.finished(now, shortOfTime);
-        meter.searched(
-                new TickMeter.Timeline(loadedMs, parts.clock().millisSinceClose(now.tick()), jobs.takeStretch()));
+        timeline = new TickMeter.Timeline(loadedMs, parts.clock().millisSinceClose(now.tick()), jobs.takeStretch());
         handoverMillis = parts.clock().manual()
                 ? 0
                 : Math.min(
@@ -244,10 +244,11 @@ public final class TickDriver {
     private Phase plan(RegionView now, Consumer<Workers> handover) {
         Region region = feed.region();
         QuerySet queries = queriesAt(now.tick() + 1);
+        TickMeter.Timeline times = timeline;
         jobs.startAlone(hurry -> {
             handover.accept(jobs.workers());
             region.prepare(queries, jobs.workers(), hurry);
-            meter.measure(region);
+            meter.measure(region, times);
         });
         return Phase.PLANNING;
     }

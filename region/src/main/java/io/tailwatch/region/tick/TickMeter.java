@@ -29,11 +29,9 @@ final class TickMeter {
     private final ArrayDeque<TickStats> recent = new ArrayDeque<>();
     private final ArrayDeque<Double> stretches = new ArrayDeque<>();
     private Totals last;
-    private long lastTick = Long.MIN_VALUE;
     private WeakReference<Region> counted = new WeakReference<>(null);
-    private volatile Timeline timeline = new Timeline(0, 0, 0);
 
-    /** Of the tick that is measured next: see {@link TickStats}. */
+    /** How a search went: see {@link TickStats} and {@link Jobs#takeStretch}. */
     record Timeline(long loadedMs, long searchedMs, double stretch) {}
 
     TickMeter(TickParts parts, Consumer<CostProfile> reports) {
@@ -42,18 +40,15 @@ final class TickMeter {
         last = totals(0, 0);
     }
 
-    void searched(Timeline times) {
-        timeline = times;
-    }
-
     /** For a worker that has the region to itself. */
-    void measure(Region region) {
+    void measure(Region region, Timeline times) {
         RegionView held = Objects.requireNonNull(region.held());
-        Timeline times = timeline;
         Totals now = totals(region.lookups(), region.migrated());
         // A rebuilt region counts from zero again.
         boolean rebuilt = !counted.refersTo(region);
         counted = new WeakReference<>(region);
+        // A region that skips ticks needs a better map more than any.
+        boolean skipped = !rebuilt && held.tick() > recent().getLast().tick() + 1;
         keep(new TickStats(
                 held.tick(),
                 held.map().number(),
@@ -66,9 +61,6 @@ final class TickMeter {
                 times.loadedMs(),
                 times.searchedMs()));
         last = now;
-        // A region that skips ticks needs a better map more than any.
-        boolean skipped = held.tick() > lastTick + 1 && !rebuilt;
-        lastTick = held.tick();
         stretches.add(times.stretch());
         if (stretches.size() > STRETCH_TICKS) {
             stretches.remove();
