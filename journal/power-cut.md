@@ -34,17 +34,27 @@ Seconds from the start.
 | No made-up traffic, and no needless handover | 4.2 | 16.5; all but two by 13.1 | 16 | 21 | 33 |
 | That, with the optimising compiler's thresholds ten times higher; two runs | 3.4, 3.6 | 12.2, 12.0 | 14, 14 | 21, 21 | 31, 32 |
 | Those thresholds, with the made-up traffic | 4.8 | 31.3; all but one by 22.9 | 25 | 34 | 37 |
+| A first round of 80 ticks, replay before the election, an archive of classes; three runs on other machines, with two bugs (below) | 4.4, 4.2, 3.9 | 23.2, 15.0, 14.7 | not read | 29, 22, 27 | never |
+
+The last state of the code was not run on 40 machines.
 
 - **Made-up traffic cost 7 to 11 s of saving.** Nice 4 still leaves it a third of a core, and it filled the compiler's queue. Without any, the vector loops were
-  first compiled 20 s in, and plans took 1 to 4 s until then. Now a round of 2,000 vehicles runs at once, which has them compiled by the sixth second. The rest waits until the server is ready.
-- **Handing leads back cost 6 s.** Six shards moved to their preferred leaders just as 40 regions asked the old ones for whole windows. Where each server holds one replica that
+  first compiled 3 to 5 s after the first search, and plans took 1 to 4 s until then. A first round of 2,000 vehicles and 80 ticks has them all compiled by the sixth second on a quiet machine, but took 3 core-s on the 40.
+  So it has 20 ticks, which reach half of them. The other rounds wait until the server is ready. On two pinned servers, no choice of these differed by more than the machine's noise.
+- **Handing leads back cost up to 6 s.** Five shards moved to their preferred leaders just as 40 regions asked the old ones for whole windows. Where each server holds one replica that
   evens nothing. Now a lead moves only from a server that leads more than any should, so a server that returns to a large cluster takes none.
 - **Replaying waited for the election**, by 1 to 2 s and once by 5. A replica that has its [fence](disk-trust.md) now tells Ratis the commit index in its own ledger. That is five lines, where
   [the first attempt](the-cost-of-the-log.md#replaying-early) read the files itself. Waiting for the fence keeps a doubted disk from applying anything, so the tests of disks stand as they were.
-- **A starting server took the control state from a voter that was still replaying**, and then applied the rest itself: 0.35 to 0.9 core-s. It now waits for the leader, if there can be one.
-- **A release's server had no archive of classes.** With one, its main thread takes 1.25 core-s where it took 2.45, and the compiler is spared class loading. The launcher now
-  makes one from the server's own list, at nice 19, 90 s after its first start. That takes up to 13 core-s, once.
-- **The higher thresholds were not kept.** They save two fifths of the compiling, but event loops then took 180 ms a second instead of 140 for as long as we looked, and results were on time no sooner.
+  It was not measured by itself. Among replicas with equal logs, one that has applied its log is now elected first.
+
+## What failed
+
+- **Taking the first control state from the leader**, to spare each server 0.35 to 0.9 core-s of applying old commands. About 6 MB to each of 39 servers took the leader 10 s,
+  and cost it the lead. Before, all had asked the first voter. Now each asks one by its own id.
+- **Stopping on every exception in a continuation.** Ratis throws at a deposed leader that hears a late reply, which had been swallowed, and seven servers stopped in three restarts. `RatisRaces` tells its exceptions from ours.
+- **Archiving a server's own classes at nice 19**, 90 s after its first start (64e2fb2). The archive halves the main thread's 2.45 core-s on a pinned server, and saved about 0.5 on the 40. But making it took half a core for 10 s
+  on every server at once, and three small ones fell behind.
+- **Higher thresholds.** They save two fifths of the compiling, but event loops then took 180 ms a second instead of 140 for as long as we looked, and results were on time no sooner.
 
 ## The ahead-of-time cache, again
 

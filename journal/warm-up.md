@@ -75,7 +75,7 @@ thresholds for those classes stay.
 
 - **One warm-up**, `WarmUp`, until the region has real paths. At first it was cut off after 5 s, in which a starting server gave it under one
   core-second. It needs about 10. A new server's readiness waits 5 s for it, and a restart [puts most of it off](power-cut.md).
-- **Rehearsal and `Standby`** are for a server that joins or takes over in a running cluster. They load real paths and keys, which no warm-up can. Neither was measured by itself again. With both, on three servers that shared four cores, a shard's leader crashed and
+- **Rehearsal and `Standby`** are for a server that joins or takes over in a running cluster. They load real paths and keys, which no warm-up can. Rehearsal has since been deleted. Neither was measured by itself again. With both, on three servers that shared four cores, a shard's leader crashed and
   returned twice. Nothing was refused, and 1.9% of one tick was stale.
 - **`Stint` and the class archive** serve `replay` and `demo`, whose whole run is a start ([starts.md](starts.md)). The archive takes a
   server on two cores from 3.2–3.7 s to 2.4–2.6 s before it listens. A release's server does not make one: that takes 17 s, and [later is no better](power-cut.md).

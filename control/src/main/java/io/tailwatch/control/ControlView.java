@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,31 +19,20 @@ import org.slf4j.LoggerFactory;
  * control group only a request for each server and change. Any thread may read it, with no lock. Listeners and futures
  * run on the control loop.
  *
- * <pre>
- * Idle      -> Asking     a voter is up
- * Asking    -> Asking     commands came and were applied, or a snapshot is needed
- * Asking    -> Restoring  the snapshot came
- * Restoring -> Asking     a worker has decoded it
- * any       -> Idle       something failed, or there is a better voter to ask
- * </pre>
  */
 public final class ControlView {
     private static final Logger LOG = LoggerFactory.getLogger(ControlView.class);
     private static final int NOBODY = -1;
 
-    private sealed interface Stage {}
-
-    private record Idle() implements Stage {}
-
-    private record Asking(int voter, CompletableFuture<byte[]> call) implements Stage {}
-
-    private record Restoring() implements Stage {}
+    private record Asking(int voter, CompletableFuture<byte[]> call) {}
 
     private final Surroundings here;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final Thresholds versions;
     private final Thresholds fixedTicks;
-    private Stage stage = new Idle();
+    /** The call under way, or the one whose snapshot a worker is decoding. */
+    private @Nullable Asking asking;
+
     private volatile ControlState shown;
 
     ControlView(Surroundings here, ControlState founding) {
@@ -117,16 +107,10 @@ public final class ControlView {
     }
 
     private void check() {
-        switch (stage) {
-            case Idle _ -> ask();
-            case Asking asking -> {
-                if (hasBegun()
-                        ? asking.voter() != bestVoter()
-                        : !here.liveness().isUp(asking.voter())) {
-                    asking.call().cancel(false);
-                }
-            }
-            case Restoring _ -> {}
+        if (asking == null) {
+            ask();
+        } else if (hasBegun() ? asking.voter() != bestVoter() : !here.liveness().isUp(asking.voter())) {
+            asking.call().cancel(false);
         }
     }
 
@@ -157,14 +141,15 @@ public final class ControlView {
 
     private void call(Topic topic, byte[] request, Duration timeout, Consumer<byte[]> next) {
         int voter = bestVoter();
+        asking = null;
         if (voter != NOBODY) {
             CompletableFuture<byte[]> call = here.peers().call(voter, topic, request, timeout);
-            stage = new Asking(voter, call);
+            asking = new Asking(voter, call);
             here.loop().when(call, (reply, failure) -> {
-                stage = new Idle();
                 if (failure == null) {
                     next.accept(reply);
                 } else {
+                    asking = null;
                     LOG.debug("Could not follow server {}", voter, failure);
                 }
             });
@@ -192,17 +177,14 @@ public final class ControlView {
     }
 
     private void restore(byte[] snapshot) {
-        stage = new Restoring();
+
         boolean manual = shown.manual();
         here.loop()
                 .then(
                         CompletableFuture.supplyAsync(
                                 () -> ControlState.restore(snapshot, manual),
                                 here.platform().workers(Priority.LIVE)),
-                        restored -> {
-                            stage = new Idle();
-                            followed(restored.version() > shown.version() ? restored : shown);
-                        });
+                        restored -> followed(restored.version() > shown.version() ? restored : shown));
     }
 
     private void followed(ControlState newest) {

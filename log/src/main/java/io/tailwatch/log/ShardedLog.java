@@ -110,7 +110,7 @@ public final class ShardedLog implements PositionLog {
         parts.peers().serve(Topic.READ_PATHS, (_, request) -> service.serve(request));
         parts.peers().serve(Topic.READ_VEHICLE, (_, request) -> vehicleReads.serve(request));
         parts.clock().onUnscheduledClose(() -> parts.loop().execute(this::tendSeals));
-        var standby = new Standby(shards, replicas, parts.clock(), parts.platform(), parts.loop());
+        var standby = new Standby(parts);
         parts.loop().every(TEND_READS, () -> {
             service.review();
             reader.tend();

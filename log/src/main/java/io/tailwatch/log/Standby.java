@@ -1,10 +1,8 @@
 package io.tailwatch.log;
 
 import io.tailwatch.paths.PositionTable;
-import io.tailwatch.runtime.Loop;
-import io.tailwatch.runtime.Platform;
+import io.tailwatch.paths.Scratch;
 import io.tailwatch.runtime.Priority;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -14,57 +12,45 @@ import java.util.stream.IntStream;
  * cluster that code is hot everywhere, and each server follows too many shards to key them all. On the log's loop.
  */
 final class Standby {
-    private final Shards shards;
-    private final LocalReplicas replicas;
-    private final TickClock clock;
-    private final Platform platform;
-    private final Loop loop;
+    private final LogParts parts;
     private long practised = -1;
-    private boolean busy;
+    private volatile boolean busy;
 
-    Standby(Shards shards, LocalReplicas replicas, TickClock clock, Platform platform, Loop loop) {
-        this.shards = shards;
-        this.replicas = replicas;
-        this.clock = clock;
-        this.platform = platform;
-        this.loop = loop;
+    Standby(LogParts parts) {
+        this.parts = parts;
     }
 
-    /** Every few milliseconds. */
+    /** Every few milliseconds. Keying takes cores from any search, so it waits until none is left. */
     void tend() {
+        TickClock clock = parts.clock();
         long tick = clock.closed();
-        if (busy || tick == practised || !isNeeded()) {
+        if (busy
+                || tick == practised
+                || clock.millisSinceClose(tick) < clock.schedule().searchMillis()
+                || !isNeeded()) {
             return;
         }
         practised = tick;
         busy = true;
-        // Keying takes cores from any search, and by then none is left.
-        loop.after(Duration.ofMillis(clock.schedule().tickMillis() * 3 / 4), () -> {
-            List<ShardMachine> followers = followersAt(tick);
-            if (followers.isEmpty()) {
-                busy = false;
-                return;
-            }
-            platform.workers(Priority.BACKGROUND).execute(() -> {
-                try {
-                    followers.forEach(machine -> practise(machine, tick));
-                } finally {
-                    loop.execute(() -> busy = false);
-                }
-            });
+        List<ShardMachine> followers = followersAt(tick);
+        parts.platform().workers(Priority.BACKGROUND).execute(() -> {
+            followers.forEach(machine -> practise(machine, tick));
+            busy = false;
         });
     }
 
     private boolean isNeeded() {
-        return !clock.manual() && shards.liveness().members().size() > shards.count();
+        return !parts.clock().manual()
+                && parts.liveness().members().size() > parts.shards().count();
     }
 
     /** One that is behind has better things to do, and one whose leader is missing is about to be read. */
     private List<ShardMachine> followersAt(long tick) {
+        Shards shards = parts.shards();
         return IntStream.range(0, shards.count())
                 .filter(shard -> shards.leader(shard) != Shards.NOBODY
                         && !shards.groups().leads(Shards.group(shard)))
-                .mapToObj(replicas::get)
+                .mapToObj(parts.replicas()::get)
                 .filter(machine -> machine != null && machine.table().sealed() >= tick)
                 .toList();
     }
@@ -72,7 +58,7 @@ final class Standby {
     private static void practise(ShardMachine machine, long tick) {
         try {
             machine.paths().standBy(tick);
-        } catch (PositionTable.ExpiredException closedOrJustRestored) {
+        } catch (PositionTable.ExpiredException | Scratch.DamagedException closedOrJustRestoredOrDamaged) {
             // No region could read this tick here either.
         }
     }
