@@ -1,6 +1,6 @@
 # Bunches, stays and a search from the roots
 
-This replaced the first [forest](forest.md), whose last commit is `ba40abe`.
+This replaced the first [forest](forest.md), whose last commit is `ba40abe`. Its loose paths have since become [stays alone](stays.md).
 
 ## The problem
 

@@ -129,6 +129,26 @@ class ForestTest {
         assertThat(most / 12).isLessThan(vehicles / 4);
     }
 
+    /** On one road a lane is the distance itself, and parked vehicles have no slack. So only rounding parts a floor from a score. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void equalsTheOracleWhereFloorsAreTightAndUnitsAreCoarse(int seed) {
+        int lengthDm = 30_000_000;
+        GraphBuilder road = new GraphBuilder();
+        road.addEdge(0, road.addNode(0, 0, 0), road.addNode(1, 0, 26.9), lengthDm);
+        SplittableRandom random = new SplittableRandom(seed);
+        int[] homes = random.ints(200, 1_000_000, 2_000_000).toArray();
+        new Trial(RoadIndexes.build(road.build()), 6 * seed, new long[] {0, 1, 2, 3}, seed, true).run(150, tick -> {
+            PositionBatch.Builder batch = new PositionBatch.Builder(tick);
+            for (int vehicle = 0; vehicle < homes.length; vehicle++) {
+                int sway = vehicle < 4 ? 900 * (int) tick + random.nextInt(200) : 0;
+                int leap = vehicle % 4 == 3 && tick % 2 == 0 ? lengthDm / 2 : 0;
+                batch.add(vehicle, 0, homes[vehicle] + sway + leap);
+            }
+            return batch.build();
+        });
+    }
+
     /** With lanes that wrapped at 84 km, every path was read. */
     @ParameterizedTest
     @ValueSource(ints = {30, 90, 300, 3000})

@@ -184,7 +184,7 @@ class PredictingEngineTest {
 
     /** A pair's sums stop at an int's range. Each leap here is a tenth of that or more, and must leave the window without a trace. */
     @ParameterizedTest
-    @CsvSource({"12, 110000000", "12, 600000000", "30, 300000000", "6, 2000000000"})
+    @CsvSource({"12, 110000000", "12, 600000000", "30, 300000000", "6, 2000000000", "2, 1073741000", "3, 1073741000"})
     void equalsTheOracleWhenNeighboursLeapFartherThanASumCanHold(int window, int lengthDm) {
         GraphBuilder road = new GraphBuilder();
         road.addEdge(0, road.addNode(0, 0, 0), road.addNode(1, 0, 90), lengthDm);
