@@ -167,6 +167,10 @@ final class BoxTree {
 
     /** The number of the row that is this entry of level 0. */
     int item(int entry) {
-        return lows[0][start(0, entry / FAN_OUT) + TAG * FAN_OUT + entry % FAN_OUT] >> 1;
+        return field(entry, TAG) >> 1;
+    }
+
+    int field(int entry, int field) {
+        return lows[0][start(0, entry / FAN_OUT) + field * FAN_OUT + entry % FAN_OUT];
     }
 }

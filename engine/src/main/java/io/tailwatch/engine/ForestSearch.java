@@ -32,6 +32,7 @@ final class ForestSearch {
     private final Forest forest;
     final Stays stays;
     private final Seeker rider;
+    private final CoarseLanes other;
     private final Scorer scorer;
     private final Ranking ranking;
     private final Prefetch prefetch = new Prefetch();
@@ -59,6 +60,7 @@ final class ForestSearch {
         this.forest = forest;
         int window = index.horizon.window();
         stays = new Stays(index.roads.landmarks(), window);
+        other = new CoarseLanes(index.roads.landmarks(), window);
         rider = new Seeker(window);
         scorer = new Scorer(index, stays.lanes.points);
         ranking = scorer.ranking;
@@ -237,9 +239,24 @@ final class ForestSearch {
         for (int i = 0; i < leafCount; i++) {
             for (int left = open(tree, 1, leaves[i]); left != 0; left &= left - 1) {
                 int child = Integer.numberOfTrailingZeros(left);
-                enqueuePath(decimetres(floors[child] - stays.slack), tree.item(leaves[i] * FAN_OUT + child));
+                int entry = leaves[i] * FAN_OUT + child;
+                boolean blurred = (long) tree.field(entry, Rows.SLACK) + stays.slack > (long) stays.leap * rider.window;
+                enqueuePath(
+                        decimetres(blurred ? gapsTo(tree.item(entry)) : floors[child] - stays.slack), tree.item(entry));
             }
         }
+    }
+
+    /** Tick by tick, for a pair that leaps between more places than its stays can tell apart. */
+    private int gapsTo(int slot) {
+        paths.copy(slot, 0, rider.window, other.points, 0);
+        other.read(rider.window);
+        int gaps = 0;
+        for (int tick = 0; tick < rider.window; tick++) {
+            gaps += CoarseLanes.gap(other.values, tick, stays.lanes.values, tick);
+        }
+        nanos += (long) rider.window * Costs.MEASURED_TICK;
+        return gaps;
     }
 
     /** Sets the {@link #floors}, and returns a bit for each child that is still in. */

@@ -149,6 +149,29 @@ class ForestTest {
         });
     }
 
+    /** Their stays rule out next to nothing, and without a floor from each tick's lanes a rider measured all of them. */
+    @Test
+    void aRiderAmongPhonesThatLeapAnywhereIsExactAndMeasuresFew() {
+        int vehicles = 3000;
+        SplittableRandom random = new SplittableRandom(1);
+        TwoRegions regions = new TwoRegions(ROADS, 30);
+        Oracle oracle = new Oracle(GRAPH, 30);
+        for (int tick = 0; tick < 30; tick++) {
+            PositionBatch.Builder builder = new PositionBatch.Builder(tick);
+            for (int vehicle = 0; vehicle < vehicles; vehicle++) {
+                builder.add(vehicle, GRAPH.edgeId(random.nextInt(GRAPH.edgeCount())), 0);
+            }
+            PositionBatch batch = builder.build();
+            regions.advance(batch, _ -> false);
+            oracle.add(batch);
+        }
+        Engine engine = regions.engine(0);
+        Matches found = engine.watch(10, new long[] {0}).search(engine.slotOf(0), Watch.NO_LIMIT);
+        assertThat(found.vehicles())
+                .isEqualTo(oracle.answer(Query.of(0, 0, 10), 29).vehicles());
+        assertThat(engine.lookups() / 30).isLessThan(vehicles / 10);
+    }
+
     /** With lanes that wrapped at 84 km, every path was read. */
     @ParameterizedTest
     @ValueSource(ints = {30, 90, 300, 3000})

@@ -184,10 +184,12 @@ class PredictingEngineTest {
 
     /** A pair's sums stop at an int's range. Each leap here is a tenth of that or more, and must leave the window without a trace. */
     @ParameterizedTest
-    @CsvSource({"12, 110000000", "12, 600000000", "30, 300000000", "6, 2000000000", "2, 1073741000", "3, 1073741000"})
+    @CsvSource({"12, 110000000", "12, 600000000", "30, 300000000", "6, 2000000000", "2, 1073740000", "2, 2000000000"})
     void equalsTheOracleWhenNeighboursLeapFartherThanASumCanHold(int window, int lengthDm) {
         GraphBuilder road = new GraphBuilder();
-        road.addEdge(0, road.addNode(0, 0, 0), road.addNode(1, 0, 90), lengthDm);
+        int middle = road.addNode(1, 0, 80);
+        road.addEdge(0, road.addNode(0, 0, 0), middle, lengthDm);
+        road.addEdge(1, middle, road.addNode(2, 0, 160), lengthDm);
         SplittableRandom random = new SplittableRandom(window);
         int[] awayUntil = new int[60];
         new Trial(RoadIndexes.build(road.build()), window, new long[] {0, 1, 2}, window).run(300, tick -> {
@@ -196,7 +198,8 @@ class PredictingEngineTest {
                 if (vehicle > 2 && random.nextInt(4 * window) == 0) {
                     awayUntil[vehicle] = (int) tick + random.nextInt(1, 6);
                 }
-                batch.add(vehicle, 0, tick < awayUntil[vehicle] ? lengthDm : 20 * vehicle + random.nextInt(20));
+                boolean away = tick < awayUntil[vehicle];
+                batch.add(vehicle, away ? vehicle % 2 : 0, away ? lengthDm : 20 * vehicle + random.nextInt(20));
             }
             return batch.build();
         });
