@@ -9,6 +9,11 @@ Earlier runs missed this goal for an unknown cause, and their clients took up to
 | 200 connections and 6 MB a second for each core | 9 | 93.9% | 98.73% | 12 s |
 | The same, five times dearer during a tick; senders go ahead | 2 | 98.3% | 99.97% | 36 s |
 | Ten times dearer, a smaller burst, and each batch pays for its requests | 1, of 81 results | 99.998% | 99.989% | 22 s |
+| The rate accrues as below, but favoured machines get a flat rate of their own. Most of the crowd had called `/readyz`. Slow hosts. | 14 | 90.9% | 98.46% | 45 s |
+| **One rate for all, with favoured machines first** | 3 | 99.37% | 99.89% | 34 s |
+
+The goal of no stale tick is not met. In the last run all three came in the crowd's first seconds, which fell on an epoch's turn, and the next 30 ticks were whole.
+That first tick took 18 core-seconds. We suspect taking 10,000 sockets at once and compiling the streams' code, and did not trace it. The fourth row had the same rates, so single runs differ that much.
 
 ## The cause
 
@@ -18,7 +23,7 @@ at the priority of live work. The servers used 15 to 22 of their 20 cores, the h
 So the work is spread, by a rate that falls to a tenth from just before a close until that tick's writes have begun. A slower tick leaves less time at the full rate, which is the feedback that a fixed rate lacked.
 It does not fall while a stream is within 25 ticks of losing its results.
 
-- A sender that opened one more connection waited behind the crowd for seconds. Connections are now taken from the kernel at once, and addresses that have sent positions have a line of their own.
+- A sender that opened one more connection waited behind the crowd for seconds. Connections are now taken from the kernel at once, and addresses that have sent positions or called `/readyz` go first.
 - Small batches cost more than their bytes, since each asks every server. On 40 servers a hundred a second from each gateway would be 8,000 frames a second for each.
 - A feed's event waited behind its loop's 5,000 single ones. Writes now go in order of urgency.
 - At first the price was set when work was done. One batch that fell into a busy moment then used up the quiet time after it, and a stepped test showed that slow ticks hardly changed the rate.

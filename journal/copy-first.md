@@ -8,6 +8,8 @@
 | A server that had just been cut off called the newest tick `incomplete`. So it did when its own region gave up for want of the others' probes. | Nothing is `incomplete` until most servers have said that they have no more. Otherwise the stream waits, and ends with the lease. |
 | After 2 s a resume gave up on any number of silent servers | The same rule |
 
+Seed 716802 then found a fourth. A server that has just restarted has a majority before it has met everybody, and took the rest for gone. They now count only once they are lost.
+
 ## Who holds the second copy
 
 | Option | Verdict |
@@ -47,3 +49,6 @@ thread packing and then answering all gateways in turn, while the region plans. 
 
 Under a surge, 10% to 30% of results were late. Regions stop at three quarters of the tick, yet an event with any gap waited until nine tenths, and then needed 50 to 190 ms to arrive.
 A region now tells its store that a search has begun. When none is under way anywhere, the event goes at once, about 120 ms sooner in the stepped test. That replaced asking an unfinished search for what it had.
+
+It is not enough. With 158,000 results a tick, 5 of a surge's 20 ticks still had late events: regions ended at 770 ms, and receipts came at 930 to 1,130. At 70 MB a second the three hops alone take about 100 ms.
+The search would have to end sooner when there are so many results.
