@@ -98,7 +98,10 @@ A region that kept overrunning used to leave its costly riders at 400 ms before 
 
 A region now reports its matching CPU times the median stretch of its last 15 searches, so a server that leads a shard or shares its host gets less. A region that was cut short used to report nothing, so the slowest was never learnt.
 
-The first version reported the wall time of its searches alone. On the clean city those take 20 ms and say little, and the paths moved in a tick went from 2,200 to 8,100.
+The first version reported the wall time of its searches alone. On the clean city those take 20 ms and say little, and the paths moved in a tick went from 2,200 to 8,100. They are now 1,700.
+
+With a moving hot spot on 16 regions stepped in one process, the busiest was at 1.23 times the mean over the worst 10 ticks, and 1.10 at the median, in one run. On 40 machines a single
+tick's busiest is still at about 1.5.
 
 Profiles are no longer pieced into a lasting picture of the curve. Any full round of them covers it, and before the first the roads stand in.
 

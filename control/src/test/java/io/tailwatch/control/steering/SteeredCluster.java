@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
 
 /** Server 0's steering over the real control state, with regions that only say what the test tells them to. */
 final class SteeredCluster {
-    private static final RoadIndex ROADS = RoadIndexes.build(CityGenerator.generate(500, 1));
+    static final RoadIndex ROADS = RoadIndexes.build(CityGenerator.generate(500, 1));
     private static final int STEP_MILLIS = 10;
 
     final SoleVoter groups = new SoleVoter(0, 1);

@@ -6,7 +6,12 @@ import io.tailwatch.control.Command;
 import io.tailwatch.control.MapPlan;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.Cut;
+import io.tailwatch.paths.PathKeys;
 import io.tailwatch.paths.RegionMap;
+import io.tailwatch.paths.Window;
+import io.tailwatch.roads.Point;
+import io.tailwatch.roads.distance.Plane;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -88,6 +93,16 @@ class SteeringTest {
             }
         }
         assertThat(heirs).containsExactlyInAnyOrder(0, 1, 3);
+        Plane plane = SteeredCluster.ROADS.plane();
+        PathKeys keys = new PathKeys(new Window(60), plane);
+        int edges = SteeredCluster.ROADS.graph().edgeCount();
+        int[] roads = new int[4];
+        for (int edge = 0; edge < edges; edge++) {
+            roads[after.owner(keys.key(plane.locate(Point.of(edge, 0))), edge)]++;
+        }
+        assertThat(Arrays.stream(roads).max().orElseThrow())
+                .as("the busiest heir's roads")
+                .isLessThan(edges / 3 * 11 / 10);
     }
 
     @Test
