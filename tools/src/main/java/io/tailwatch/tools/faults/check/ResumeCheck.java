@@ -6,11 +6,13 @@ import io.tailwatch.model.Status;
 import io.tailwatch.tools.faults.check.Evidence.Connection;
 import io.tailwatch.tools.faults.check.Evidence.Delivery;
 import io.tailwatch.tools.faults.history.Event;
+import io.tailwatch.tools.faults.history.Health;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Promise 3, for the past: a reconnect gets what was computed, and on the wall clock no stream waits for the rest. */
 final class ResumeCheck {
@@ -24,6 +26,9 @@ final class ResumeCheck {
 
     /** After its deadline, or the opening of its stream, an event has so long. It covers finding one server lost. */
     private static final long PAST_MS = 1000 + Findings.SLACK_MS;
+
+    private static final Set<Integer> UNAVAILABLE =
+            Set.of(Event.Exchange.NOT_CONNECTED, Event.Exchange.NO_REPLY, 503, 504);
 
     /** @param toMs when it could be expected to take part again */
     private record Absence(int server, long fromMs, long toMs) {
@@ -72,12 +77,14 @@ final class ResumeCheck {
             if (put.sentMs() > toMs) {
                 break;
             }
-            if (put.isOk()) {
-                return new Absence(absence.server, absence.fromMs, Math.max(absence.toMs, put.repliedMs()));
+            if (!UNAVAILABLE.contains(put.status())) {
+                toMs = Math.max(absence.toMs, put.repliedMs());
+                break;
             }
             toMs = Math.max(toMs, put.repliedMs() + NOTICE_MS);
         }
-        return new Absence(absence.server, absence.fromMs, toMs);
+        long limitMs = absence.toMs - NOTICE_MS + Health.RECOVERY_LIMIT.toMillis();
+        return new Absence(absence.server, absence.fromMs, Math.min(toMs, limitMs));
     }
 
     void run() {
