@@ -36,8 +36,11 @@ public final class Allowance {
         return left > 0;
     }
 
-    /** It may be more than is left. */
+    /**
+     * It may be more than is left. No piece of work costs more than can be saved, or a feed whose every tick costs a
+     * second would never reach the present.
+     */
     public void spend(long amount) {
-        left -= amount;
+        left -= Math.min((double) amount, SAVED_SECONDS * perSecond);
     }
 }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailwatch.gateway.streams.SteppedGateway.Client;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.Status;
 import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.Scratch;
 import io.tailwatch.region.results.ResultSpace;
@@ -447,6 +448,21 @@ class DeliveryTest {
         // A stream has 18 kB to catch up on.
         assertThat(served[0]).isBetween(800L, 2000L);
         assertThat(served[1]).isBetween(100L, served[0] / 2);
+    }
+
+    @Test
+    void aFeedWithMoreBytesInATickThanPastTicksGetInASecondStillReachesThePresent() {
+        var small = new SteppedGateway(WALL, new ResultSpace(1 << 30, Scratch.NONE, 0), 1);
+        small.add("b", 100, LongStream.range(0, 20_000));
+        small.begin(3);
+        Client feed = small.feed("b", START - 2);
+        for (long tick = START + 1; tick <= START + 4; tick++) {
+            feed.events.clear();
+            small.tick(tick, 0, 1, 2);
+        }
+
+        assertThat(feed.ticks()).endsWith(START + 4);
+        assertThat(feed.events.getLast().results()).allMatch(result -> result.status() == Status.EXACT);
     }
 
     @Test
