@@ -35,6 +35,9 @@ public final class ControlView {
 
     private volatile ControlState shown;
 
+    /** How often it has asked for its first state. */
+    private int firstAsks;
+
     ControlView(Surroundings here, ControlState founding) {
         this.here = here;
         shown = founding;
@@ -116,7 +119,7 @@ public final class ControlView {
 
     /**
      * The leader knows of a commit first, but any voter that is up has only committed commands. A first snapshot comes from
-     * any, since one server would need seconds to send it to a whole cluster.
+     * any, since one server would need seconds to send it to a whole cluster. They are asked in turn, as one may have no replica.
      */
     private int bestVoter() {
         int leader = here.groups().leader(Groups.CONTROL).orElse(NOBODY);
@@ -126,10 +129,11 @@ public final class ControlView {
         List<Integer> up = here.groups().replicas(Groups.CONTROL).stream()
                 .filter(here.liveness()::isUp)
                 .toList();
-        return up.isEmpty() ? NOBODY : up.get(here.peers().self() % up.size());
+        return up.isEmpty() ? NOBODY : up.get(Math.floorMod(here.peers().self() + firstAsks, up.size()));
     }
 
     private void ask() {
+        firstAsks += hasBegun() ? 0 : 1;
         long from = shown.version();
         byte[] request = new ByteWriter(0).unsigned(from).toArray();
         call(Topic.CONTROL_FOLLOW, request, Timing.CALL, news -> apply(from, news));

@@ -54,6 +54,16 @@ class ControlTest {
     }
 
     @Test
+    void noServerWaitsForItsFirstStateAtAVoterThatCannotOpenItsReplica() {
+        cluster.stopLastVoter();
+        cluster.await(add(follower, Query.of(1, 5, 10)));
+        cluster.advanceMillis(Timing.CALL.toMillis());
+
+        assertThat(cluster.servers)
+                .allSatisfy(server -> assertThat(server.book.find(1)).isPresent());
+    }
+
+    @Test
     void aLeaderThatCannotCommitGivesNoVersion() {
         cluster.await(add(follower, Query.of(1, 5, 10)));
         cluster.deposed = true;

@@ -52,6 +52,11 @@ final class SimulatedControl {
         return voters.get(id);
     }
 
+    /** Its server stays up, and is still listed as a voter. */
+    void stopLastVoter() {
+        voters.removeLast();
+    }
+
     void advanceMillis(long millis) {
         time.advance(Duration.ofMillis(millis));
     }
