@@ -82,4 +82,4 @@ The everyday city with flicker and mobile delay, on 5 servers pinned to 4 cores 
 | None, `e3eed8e` | 99.1%, 98.9%, 99.3% | 514, 508, 573 | 6.6 to 6.9 | 10.1 to 10.4 |
 
 So they bought about 50 ms of the median, and cost a tenth more CPU and twice the stale results. They touched 38 files, and the engine's hardest proof was that an answer
-still stood after an amendment. Commit 55da99f has them. What is lost is the p50 of 20 ms on traffic that has no delay at all.
+still stood after an amendment. Commit 55da99f, tagged `with-drafts-and-backfills`, has them. What is lost is the p50 of 20 ms on traffic that has no delay at all.

@@ -68,7 +68,7 @@ We reasoned about two more, and built neither.
 **Floors that stand for an epoch.** A split rider's score is about 17 times its leap, and any path can gain up to two leaps on the k-th in each tick. Four ticks need a guard 25% to 50% above the score, which
 opens about 2.5 times the nodes, and spares no exact distance. Letting a measured path sleep fails too: each planting changes its centre, and measuring it again costs what ten ticks' terms do.
 
-**Searching before the close.** Only the loose tree's part can move, as a rider's new point decides the rest. That is about a fifth of the work after the close, for an sevenh more in all.
+**Searching before the close.** Only the loose tree's part can move, as a rider's new point decides the rest. That is about a fifth of the work after the close, for a seventh more in all.
 
 ## Tests
 

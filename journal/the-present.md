@@ -11,7 +11,7 @@ started at once were behind for 170 ticks of 180, with half of the cores idle. R
 - Missed ticks were computed again by a second region on every server, which competed with the first.
 - A recovery threw away the tick's results and searched for all of them again.
 
-Commit 55da99f has all of that.
+Commit 55da99f, tagged `with-drafts-and-backfills`, has all of that.
 
 ## Catching up
 

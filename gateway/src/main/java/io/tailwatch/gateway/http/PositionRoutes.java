@@ -79,6 +79,8 @@ final class PositionRoutes {
         long startNanos = System.nanoTime();
         String type = Objects.requireNonNullElse(request.request().getHeader("Content-Type"), "");
         boolean binary = type.toLowerCase(Locale.ROOT).startsWith(PositionBatchCodec.MEDIA_TYPE);
+        // A refusal takes 1 byte and not 35, which helps an overloaded server. Off, as it changes the reply's form;
+        // any sender of large batches should ask for it. See journal/the-cost-of-a-position.md.
         boolean brief = Boolean.parseBoolean(request.request().getParam("brief"));
         return bodies.read(request, binary ? MAX_BINARY_BYTES : MAX_JSON_BYTES, (bytes, share) -> {
             Refusal.requireMajority(parts.liveness());
