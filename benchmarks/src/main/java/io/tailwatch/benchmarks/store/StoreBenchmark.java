@@ -33,7 +33,8 @@ import java.util.stream.Stream;
 /**
  * One replica of every shard, on one thread, until its log is full, with regions that discard their paths. Then a server
  * is lost. The arguments are a graph folder, a folder for scratch files, a scenario, and the numbers of vehicles, regions
- * and shards. With {@code -DbyId=true} the log has no numbers, and every replica looks up every id.
+ * and shards. With {@code -DbyId=true} the log has no numbers, and every replica looks up every id. That gains
+ * nothing, and is only for repeating the comparison in journal/store.md.
  */
 public final class StoreBenchmark {
     static final Window WINDOW = new Window(60);
