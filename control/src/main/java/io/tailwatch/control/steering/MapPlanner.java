@@ -82,8 +82,10 @@ final class MapPlanner {
         MapPlan settled = layout.latestPlan().orElseThrow();
         Set<Integer> silent = silentRegions(layout, tick);
         if (silent.stream().anyMatch(this::isLost)) {
+            // A server that fell silent between the two readings is in both.
             int[] staying = IntStream.concat(Arrays.stream(up), silent.stream().mapToInt(server -> server))
                     .filter(server -> !isLost(server))
+                    .distinct()
                     .sorted()
                     .toArray();
             Map<Integer, CostProfile> known = new TreeMap<>(reports);
