@@ -129,3 +129,7 @@ wrong street nearby and 1 in 1,000 is anywhere:
 | Seed 21 | 612 of 24,000 (2.6%) | 92 |
 | Seed 22 | 508 (2.1%) | 42 |
 | Seed 23 | 821 (3.4%) | 59 |
+
+## Again at f0d3899
+
+One run each on a busy host, for each 10 ticks in turn. No result differed. The clean city's ratios were 5.3, 7.4 and 8.0, so the goal of 10 is missed there. The everyday town's were 34 and 61.
