@@ -57,3 +57,52 @@ The goals were 99.99% with a p99 of 150 ms for everyday traffic, 100 ms and 1.5 
 - On 40 servers, answering other regions' probes is two thirds of matching. A server also sends and gets 10,000 TCP segments a second, which the tunnel makes cost half a core.
 - `bench` sends by its own machine's clock. One that lags the cluster's by over 25 ms has timely positions counted as refused, and one that is ahead marks results late.
 - `bench` drops a sample whose result was incomplete, or whose window has positions of unknown outcome. A run with many faults is left with few.
+
+## At f0d3899
+
+`bench` now [keeps to the cluster's clock and keeps its samples](measuring.md), so the last two notes above no longer hold. *Old* is now 959febb, driven by the same `bench`.
+
+On one quiet machine, five pinned servers, three runs each in turn. All twelve were 100% on time and saved, with 12 samples each.
+
+| Traffic | Build | p50, ms | p99, ms | Matching, ms | All, ms |
+| --- | --- | --- | --- | --- | --- |
+| Everyday | Old | 352, 358, 352 | 610, 627, 733 | 4,389, 4,327, 4,132 | 7,950, 7,763, 7,556 |
+| | New | 367, 295, 338 | 492, 481, 500 | 3,879, 3,589, 3,984 | 6,904, 6,514, 7,228 |
+| Clean | Old | 99, 97, 98 | 131, 137, 121 | 653, 687, 687 | 3,048, 3,124, 3,154 |
+| | New | 104, 108, 102 | 129, 131, 211 | 755, 753, 706 | 2,977, 3,090, 2,997 |
+
+**The clean city got worse**, by 6% at the median and 10% in matching. Results now [wait for their copy](copy-first.md), which promise 3 needs. For the matching we suspect
+balancing by wall time: on separate machines it moved 4,000 to 6,000 paths a tick, where the old build moved 1,300 to 2,200. That was not tested by itself.
+
+On separate machines, one run a row. No sample was wrong; a dash is a check that was stopped before it ended. The hosts were quiet for the first four rows only.
+
+| Load | Servers | Build | On time | p50 / p99, ms | Matching / all, core-s | Stale ticks at the start | Samples |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Everyday | 5 × 4 | Old | 100% | 301 / 467 | 3.6 / 5.7 | 1 | – |
+| Clean | 5 × 4 | Old | 100% | 91 / 146 | 0.5 / 2.4 | 2 | – |
+| Clean | 3 × 2 | Old | 100% | 201 / 512 | 0.4 / 1.7 | 8 | – |
+| Everyday | 40 × 2 | Old | 100% | 297 / 680 | 6.6 / 14.7 | 5 | – |
+| Everyday, in turn | 5 × 4 | Old | 99.988% | 528 / 860 | 5.3 / 8.8 | 9 | 60 |
+| | | New | 100% | 446 / 799 | 4.0 / 7.6 | 18 | 60 |
+| Everyday, 180 ticks | 5 × 4 | New | 99.989% | 494 / 881 | 4.9 / 8.1 | 13 | – |
+| Everyday, 100 ticks | 5 × 4 | New | 99.981% | 541 / 905 | 5.1 / 8.7 | 7 | 60 |
+| Clean, in turn | 5 × 4 | 8579d80 | 100% | 156 / 297 | 0.8 / 3.6 | 2 | 64 |
+| | | Old | 100% | 144 / 218 | 0.7 / 3.8 | 3 | 64 |
+| Clean | 5 × 4 | New | 100% | 172 / 287 | 0.9 / 3.6 | 3 | – |
+| Clean | 5 × 4 | New | 100% | 168 / 238 | 0.8 / 3.4 | 4 | 64 |
+| Stale fixes | 5 × 4 | New | 100% | 256 / 365 | 1.9 / 5.1 | 10 | 16 |
+| Flicker | 5 × 4 | New | 100% | 346 / 688 | 2.7 / 5.9 | 7 | 16 |
+| Lonely | 5 × 4 | New | 100% | 218 / 387 | 1.5 / 4.6 | 4 | – |
+| Wild points | 5 × 4 | New | 100% | 214 / 344 | 1.3 / 4.2 | 9 | 16 |
+| Query churn | 5 × 4 | New | 100% | 230 / 303 | 1.4 / 4.5 | 12 | 16 |
+| Fleet churn | 5 × 4 | New | 100% | 177 / 369 | 1.1 / 3.9 | 5 | 16 |
+| 5,000 jump | 5 × 4 | New | 100% | 180 / 283 | 1.1 / 4.1 | 7 | 16 |
+| Everyday and a surge of 100,000 | 5 × 4 | New | 80.1% | 909 / 1,114 | 4.9 / 9.0 | 7 | 16 |
+| Moving hot spot | 16 × 4 | New | 100% | 88 / 146 | 1.0 / 6.5 | 1 | 16 |
+| Ten cities, 97% saved | 20 × 4 | New | 69.2% | 918 / 1,057 | 8.9 / 34.0 | All 20 | – |
+| Ten cities, 79% saved | 12 × 4 | An earlier commit | 2.3% | 930 / 1,180 | 4.2 / 24.6 | All 20 | – |
+| Clean, one killed after 54 of 360 ticks | 3 × 2 | New | 14.7%, then 6.8% | 926 / 4,686 | 0.5 / 2.5 | All 60 | – |
+
+- Everyday results go stale on busy hosts in the tick after a handover, and rarely in any other.
+- Starts may have got worse. In one, a healthy server was marked down in the third tick, and 30% of results stayed incomplete until the next turn of the epoch.
+- Everyday matching is 5 to 7 times the clean city's, against a goal of 4. [Stays](stays.md) has the roofline that says why this design cannot reach it.
