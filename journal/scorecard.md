@@ -105,5 +105,6 @@ On separate machines, one run a row. No sample was wrong; a dash is a check that
 
 - The runs on 40 and 100 servers are in [the fault matrix](fault-matrix.md).
 - Of the 12 stale ticks in the two long everyday runs, 5 were the first after a handover.
+- On those three small servers, whose hosts took a tenth of the cores, the old build and then the new were played again without a kill. Neither had recovered from its start after 100 ticks.
 - Starts may have got worse. In one, a healthy server was marked down in the third tick, and 30% of results stayed incomplete until the next turn of the epoch.
 - Everyday matching is 5 to 7 times the clean city's, against a goal of 4. [Stays](stays.md) has the roofline that says why this design cannot reach it.
