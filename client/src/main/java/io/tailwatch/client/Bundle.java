@@ -40,20 +40,8 @@ final class Bundle {
 
     /** All positions in the order added. The bundle lets go of them, so that settled ones take no memory. */
     PositionBatch takePositions() {
-        PositionBatch all = batches.size() == 1 ? batches.get(0) : joined();
+        PositionBatch all = PositionBatch.join(tick, batches);
         batches.clear();
-        return all;
-    }
-
-    private PositionBatch joined() {
-        PositionBatch all = new PositionBatch(tick, new long[size], new int[size], new int[size]);
-        int at = 0;
-        for (PositionBatch batch : batches) {
-            System.arraycopy(batch.vehicles(), 0, all.vehicles(), at, batch.size());
-            System.arraycopy(batch.edgeIds(), 0, all.edgeIds(), at, batch.size());
-            System.arraycopy(batch.offsetsDm(), 0, all.offsetsDm(), at, batch.size());
-            at += batch.size();
-        }
         return all;
     }
 

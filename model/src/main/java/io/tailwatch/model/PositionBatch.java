@@ -1,10 +1,28 @@
 package io.tailwatch.model;
 
 import java.util.Arrays;
+import java.util.List;
 
 /** Positions for one tick as a client states them, not yet checked. The arrays have equal lengths. */
 public record PositionBatch(long tick, long[] vehicles, int[] edgeIds, int[] offsetsDm) {
     public static final int MAX_SIZE = 65_536;
+
+    /** That tick's batches, end to end. A single one is not copied. */
+    public static PositionBatch join(long tick, List<PositionBatch> batches) {
+        if (batches.size() == 1) {
+            return batches.get(0);
+        }
+        int size = batches.stream().mapToInt(PositionBatch::size).sum();
+        PositionBatch all = new PositionBatch(tick, new long[size], new int[size], new int[size]);
+        int at = 0;
+        for (PositionBatch batch : batches) {
+            System.arraycopy(batch.vehicles, 0, all.vehicles, at, batch.size());
+            System.arraycopy(batch.edgeIds, 0, all.edgeIds, at, batch.size());
+            System.arraycopy(batch.offsetsDm, 0, all.offsetsDm, at, batch.size());
+            at += batch.size();
+        }
+        return all;
+    }
 
     public int size() {
         return vehicles.length;

@@ -81,18 +81,6 @@ public final class PartTraffic {
         List<PositionBatch> batches = Stream.concat(shared.stream(), own.stream()).toList().parallelStream()
                 .map(fleet -> fleet.next(tick))
                 .toList();
-        if (batches.size() == 1) {
-            return batches.getFirst();
-        }
-        int size = batches.stream().mapToInt(PositionBatch::size).sum();
-        PositionBatch all = new PositionBatch(tick, new long[size], new int[size], new int[size]);
-        int at = 0;
-        for (PositionBatch batch : batches) {
-            System.arraycopy(batch.vehicles(), 0, all.vehicles(), at, batch.size());
-            System.arraycopy(batch.edgeIds(), 0, all.edgeIds(), at, batch.size());
-            System.arraycopy(batch.offsetsDm(), 0, all.offsetsDm(), at, batch.size());
-            at += batch.size();
-        }
-        return all;
+        return PositionBatch.join(tick, batches);
     }
 }
