@@ -23,6 +23,7 @@
     <module>client</module>
     <module>gateway</module>
     <module>tools</module>
+    <module>faults</module>
     <module>server</module>
     <module>cli</module>
     <module>simulation</module>
@@ -148,6 +149,11 @@
       <dependency>
         <groupId>io.tailwatch</groupId>
         <artifactId>tailwatch-tools</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tailwatch</groupId>
+        <artifactId>tailwatch-faults</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -16,7 +16,7 @@
     </dependency>
     <dependency>
       <groupId>io.tailwatch</groupId>
-      <artifactId>tailwatch-tools</artifactId>
+      <artifactId>tailwatch-faults</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

@@ -16,7 +16,7 @@
     </dependency>
     <dependency>
       <groupId>io.tailwatch</groupId>
-      <artifactId>tailwatch-tools</artifactId>
+      <artifactId>tailwatch-faults</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

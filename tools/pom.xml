@@ -7,7 +7,7 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>tailwatch-tools</artifactId>
-  <description>Drives real clusters: replay, bench and the fault test</description>
+  <description>Drives real clusters: replay and bench</description>
 
   <dependencies>
     <dependency>

@@ -2,6 +2,7 @@ package io.tailwatch.cli;
 
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.TailwatchClient;
+import io.tailwatch.faults.stress.PlainSender;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
@@ -16,7 +17,6 @@ import io.tailwatch.tools.bench.ClusterClock;
 import io.tailwatch.tools.bench.Part;
 import io.tailwatch.tools.bench.PartTraffic;
 import io.tailwatch.tools.bench.Workload;
-import io.tailwatch.tools.stress.PlainSender;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;

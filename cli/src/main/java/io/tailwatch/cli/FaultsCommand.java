@@ -1,14 +1,14 @@
 package io.tailwatch.cli;
 
+import io.tailwatch.faults.FaultTest;
+import io.tailwatch.faults.check.Findings;
+import io.tailwatch.faults.inject.Fault;
+import io.tailwatch.faults.inject.Sandbox;
+import io.tailwatch.faults.load.Load;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.city.CityGenerator;
 import io.tailwatch.tools.ClusterSettings;
-import io.tailwatch.tools.faults.FaultTest;
-import io.tailwatch.tools.faults.check.Findings;
-import io.tailwatch.tools.faults.inject.Fault;
-import io.tailwatch.tools.faults.inject.Sandbox;
-import io.tailwatch.tools.faults.load.Load;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,12 +1,12 @@
 package io.tailwatch.simulation;
 
+import io.tailwatch.faults.history.Event;
+import io.tailwatch.faults.history.Event.Exchange;
+import io.tailwatch.faults.history.Replies;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.PositionBatchCodec;
 import io.tailwatch.simulation.faults.Disturbance;
-import io.tailwatch.tools.faults.history.Event;
-import io.tailwatch.tools.faults.history.Event.Exchange;
-import io.tailwatch.tools.faults.history.Replies;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

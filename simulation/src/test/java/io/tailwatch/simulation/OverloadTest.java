@@ -2,14 +2,14 @@ package io.tailwatch.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.faults.history.Event;
+import io.tailwatch.faults.history.Replies;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.simulation.clients.Crew;
 import io.tailwatch.simulation.cluster.SimulatedServer;
 import io.tailwatch.simulation.faults.Injector;
 import io.tailwatch.simulation.world.World;
-import io.tailwatch.tools.faults.history.Event;
-import io.tailwatch.tools.faults.history.Replies;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;

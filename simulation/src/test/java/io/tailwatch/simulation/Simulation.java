@@ -2,19 +2,19 @@ package io.tailwatch.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.faults.check.Checker;
+import io.tailwatch.faults.check.Evidence;
+import io.tailwatch.faults.check.Findings;
+import io.tailwatch.faults.check.Rule;
+import io.tailwatch.faults.history.Event;
+import io.tailwatch.faults.history.Health;
+import io.tailwatch.faults.history.History;
 import io.tailwatch.simulation.clients.Clients;
 import io.tailwatch.simulation.clients.Crew;
 import io.tailwatch.simulation.cluster.Seams;
 import io.tailwatch.simulation.cluster.SimulatedCluster;
 import io.tailwatch.simulation.faults.Injector;
 import io.tailwatch.simulation.world.World;
-import io.tailwatch.tools.faults.check.Checker;
-import io.tailwatch.tools.faults.check.Evidence;
-import io.tailwatch.tools.faults.check.Findings;
-import io.tailwatch.tools.faults.check.Rule;
-import io.tailwatch.tools.faults.history.Event;
-import io.tailwatch.tools.faults.history.Health;
-import io.tailwatch.tools.faults.history.History;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.ArrayList;

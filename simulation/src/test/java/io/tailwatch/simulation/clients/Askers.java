@@ -1,11 +1,11 @@
 package io.tailwatch.simulation.clients;
 
+import io.tailwatch.faults.history.Event;
+import io.tailwatch.faults.history.Event.Exchange;
+import io.tailwatch.faults.history.Event.Topic;
+import io.tailwatch.faults.history.Replies;
 import io.tailwatch.model.Query;
 import io.tailwatch.simulation.world.World;
-import io.tailwatch.tools.faults.history.Event;
-import io.tailwatch.tools.faults.history.Event.Exchange;
-import io.tailwatch.tools.faults.history.Event.Topic;
-import io.tailwatch.tools.faults.history.Replies;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;

@@ -1,11 +1,11 @@
 package io.tailwatch.simulation.clients;
 
+import io.tailwatch.faults.history.Event;
+import io.tailwatch.faults.history.Event.Topic;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.simulation.clients.Subscriber.Habit;
 import io.tailwatch.simulation.cluster.SimulatedCluster;
 import io.tailwatch.simulation.world.World;
-import io.tailwatch.tools.faults.history.Event;
-import io.tailwatch.tools.faults.history.Event.Topic;
 import java.util.HashSet;
 import java.util.Set;
 

@@ -1,13 +1,13 @@
 package io.tailwatch.simulation.clients;
 
+import io.tailwatch.faults.history.Event;
+import io.tailwatch.faults.history.Event.Exchange;
 import io.tailwatch.gateway.http.SimulatedGateway;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.simulation.cluster.SimulatedCluster;
 import io.tailwatch.simulation.cluster.SimulatedServer;
 import io.tailwatch.simulation.world.World;
-import io.tailwatch.tools.faults.history.Event;
-import io.tailwatch.tools.faults.history.Event.Exchange;
 import io.tailwatch.transport.Failures;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashSet;

@@ -1,10 +1,10 @@
 package io.tailwatch.simulation.clients;
 
+import io.tailwatch.faults.history.Event;
+import io.tailwatch.faults.history.Event.Exchange;
+import io.tailwatch.faults.history.Event.Topic;
 import io.tailwatch.model.Query;
 import io.tailwatch.simulation.world.World;
-import io.tailwatch.tools.faults.history.Event;
-import io.tailwatch.tools.faults.history.Event.Exchange;
-import io.tailwatch.tools.faults.history.Event.Topic;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 

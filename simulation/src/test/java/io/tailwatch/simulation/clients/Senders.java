@@ -1,12 +1,12 @@
 package io.tailwatch.simulation.clients;
 
+import io.tailwatch.faults.history.Event;
+import io.tailwatch.faults.history.Event.Purpose;
+import io.tailwatch.faults.history.Replies;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.wire.PositionBatchCodec;
 import io.tailwatch.simulation.world.World;
-import io.tailwatch.tools.faults.history.Event;
-import io.tailwatch.tools.faults.history.Event.Purpose;
-import io.tailwatch.tools.faults.history.Replies;
 import java.util.stream.IntStream;
 
 /** Sends the traffic, odd positions and a probe of each server, and all of them again until their outcome is known. */

@@ -1,12 +1,12 @@
 package io.tailwatch.simulation.clients;
 
+import io.tailwatch.faults.history.Event;
+import io.tailwatch.faults.history.Event.Exchange;
+import io.tailwatch.faults.history.Event.Topic;
 import io.tailwatch.gateway.streams.Sink;
 import io.tailwatch.gateway.streams.Streams;
 import io.tailwatch.simulation.cluster.SimulatedServer;
 import io.tailwatch.simulation.world.World;
-import io.tailwatch.tools.faults.history.Event;
-import io.tailwatch.tools.faults.history.Event.Exchange;
-import io.tailwatch.tools.faults.history.Event.Topic;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;

@@ -1,5 +1,6 @@
 package io.tailwatch.simulation.faults;
 
+import io.tailwatch.faults.history.Event;
 import io.tailwatch.region.tick.Phase;
 import io.tailwatch.simulation.clients.Crew;
 import io.tailwatch.simulation.cluster.SimulatedCluster;
@@ -8,7 +9,6 @@ import io.tailwatch.simulation.world.Host;
 import io.tailwatch.simulation.world.Jvm;
 import io.tailwatch.simulation.world.Wires;
 import io.tailwatch.simulation.world.World;
-import io.tailwatch.tools.faults.history.Event;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

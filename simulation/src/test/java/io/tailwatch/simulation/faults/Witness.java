@@ -1,9 +1,9 @@
 package io.tailwatch.simulation.faults;
 
+import io.tailwatch.faults.history.Event;
 import io.tailwatch.simulation.clients.Crew;
 import io.tailwatch.simulation.cluster.SimulatedCluster;
 import io.tailwatch.simulation.cluster.SimulatedServer;
-import io.tailwatch.tools.faults.history.Event;
 import io.tailwatch.transport.Member;
 import java.util.ArrayList;
 import java.util.BitSet;

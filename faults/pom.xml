@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.tailwatch</groupId>
+    <artifactId>tailwatch</artifactId>
+    <version>0.2.0</version>
+  </parent>
+  <artifactId>tailwatch-faults</artifactId>
+  <description>Tests real clusters under faults and hostile load: the fault test and stress</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.tailwatch</groupId>
+      <artifactId>tailwatch-tools</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tailwatch</groupId>
+      <artifactId>tailwatch-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

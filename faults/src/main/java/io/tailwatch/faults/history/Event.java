@@ -1,0 +1,119 @@
+package io.tailwatch.faults.history;
+
+import io.tailwatch.model.Query;
+import io.tailwatch.model.Schedule;
+import java.util.List;
+
+/** One line of a history. Times are Unix milliseconds on the tester's clock, and replies are kept as they came. */
+public sealed interface Event {
+    /**
+     * The first event.
+     *
+     * @param faultsKnown whether every fault is in the history, as it is when the test itself injects them
+     */
+    record Setup(int format, Schedule schedule, int window, boolean faultsKnown) implements Event {}
+
+    /** One request and its reply, with no retry inside. */
+    record Exchange(int server, long sentMs, long repliedMs, int status, String reply) {
+        /** The request may have arrived. */
+        public static final int NO_REPLY = 0;
+        /** The request cannot have arrived. */
+        public static final int NOT_CONNECTED = -1;
+
+        public boolean isOk() {
+            return status == 200;
+        }
+
+        /** Whether the contract says that this request saved nothing. */
+        public boolean isRefusal() {
+            return status == NOT_CONNECTED || status == 503 || (status >= 400 && status < 500);
+        }
+
+        @Override
+        public String toString() {
+            return "server %d, sent %d, after %d ms: %d %.200s"
+                    .formatted(server, sentMs, repliedMs - sentMs, status, reply);
+        }
+    }
+
+    enum Purpose {
+        /** The first attempt for ordinary traffic. */
+        TRAFFIC,
+        /** A new position that asks whether one server takes any. */
+        PROBE,
+        /** Conflicting, late, early or invalid on purpose. */
+        ODD,
+        RESEND
+    }
+
+    /** Positions, as one batch of {@code positions.bin}. */
+    record Sent(Purpose purpose, byte[] batch, Exchange exchange) implements Event {}
+
+    /** A query was stated. A rival has the id of an acknowledged query and a different body. */
+    record Put(Query query, boolean rival, Exchange exchange) implements Event {}
+
+    record Deleted(long query, Exchange exchange) implements Event {}
+
+    /**
+     * One copy of a request that adds or ends the query, whose id is used again and again.
+     *
+     * @param use counts the queries of this id
+     * @param settles this repeats the copy whose reply the client took as the outcome, before its next change
+     */
+    record Reused(Query query, int use, boolean ends, boolean settles, Exchange exchange) implements Event {}
+
+    /**
+     * What a subscriber follows: a feed, or one query of it.
+     *
+     * @param firstTick tells the queries apart, if there are several with the id
+     */
+    record Topic(String feed, long query, long firstTick) {
+        private static final long WHOLE_FEED = -1;
+
+        public Topic(String feed, long query) {
+            this(feed, query, 0);
+        }
+
+        public static Topic ofFeed(String feed) {
+            return new Topic(feed, WHOLE_FEED);
+        }
+
+        public boolean wholeFeed() {
+            return query == WHOLE_FEED;
+        }
+    }
+
+    /**
+     * A subscriber asked for a stream, which should start at {@code fromTick}.
+     *
+     * @param measured whether it acts as a real client would, so that its stale ticks count
+     */
+    record Opened(long stream, Topic topic, long fromTick, boolean measured, Exchange exchange) implements Event {}
+
+    record Received(long stream, long atMs, long id, String data) implements Event {}
+
+    record Closed(long stream, long atMs, boolean byServer) implements Event {}
+
+    /** A subscriber gave up, after trying for all the time that recovery may take. */
+    record Starved(Topic topic, long missingTick) implements Event {}
+
+    /** The tester itself did not run in this period, so its receipts there are timed too late. */
+    record Stalled(long fromMs, long toMs) implements Event {}
+
+    record Paused(int server, long fromMs, long toMs) implements Event {}
+
+    /** These servers were down in this period, or could not exchange messages promptly with the rest. */
+    record Outage(List<Integer> servers, long fromMs, long toMs) implements Event {}
+
+    /** The server could not reach a majority at any time in this period. */
+    record Minority(int server, long fromMs, long toMs) implements Event {}
+
+    /** A fault, after whose end these servers must all be exact again by themselves. */
+    record Fault(String name, long fromMs, long toMs, List<Integer> servers) implements Event {}
+
+    /** A reply to {@code GET /v1/status}. */
+    record Observed(Exchange exchange) implements Event {}
+
+    /** Something went wrong that no reply shows, such as a server that ended by itself. */
+    record Trouble(long atMs, String what) implements Event {}
+}

@@ -1,0 +1,71 @@
+package io.tailwatch.faults.history;
+
+import io.tailwatch.model.Outcome;
+import io.tailwatch.model.wire.PositionBatchCodec;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+
+/** At which ticks each server did its whole job: it saved a new position, and gave a feed with nothing stale. */
+public final class Health implements Consumer<Event> {
+    /** How long the cluster may take to be exact again, once a fault has ended. */
+    public static final Duration RECOVERY_LIMIT = Duration.ofSeconds(60);
+
+    private static final int TICKS_IN_A_ROW = 3;
+
+    private record Turn(int server, long tick) {}
+
+    private final Map<Long, Integer> serverOfFeedStream = new HashMap<>();
+    private final Set<Turn> saved = new HashSet<>();
+    private final Set<Turn> fresh = new HashSet<>();
+
+    @Override
+    public void accept(Event event) {
+        switch (event) {
+            case Event.Opened opened
+            when opened.topic().wholeFeed() && opened.exchange().isOk() -> note(opened);
+            case Event.Received received when !received.data().contains("\"stale\"") -> note(received);
+            case Event.Sent sent
+            when sent.purpose() == Event.Purpose.PROBE && Replies.outcomes(sent.exchange(), 1)[0] == Outcome.ACCEPTED ->
+                note(sent);
+            default -> {}
+        }
+    }
+
+    private synchronized void note(Event.Opened opened) {
+        serverOfFeedStream.put(opened.stream(), opened.exchange().server());
+    }
+
+    private synchronized void note(Event.Received received) {
+        Integer server = serverOfFeedStream.get(received.stream());
+        if (server != null) {
+            fresh.add(new Turn(server, received.id()));
+        }
+    }
+
+    private synchronized void note(Event.Sent sent) {
+        saved.add(new Turn(
+                sent.exchange().server(),
+                PositionBatchCodec.decode(sent.batch()).tick()));
+    }
+
+    /** The first tick in this range that begins three in a row at which all these servers were well. */
+    public synchronized OptionalLong firstWell(long fromTick, long toTick, List<Integer> servers) {
+        return LongStream.rangeClosed(fromTick, toTick)
+                .filter(first -> LongStream.range(first, first + TICKS_IN_A_ROW)
+                        .allMatch(tick -> unwell(tick, servers).isEmpty()))
+                .findFirst();
+    }
+
+    public synchronized List<Integer> unwell(long tick, List<Integer> servers) {
+        return servers.stream()
+                .filter(server -> !saved.contains(new Turn(server, tick)) || !fresh.contains(new Turn(server, tick)))
+                .toList();
+    }
+}

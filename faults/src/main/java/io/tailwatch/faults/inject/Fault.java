@@ -1,0 +1,140 @@
+package io.tailwatch.faults.inject;
+
+import io.tailwatch.model.BadInputException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+
+/** One step of a plan, typed as {@code kind} or {@code kind:target}. */
+public record Fault(Kind kind, Target target) {
+    /** What is done. docs/promises.md describes each. */
+    public enum Kind {
+        NONE,
+        KILL,
+        RESTART,
+        PAUSE_300MS,
+        PAUSE_5S,
+        PAUSE_90S,
+        EMPTY_DISK,
+        OLD_DISK,
+        ROLLED_BACK_DISK,
+        DAMAGED_DISK,
+        FULL_DISK,
+        CLOCK_AHEAD,
+        CLOCK_BEHIND,
+        ISOLATE,
+        MUTE,
+        DEAF,
+        CUT_LINK,
+        TWO_DOWN,
+        MAJORITY_DOWN,
+        ALL_DOWN,
+        LONG_OUTAGE,
+        ROLLING_RESTART,
+        FORGETFUL_MAJORITY,
+        ROLLED_BACK_MAJORITY,
+        ALL_DOWN_ONE_LATE,
+        CUT_REPLICAS,
+        EVEN_SPLIT,
+        CUT_VOTERS,
+        ADD_SERVER,
+        RETIRE_SERVER;
+
+        public boolean needsSandbox() {
+            return switch (this) {
+                case FULL_DISK,
+                        ROLLED_BACK_MAJORITY,
+                        ISOLATE,
+                        MUTE,
+                        DEAF,
+                        CUT_LINK,
+                        CUT_REPLICAS,
+                        EVEN_SPLIT,
+                        CUT_VOTERS -> true;
+                default -> false;
+            };
+        }
+
+        boolean suits(int servers) {
+            return switch (this) {
+                case CUT_REPLICAS -> servers >= 5;
+                case EVEN_SPLIT -> servers % 2 == 0;
+                case CUT_VOTERS -> servers >= 7;
+                case RETIRE_SERVER -> servers >= 4;
+                default -> true;
+            };
+        }
+    }
+
+    /** The server that is hit, or hit first. */
+    public enum Target {
+        ANY,
+        CONTROL,
+        SHARD,
+        GATEWAY
+    }
+
+    private static final List<Kind> AIMED = List.of(
+            Kind.KILL,
+            Kind.RESTART,
+            Kind.PAUSE_300MS,
+            Kind.PAUSE_5S,
+            Kind.PAUSE_90S,
+            Kind.EMPTY_DISK,
+            Kind.OLD_DISK,
+            Kind.DAMAGED_DISK);
+
+    /** Every kind, and the basic ones at every role. It starts with five servers and grows to seven. */
+    public static List<Fault> all() {
+        List<Fault> plan = new ArrayList<>();
+        for (Kind kind : Kind.values()) {
+            if (kind == Kind.EVEN_SPLIT || kind == Kind.CUT_VOTERS) {
+                plan.add(new Fault(Kind.ADD_SERVER, Target.ANY));
+            }
+            if (AIMED.contains(kind)) {
+                Stream.of(Target.CONTROL, Target.SHARD, Target.GATEWAY)
+                        .forEach(role -> plan.add(new Fault(kind, role)));
+            } else if (kind != Kind.ADD_SERVER) {
+                plan.add(new Fault(kind, Target.CONTROL));
+            }
+        }
+        return plan;
+    }
+
+    /** Faults drawn from a seed, which leave the number of servers as it is. */
+    public static List<Fault> random(int count, int servers, long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        List<Kind> kinds = Arrays.stream(Kind.values())
+                .filter(kind -> kind.suits(servers)
+                        && !Set.of(Kind.NONE, Kind.ADD_SERVER, Kind.RETIRE_SERVER)
+                                .contains(kind))
+                .toList();
+        Target[] targets = Target.values();
+        return Stream.generate(() ->
+                        new Fault(kinds.get(random.nextInt(kinds.size())), targets[random.nextInt(targets.length)]))
+                .limit(count)
+                .toList();
+    }
+
+    /** Refuses a plan with a fault that makes no sense for the cluster's size at that point. */
+    public static void requireFit(List<Fault> plan, int founders) {
+        int servers = founders;
+        for (Fault fault : plan) {
+            if (!fault.kind.suits(servers)) {
+                throw new BadInputException("%s cannot be done with %d servers".formatted(fault, servers));
+            }
+            servers += fault.kind == Kind.ADD_SERVER ? 1 : fault.kind == Kind.RETIRE_SERVER ? -1 : 0;
+        }
+    }
+
+    @Override
+    public String toString() {
+        return (kind + (target == Target.ANY ? "" : ":" + target))
+                .toLowerCase(Locale.ROOT)
+                .replace('_', '-');
+    }
+}

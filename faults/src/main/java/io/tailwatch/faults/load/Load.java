@@ -1,0 +1,201 @@
+package io.tailwatch.faults.load;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.faults.history.Event;
+import io.tailwatch.faults.history.Event.Exchange;
+import io.tailwatch.faults.history.Event.Topic;
+import io.tailwatch.faults.history.Health;
+import io.tailwatch.faults.history.History;
+import io.tailwatch.faults.history.Replies;
+import io.tailwatch.faults.load.Subscriber.Habit;
+import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.roads.RoadGraph;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** All the clients of a fault test, running from {@link #start} to {@link #finish}. */
+public final class Load implements AutoCloseable {
+    public record Size(int vehicles, int queries) {}
+
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration START_LIMIT = Duration.ofMinutes(2);
+    private static final int SINGLE_STREAMS = 3;
+    private static final int MAX_REWIND_TICKS = 59;
+    private static final int REWIND_EVERY_TICKS = 12;
+    private static final long STALL_MS = 100;
+
+    private final Crew crew;
+    private final Health health = new Health();
+    private final long seed;
+    private final SplittableRandom random;
+    private final Senders senders;
+    private final Askers askers;
+    private final List<Subscriber> steady = new ArrayList<>();
+
+    /** Waits for any server to tell the cluster's settings. */
+    public Load(Wire wire, RoadGraph graph, Size size, long seed, boolean faultsKnown, Consumer<Event> history)
+            throws IOException, InterruptedException {
+        JsonNode status = status(wire);
+        if (!status.required("clock").asText().equals("wall")) {
+            throw new BadInputException("the fault test needs a cluster on the wall clock");
+        }
+        Schedule schedule = new Schedule(
+                false,
+                status.required("tick_ms").asLong(),
+                status.required("close_delay_ms").asLong());
+        int window = status.required("window").asInt();
+        history.accept(new Event.Setup(History.FORMAT, schedule, window, faultsKnown));
+        crew = new Crew(wire, schedule, history.andThen(health));
+        this.seed = seed;
+        random = new SplittableRandom(seed);
+        ShiftingTraffic traffic = new ShiftingTraffic(graph, size, seed);
+        senders = new Senders(crew, window, traffic, random.split());
+        askers = new Askers(crew, traffic.riders());
+    }
+
+    /** The status, from whichever server gives it first. */
+    public static JsonNode status(Wire wire) throws IOException, InterruptedException {
+        long giveUpMs = System.currentTimeMillis() + START_LIMIT.toMillis();
+        while (true) {
+            Exchange exchange = wire.call(wire.anyServer(), "GET", "/v1/status", STATUS_TIMEOUT);
+            if (exchange.isOk()) {
+                return Replies.json(exchange);
+            }
+            if (exchange.status() / 100 == 4 || System.currentTimeMillis() > giveUpMs) {
+                throw new IOException("cannot read the cluster's status: " + exchange);
+            }
+            Thread.sleep(200);
+        }
+    }
+
+    public void start() throws IOException, InterruptedException {
+        crew.start(this::watchOwnStalls);
+        crew.start(this::observe);
+        crew.start(senders::sendTraffic);
+        Map<Query, Long> firstTicks = establishQueries();
+        long firstTick = Collections.min(firstTicks.values());
+        for (String feed : askers.feeds()) {
+            steady.add(subscribe(Topic.ofFeed(feed), Habit.STEADY, crew.wire.anyServer(), firstTick));
+        }
+        for (Query query : askers.standing().stream().limit(SINGLE_STREAMS).toList()) {
+            long from = Objects.requireNonNull(firstTicks.get(query));
+            subscribe(new Topic(query.feed(), query.id()), Habit.RESTLESS, crew.wire.anyServer(), from);
+        }
+        crew.wire.servers().forEach(this::watch);
+        SplittableRandom forAudits = random.split();
+        crew.start(() -> askers.audit(forAudits));
+        SplittableRandom forRewinds = random.split();
+        crew.start(() -> rewind(firstTick, forRewinds));
+    }
+
+    private Map<Query, Long> establishQueries() throws IOException, InterruptedException {
+        Map<Query, Long> firstTicks = new ConcurrentHashMap<>();
+        CountDownLatch left = new CountDownLatch(askers.standing().size());
+        for (Query query : askers.standing()) {
+            crew.start(() -> {
+                firstTicks.put(query, askers.establish(query));
+                left.countDown();
+            });
+        }
+        if (!left.await(START_LIMIT.toMillis(), TimeUnit.MILLISECONDS)) {
+            throw new IOException("the cluster did not take " + left.getCount() + " of the queries");
+        }
+        return firstTicks;
+    }
+
+    /** Starts the probes of one server, and a stream that stays with it. */
+    public void watch(int server) {
+        crew.start(() -> senders.probe(server));
+        SplittableRandom own = random.split();
+        crew.start(() -> askers.probe(server, own));
+        // Seeded apart, so that the other clients' draws do not depend on these.
+        SplittableRandom forReuse = new SplittableRandom(seed + server);
+        for (Reuser.Style style : Reuser.Style.values()) {
+            crew.start(askers.reuser(style, server, forReuse.split())::run);
+        }
+        subscribe(Topic.ofFeed(askers.feeds().get(server % 2)), Habit.PINNED, server, crew.currentTick());
+    }
+
+    private Subscriber subscribe(Topic topic, Habit habit, int server, long firstTick) {
+        Subscriber subscriber = new Subscriber(crew, topic, habit, server, firstTick, crew::lastTick);
+        crew.start(subscriber::run);
+        return subscriber;
+    }
+
+    /** Now and then, reads ticks again from as far back as real results are promised. */
+    private void rewind(long firstTick, SplittableRandom own) throws InterruptedException {
+        for (long tick = crew.currentTick(); !crew.isFinishing(); tick++) {
+            crew.sleepUntil(tick, 0.1);
+            if (own.nextInt(REWIND_EVERY_TICKS) == 0) {
+                long from = Math.max(
+                        firstTick, tick - (own.nextBoolean() ? MAX_REWIND_TICKS : own.nextInt(MAX_REWIND_TICKS)));
+                long to = tick;
+                Topic topic = Topic.ofFeed(askers.feeds().get(own.nextInt(2)));
+                crew.start(new Subscriber(crew, topic, Habit.RESTLESS, crew.wire.anyServer(), from, () -> to)::run);
+            }
+        }
+    }
+
+    private void observe() throws InterruptedException {
+        while (!crew.isFinishing()) {
+            crew.record(new Event.Observed(crew.wire.call(crew.wire.anyServer(), "GET", "/v1/status", STATUS_TIMEOUT)));
+            Thread.sleep(2000);
+        }
+    }
+
+    private void watchOwnStalls() throws InterruptedException {
+        for (long before = System.currentTimeMillis(); crew.currentTick() - 3 < crew.lastTick(); ) {
+            Thread.sleep(10);
+            long now = System.currentTimeMillis();
+            if (now - before > STALL_MS) {
+                crew.record(new Event.Stalled(before, now));
+            }
+            before = now;
+        }
+    }
+
+    /** The server that a measured subscriber is reading from. */
+    public int gateway() {
+        return steady.getFirst().server();
+    }
+
+    /** Records a fault that ends now, and waits until every server is well or the time for that has passed. */
+    public boolean awaitRecovery(String fault, long fromMs) throws InterruptedException {
+        long toMs = System.currentTimeMillis();
+        List<Integer> servers = crew.wire.servers();
+        crew.record(new Event.Fault(fault, fromMs, toMs, servers));
+        long first = crew.schedule.tickAt(toMs);
+        long last = crew.schedule.tickAt(toMs + Health.RECOVERY_LIMIT.toMillis());
+        while (health.firstWell(first, last, servers).isEmpty()) {
+            if (System.currentTimeMillis() > crew.schedule.deadlineMillis(last + 3)) {
+                return false;
+            }
+            Thread.sleep(200);
+        }
+        return true;
+    }
+
+    /** Ends the load, learns what is still unknown, and takes the queries away. */
+    public void finish() throws InterruptedException {
+        crew.finish(Health.RECOVERY_LIMIT);
+        askers.standing().forEach(query -> crew.start(() -> askers.delete(query)));
+        crew.awaitJobs(Duration.ofSeconds(10));
+    }
+
+    @Override
+    public void close() {
+        crew.close();
+    }
+}

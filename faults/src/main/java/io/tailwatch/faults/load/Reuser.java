@@ -1,0 +1,132 @@
+package io.tailwatch.faults.load;
+
+import io.tailwatch.faults.history.Event;
+import io.tailwatch.faults.history.Event.Exchange;
+import io.tailwatch.faults.history.Event.Topic;
+import io.tailwatch.faults.history.Replies;
+import io.tailwatch.model.Query;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Uses one query id again and again, for one rider after another. It tries its own server first and soon turns to
+ * another, so a fault there leaves old copies of its changes behind.
+ */
+final class Reuser {
+    enum Style {
+        /** Names a version. It leaves every copy open, and sends some again long after. */
+        VERSIONED,
+        /** Names none, and hangs up before it repeats a change. */
+        PLAIN
+    }
+
+    private static final Duration HASTY = Duration.ofMillis(100);
+    private static final Duration PATIENT = Duration.ofSeconds(4);
+    private static final Duration LEFT_OPEN = Duration.ofSeconds(20);
+    private static final int LONGEST_DELAY_MS = 5000;
+
+    private final Crew crew;
+    private final Style style;
+    private final int home;
+    private final long id;
+    private final String feed;
+    private final long[] riders;
+    private final SplittableRandom random;
+
+    Reuser(Crew crew, Style style, int home, long id, String feed, long[] riders, SplittableRandom random) {
+        this.crew = crew;
+        this.style = style;
+        this.home = home;
+        this.id = id;
+        this.feed = feed;
+        this.riders = riders;
+        this.random = random;
+    }
+
+    void run() throws InterruptedException {
+        for (int use = 0; !crew.isFinishing() && crew.wire.servers().contains(home); use++) {
+            // Two uses in a row have one body, so that not even the body tells their changes apart.
+            Query query = new Query(
+                    id, riders[(use / 2 + home) % riders.length], 3, feed, List.of(), Query.AT_ONCE, Query.FOREVER);
+            Exchange added = settle(query, use, false);
+            // Most are brief, since a short pause must meet a change.
+            Thread.sleep(random.nextInt(12) == 0 ? random.nextInt(4000) : random.nextInt(100));
+            Exchange ended = settle(query, use, true);
+            if (added.isOk() && ended.isOk()) {
+                long first = Replies.json(added).required("first_tick").asLong();
+                long last = Replies.json(ended).required("last_tick").asLong();
+                if (first < last) {
+                    resume(first, random.nextLong(first, last + 1), last);
+                }
+            }
+        }
+    }
+
+    /** Comes back to a query once its id has been taken over, and asks for a tick more than it has. */
+    private void resume(long first, long from, long last) {
+        crew.start(() -> {
+            crew.sleepUntil(last + 2, 0);
+            Topic topic = new Topic(feed, id, first);
+            new Subscriber(crew, topic, Subscriber.Habit.RESTLESS, crew.wire.anyServer(), from, () -> last + 1).run();
+        });
+    }
+
+    /** Repeats a change until a reply settles it. */
+    private Exchange settle(Query query, int use, boolean ends) throws InterruptedException {
+        String path = "/v1/queries/" + id + (style == Style.VERSIONED ? "?unchanged_since=" + version() : "");
+        BlockingQueue<Exchange> settled = new ArrayBlockingQueue<>(1);
+        for (int attempt = 0; ; attempt++) {
+            boolean hasty = attempt == 0 && random.nextBoolean();
+            int server = hasty ? home : crew.wire.anyServer();
+            Duration timeout = style == Style.VERSIONED ? LEFT_OPEN : hasty ? HASTY : PATIENT;
+            Crew.Job send = () -> {
+                Exchange exchange = send(server, path, query, use, ends, timeout);
+                if (exchange.isOk() || (exchange.status() / 100 == 4 && exchange.status() != 429)) {
+                    var _ = settled.offer(exchange);
+                }
+            };
+            if (style == Style.VERSIONED) {
+                crew.start(send);
+            } else {
+                send.run();
+            }
+            long waitMs = attempt > 1 ? 500 : style == Style.VERSIONED ? HASTY.toMillis() : 0;
+            Exchange exchange = settled.poll(waitMs, TimeUnit.MILLISECONDS);
+            if (exchange != null) {
+                if (style == Style.VERSIONED && random.nextInt(8) == 0) {
+                    int delayMs = random.nextInt(LONGEST_DELAY_MS);
+                    crew.start(() -> {
+                        Thread.sleep(delayMs);
+                        send(crew.wire.anyServer(), path, query, use, ends, PATIENT);
+                    });
+                }
+                crew.record(new Event.Reused(query, use, ends, true, exchange));
+                return exchange;
+            }
+        }
+    }
+
+    private Exchange send(int server, String path, Query query, int use, boolean ends, Duration timeout)
+            throws InterruptedException {
+        Exchange exchange = ends
+                ? crew.wire.call(server, "DELETE", path, timeout)
+                : crew.wire.call(server, "PUT", path, Askers.body(query), timeout);
+        crew.record(new Event.Reused(query, use, ends, false, exchange));
+        return exchange;
+    }
+
+    private long version() throws InterruptedException {
+        for (int attempt = 0; ; attempt++) {
+            Exchange exchange =
+                    crew.wire.call(crew.wire.anyServer(), "GET", "/v1/queries/version", attempt < 2 ? HASTY : PATIENT);
+            if (exchange.isOk()) {
+                return Replies.json(exchange).required("version").asLong();
+            }
+            Thread.sleep(attempt < 2 ? 0 : 500);
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package io.tailwatch.faults.stress;
+
+import io.tailwatch.client.ClientOptions;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/** A load balancer's health check: a server is out of use from one failed {@code /readyz} until the next good one. */
+final class ReadyServers implements AutoCloseable {
+    private static final Duration PAUSE = Duration.ofMillis(500);
+    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+    private final List<URI> servers;
+    private final HttpClient http;
+    private final Set<URI> unready = ConcurrentHashMap.newKeySet();
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+
+    ReadyServers(ClientOptions options) {
+        servers = options.servers();
+        http = options.newHttpClient();
+        var _ = timer.scheduleAtFixedRate(
+                () -> servers.forEach(this::check), 0, PAUSE.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    List<URI> get() {
+        return servers.stream().filter(server -> !unready.contains(server)).toList();
+    }
+
+    private void check(URI server) {
+        HttpRequest request = HttpRequest.newBuilder(server.resolve("/readyz"))
+                .timeout(TIMEOUT)
+                .build();
+        var _ = http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+                .handle((reply, failure) ->
+                        (failure == null && reply.statusCode() == 200) ? unready.remove(server) : unready.add(server));
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+        http.shutdownNow();
+    }
+}

@@ -1,5 +1,0 @@
-/** The record of a fault test: all that its clients sent and got back, and what was done to the cluster. */
-@NullMarked
-package io.tailwatch.tools.faults.history;
-
-import org.jspecify.annotations.NullMarked;

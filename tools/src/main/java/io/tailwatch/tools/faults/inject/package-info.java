@@ -1,5 +1,0 @@
-/** Does things to a local cluster: to its processes, disks, clocks and network. */
-@NullMarked
-package io.tailwatch.tools.faults.inject;
-
-import org.jspecify.annotations.NullMarked;
