@@ -4,9 +4,11 @@ import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.transport.Member;
+import io.tailwatch.transport.Zones;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,13 +28,23 @@ final class AddServerCommand implements Callable<Integer> {
             description = "Where the new server will listen.")
     private String host;
 
+    @Option(names = "--zone", paramLabel = "ZONE", description = "Its zone, if the cluster has zones.")
+    private @Nullable String zone;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         ClusterFolder folder = cluster.folder();
         try (TailwatchClient client = new TailwatchClient(cluster.clientOptions())) {
             // Writes nothing for a cluster that cannot be reached.
-            client.status();
-            Member member = recorded(folder);
+            boolean zoned = !client.status().at("/servers/0/zone").asText().isEmpty();
+            if (zoned != (zone != null)) {
+                throw new BadInputException(
+                        zoned
+                                ? "this cluster has zones: name the new server's with --zone"
+                                : "this cluster has no zones: give them to its servers with set-zones first");
+            }
+            String name = zone == null ? "" : Zones.requireName(zone);
+            Member member = recorded(folder).inZone(name);
             client.addMember(member);
             System.out.printf("Added server %d at %s.%n", member.id(), folder.url(member));
             if (folder.usesTls()) {
@@ -51,7 +63,7 @@ final class AddServerCommand implements Callable<Integer> {
     private Member recorded(ClusterFolder folder) throws IOException {
         List<Member> members = folder.members();
         for (Member member : members) {
-            if (member.equals(Addresses.member(member.id(), host))) {
+            if (member.inZone("").equals(Addresses.member(member.id(), host))) {
                 return member;
             }
         }

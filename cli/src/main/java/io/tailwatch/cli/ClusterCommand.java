@@ -37,6 +37,9 @@ final class ClusterCommand implements Callable<Integer> {
     @Option(names = "--servers", paramLabel = "N", description = "Server processes (default: 3).")
     private @Nullable Integer servers;
 
+    @Option(names = "--zones", paramLabel = "Z", description = "Puts server i in zone i mod Z (default: no zones).")
+    private @Nullable Integer zones;
+
     @Option(names = "--port", paramLabel = "P", description = "HTTP is on P, P+1, ... (default: 7400).")
     private @Nullable Integer port;
 
@@ -54,7 +57,8 @@ final class ClusterCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        ClusterSettings settings = matching.settings(servers, port, clock, ticks);
+        ClusterSettings settings =
+                matching.settings(servers, port, clock, ticks).withZones(zones);
         if (port == null && !new ClusterFolder(data).exists()) {
             settings = settings.withPort(ClusterSettings.DEFAULT_PORT);
         }

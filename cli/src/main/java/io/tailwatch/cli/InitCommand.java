@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
         name = "init",
         description = "Writes the configuration, keys and tokens of a cluster on separate machines.",
         footer = {
-            "  tailwatch init --hosts alpha,bravo,charlie --out marrow",
+            "  tailwatch init --hosts alpha,bravo,charlie --zones east,west,north --out marrow",
             "  tailwatch init --hosts 10.0.0.1:9000,10.0.0.2:9000,10.0.0.3:9000 --shards 40 --out marrow"
         })
 final class InitCommand implements Callable<Integer> {
@@ -31,6 +31,13 @@ final class InitCommand implements Callable<Integer> {
             required = true,
             description = "One for each server, which listens on PORT (default: 7400) and the port after it.")
     private List<String> hosts;
+
+    @Option(
+            names = "--zones",
+            paramLabel = "ZONE",
+            split = ",",
+            description = "The zone of each host, in the same order. Servers of one zone may fail together.")
+    private @Nullable List<String> zones;
 
     @Option(names = "--out", paramLabel = "DIR", required = true, description = "The folder to write.")
     private Path out;
@@ -55,6 +62,9 @@ final class InitCommand implements Callable<Integer> {
             Member member = Addresses.member(members.size(), host);
             Addresses.requireOwnPorts(member, members);
             members.add(member);
+        }
+        if (zones != null) {
+            members = SetZonesCommand.inZones(members, zones);
         }
         ClusterConfig config =
                 matching.settings(members.size(), null, clock, ticks).newConfig(members);

@@ -21,7 +21,7 @@ final class MatchingOptions {
     ClusterSettings settings(
             @Nullable Integer servers, @Nullable Integer port, @Nullable String clock, TickOptions ticks) {
         return new ClusterSettings(
-                servers, port, clock, shards, window, ticks.tickMillis, ticks.closeDelayMillis, partition);
+                servers, port, clock, shards, window, ticks.tickMillis, ticks.closeDelayMillis, partition, null);
     }
 
     boolean anyNamed() {

@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
         footer = {"  tailwatch status --url http://127.0.0.1:7400", "  tailwatch status --cluster marrow --json"})
 final class StatusCommand implements Callable<Integer> {
     private static final int RECENT_TICKS = 10;
-    private static final String ROW = "%-7s %-28s %-9s %6s %9s %12s %9s %11s %7s%n";
+    private static final String ROW = "%-7s %-28s %-10s %-9s %6s %9s %12s %9s %11s %7s%n";
 
     @Mixin
     private ConnectOptions connect;
@@ -42,7 +42,17 @@ final class StatusCommand implements Callable<Integer> {
             } else {
                 printSummary(status, leaderless);
                 System.out.printf(
-                        ROW, "server", "url", "state", "leads", "replicas", "tick", "match ms", "process ms", "RSS MB");
+                        ROW,
+                        "server",
+                        "url",
+                        "zone",
+                        "state",
+                        "leads",
+                        "replicas",
+                        "tick",
+                        "match ms",
+                        "process ms",
+                        "RSS MB");
                 for (JsonNode server : status.path("servers")) {
                     printServer(client, status, server);
                 }
@@ -72,7 +82,7 @@ final class StatusCommand implements Callable<Integer> {
         JsonNode headroom = status.path("headroom");
         System.out.printf(
                 Locale.ROOT,
-                "%,d vehicles, with room for %,d more; %,d queries, with room for %,d more%n%n",
+                "About %,d vehicles, with room for %,d more; %,d queries, with room for %,d more%n%n",
                 headroom.path("vehicles").asLong(),
                 headroom.path("room_for_vehicles").asLong(),
                 headroom.path("queries").asLong(),
@@ -90,6 +100,9 @@ final class StatusCommand implements Callable<Integer> {
                 ROW,
                 id,
                 server.path("url").asText(),
+                server.path("zone").asText().isEmpty()
+                        ? "-"
+                        : server.path("zone").asText(),
                 server.path("up").asBoolean() ? "up" : "DOWN",
                 shards.stream()
                         .filter(shard -> shard.path("leader").asInt(-1) == id)

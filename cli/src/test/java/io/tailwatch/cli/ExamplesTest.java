@@ -31,7 +31,7 @@ class ExamplesTest {
 
     @BeforeAll
     static void startServer() throws IOException, InterruptedException {
-        ClusterSettings manual = new ClusterSettings(1, null, "manual", 1, null, null, null, null);
+        ClusterSettings manual = new ClusterSettings(1, null, "manual", 1, null, null, null, null, null);
         cluster = LocalCluster.startTemporary(GraphFolder.read(EXAMPLES.resolve("corner")), manual, 1);
         url = String.valueOf(cluster.clientOptions().servers().getFirst());
     }

@@ -53,7 +53,7 @@ class ManualClockTest {
     void refusesAnotherGraphBeforeIndexingIt() throws IOException, InterruptedException {
         Run.succeeding(folder, "graph generate --intersections 100 --seed 3 --out @/g");
         Run.succeeding(folder, "graph generate --intersections 100 --seed 4 --out @/other");
-        var settings = new ClusterSettings(1, null, "manual", 1, 4, null, null, null);
+        var settings = new ClusterSettings(1, null, "manual", 1, 4, null, null, null, null);
         LocalCluster.start(folder.resolve("g"), folder.resolve("run"), settings, 1)
                 .close();
 
@@ -70,7 +70,7 @@ class ManualClockTest {
     @Test
     void anOpenEndedQueryCrossesSilencesOfAnyLength() throws IOException, InterruptedException {
         Run.succeeding(folder, "graph generate --intersections 100 --seed 3 --out @/g");
-        var settings = new ClusterSettings(3, null, "manual", 3, 4, null, null, null);
+        var settings = new ClusterSettings(3, null, "manual", 3, 4, null, null, null, null);
         List<Long> reported = List.of(0L, 150L, 151L, 300L, UNIX_TICK);
         BlockingQueue<Result> early = new LinkedBlockingQueue<>();
         BlockingQueue<Result> late = new LinkedBlockingQueue<>();
@@ -102,7 +102,7 @@ class ManualClockTest {
     @Test
     void startsAtAUnixTimeAfterAQueryThatNamedNoTick() throws IOException, InterruptedException {
         Run.succeeding(folder, "graph generate --intersections 100 --seed 3 --out @/g");
-        var settings = new ClusterSettings(1, null, "manual", 1, 4, null, null, null);
+        var settings = new ClusterSettings(1, null, "manual", 1, 4, null, null, null, null);
         Path data = folder.resolve("data");
         BlockingQueue<FeedEvent> events = new LinkedBlockingQueue<>();
         try (LocalCluster cluster = LocalCluster.start(folder.resolve("g"), data, settings, 1);

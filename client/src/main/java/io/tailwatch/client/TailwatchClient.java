@@ -135,6 +135,11 @@ public final class TailwatchClient implements AutoCloseable {
         router.settle(Call.json("POST", "/v1/members", member));
     }
 
+    /** Gives each server a zone, by its id. */
+    public void setZones(Map<Integer, String> zones) throws InterruptedException {
+        router.settle(Call.json("PUT", "/v1/zones", zones));
+    }
+
     public void retireMember(int id) throws InterruptedException {
         router.settle(Call.of("DELETE", "/v1/members/" + id));
     }

@@ -3,6 +3,7 @@ package io.tailwatch.consensus;
 import io.tailwatch.consensus.HostedGroups.Spared;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
+import io.tailwatch.transport.Zones;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -14,7 +15,7 @@ import java.util.stream.Collectors;
 final class TargetPlacement {
     private final LocalServer local;
     private final Map<Integer, Long> upAt = new HashMap<>();
-    private List<List<Integer>> placedFor = List.of();
+    private List<Object> placedFor = List.of();
     private volatile Spared spared = Spared.NONE;
     private volatile List<List<Integer>> groups;
 
@@ -27,7 +28,8 @@ final class TargetPlacement {
         return Placement.of(
                 config.shards(),
                 config.members().stream().map(Member::id).sorted().toList(),
-                List.of());
+                List.of(),
+                Zones.of(config.members()));
     }
 
     void spare(Spared servers) {
@@ -67,9 +69,10 @@ final class TargetPlacement {
             up.removeAll(unwanted);
             down.addAll(0, unwanted);
         }
-        if (!up.isEmpty() && !placedFor.equals(List.of(up, down))) {
-            placedFor = List.of(up, down);
-            groups = Placement.of(local.config().shards(), up, down);
+        Zones zones = Zones.of(local.liveness().members());
+        if (!up.isEmpty() && !placedFor.equals(List.of(up, down, zones))) {
+            placedFor = List.of(up, down, zones);
+            groups = Placement.of(local.config().shards(), up, down, zones);
         }
     }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.tailwatch.consensus.HostedGroups.Spared;
+import io.tailwatch.transport.Zones;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -257,7 +258,9 @@ class ReplicationTest {
         try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
             cluster.startAll();
             awaitLayout(cluster, List.of(0, 1, 2), List.of());
-            int first = Placement.of(1, List.of(0, 1, 2), List.of()).get(SHARD).getFirst();
+            int first = Placement.of(1, List.of(0, 1, 2), List.of(), Zones.NONE)
+                    .get(SHARD)
+                    .getFirst();
             cluster.stop(first);
             cluster.commit(SHARD, 1, 8);
             int successor = cluster.leader(SHARD);
@@ -295,7 +298,7 @@ class ReplicationTest {
             cluster.commit(SHARD, 1, 8);
             cluster.awaitWhole(SHARD, 0, 1, 2);
             int leader = cluster.leader(SHARD);
-            List<Integer> heirs = Placement.of(1, List.of(0, 1, 2), List.of()).get(SHARD).stream()
+            List<Integer> heirs = Placement.of(1, List.of(0, 1, 2), List.of(), Zones.NONE).get(SHARD).stream()
                     .filter(server -> server != leader)
                     .toList();
             cluster.tally(heirs.getFirst(), SHARD).stallUntil(released);
@@ -405,7 +408,7 @@ class ReplicationTest {
 
     /** Commits to every group until each has just the replicas, that it should, and no server leads more shards than it must. */
     private static void awaitLayout(TestCluster cluster, List<Integer> up, List<Integer> down) {
-        List<List<Integer>> layout = Placement.of(cluster.config.shards(), up, down);
+        List<List<Integer>> layout = Placement.of(cluster.config.shards(), up, down, Zones.NONE);
         long mostLeads = Math.ceilDiv(cluster.config.shards(), up.size());
         await(
                 "the layout " + layout,

@@ -3,6 +3,7 @@ package io.tailwatch.control;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tailwatch.transport.Member;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,14 +13,19 @@ import org.jspecify.annotations.Nullable;
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "v1")
 @JsonSubTypes({
-    @JsonSubTypes.Type(Command.AddQueries.class), @JsonSubTypes.Type(Command.EndQuery.class),
-            @JsonSubTypes.Type(Command.Fix.class),
-    @JsonSubTypes.Type(Command.Name.class), @JsonSubTypes.Type(Command.Publish.class),
-            @JsonSubTypes.Type(Command.Plan.class),
-    @JsonSubTypes.Type(Command.SetBackfill.class), @JsonSubTypes.Type(Command.AddMember.class),
-            @JsonSubTypes.Type(Command.RetireMember.class),
-    @JsonSubTypes.Type(Command.RemoveMember.class), @JsonSubTypes.Type(Command.EndFeed.class),
-            @JsonSubTypes.Type(Command.Rewind.class)
+    @JsonSubTypes.Type(Command.AddQueries.class),
+    @JsonSubTypes.Type(Command.EndQuery.class),
+    @JsonSubTypes.Type(Command.Fix.class),
+    @JsonSubTypes.Type(Command.Name.class),
+    @JsonSubTypes.Type(Command.Publish.class),
+    @JsonSubTypes.Type(Command.Plan.class),
+    @JsonSubTypes.Type(Command.SetBackfill.class),
+    @JsonSubTypes.Type(Command.AddMember.class),
+    @JsonSubTypes.Type(Command.RetireMember.class),
+    @JsonSubTypes.Type(Command.RemoveMember.class),
+    @JsonSubTypes.Type(Command.EndFeed.class),
+    @JsonSubTypes.Type(Command.Rewind.class),
+    @JsonSubTypes.Type(Command.SetZones.class)
 })
 public sealed interface Command {
     /** Changes nothing; its place in the log tells a server when it has seen all earlier entries. */
@@ -65,4 +71,7 @@ public sealed interface Command {
     record RetireMember(int id) implements Command {}
 
     record RemoveMember(int id) implements Command {}
+
+    /** Gives each member a zone, by its id. */
+    record SetZones(Map<Integer, String> zones) implements Command {}
 }

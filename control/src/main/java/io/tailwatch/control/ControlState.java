@@ -21,7 +21,7 @@ record ControlState(
         List<Long> recentlyFixed,
         RecentChanges changes,
         QueryTable queries) {
-    private static final int FORMAT = 4;
+    private static final int FORMAT = 5;
 
     /** It has no recent changes. */
     private static final int OLDEST_FORMAT = 2;

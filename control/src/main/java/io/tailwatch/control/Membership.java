@@ -3,6 +3,8 @@ package io.tailwatch.control;
 import io.tailwatch.transport.Member;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -27,10 +29,31 @@ public record Membership(long version, List<Member> members, Set<Integer> retiri
             throw new QueryBook.ChangeException(
                     QueryBook.ChangeException.Kind.CONFLICT, "server id " + joiner.id() + " is or was in use");
         }
+        if (joiner.zone().isEmpty() != members.getFirst().zone().isEmpty()) {
+            throw new QueryBook.ChangeException(
+                    QueryBook.ChangeException.Kind.CONFLICT,
+                    joiner.zone().isEmpty()
+                            ? "this cluster has zones, so a new server needs one"
+                            : "this cluster has no zones: give them to all its servers first");
+        }
         List<Member> grown = Stream.concat(members.stream(), Stream.of(joiner))
                 .sorted(Comparator.comparingInt(Member::id))
                 .toList();
         return new Membership(version + 1, grown, retiring, retired);
+    }
+
+    /** All at once, or replicas would move for each server in turn. */
+    Membership inZones(Map<Integer, String> zones) {
+        List<Integer> ids = members.stream().map(Member::id).toList();
+        if (!zones.keySet().equals(Set.copyOf(ids))) {
+            throw new QueryBook.ChangeException(
+                    QueryBook.ChangeException.Kind.CONFLICT,
+                    "name a zone for each of the servers " + ids + " and no other");
+        }
+        List<Member> zoned = members.stream()
+                .map(member -> member.inZone(Objects.requireNonNull(zones.get(member.id()))))
+                .toList();
+        return zoned.equals(members) ? this : new Membership(version + 1, zoned, retiring, retired);
     }
 
     Membership startingToRetire(int id) {

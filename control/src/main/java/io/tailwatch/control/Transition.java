@@ -87,6 +87,8 @@ final class Transition {
                 layout = layout.with(layout.membership().adding(member));
             case Command.RetireMember(int id) ->
                 layout = layout.with(layout.membership().startingToRetire(id));
+            case Command.SetZones(var zones) ->
+                layout = layout.with(layout.membership().inZones(zones));
             case Command.RemoveMember(int id) ->
                 layout = layout.with(layout.membership().removing(id));
         }

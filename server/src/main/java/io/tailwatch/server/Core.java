@@ -38,6 +38,7 @@ import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Peers;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -189,6 +190,11 @@ public final class Core implements Admin {
     @Override
     public CompletableFuture<Void> retireMember(int id) {
         return control.submit(new Command.RetireMember(id));
+    }
+
+    @Override
+    public CompletableFuture<Void> setZones(Map<Integer, String> zones) {
+        return control.submit(new Command.SetZones(zones));
     }
 
     private void report(CostProfile profile) {

@@ -41,7 +41,7 @@ record ServerStatus(
         long rssBytes,
         Headroom headroom,
         List<TickStats> ticks) {
-    record Peer(int id, String url, boolean up, boolean retiring) {}
+    record Peer(int id, String url, String zone, boolean up, boolean retiring) {}
 
     record Shard(int shard, @Nullable Integer leader, List<Integer> replicas) {}
 
@@ -58,6 +58,7 @@ record ServerStatus(
                         .map(member -> new Peer(
                                 member.id(),
                                 identity.urlOf(member),
+                                member.zone(),
                                 liveness.isUp(member.id())
                                         || member.id() == identity.self().id(),
                                 layout.membership().retiring().contains(member.id())))
@@ -73,9 +74,11 @@ record ServerStatus(
                         .mapToObj(shard -> new Shard(shard, leader(groups, shard + 1), groups.replicas(shard + 1)))
                         .toList(),
                 layout.planFor(layout.fixedThrough()).map(MapPlan::map).orElse(null),
-                Stream.concat(
+                Stream.of(
                                 core.problems().stream(),
+                                ZoneProblems.of(liveness.members(), groups, config.shards()).stream(),
                                 Stream.ofNullable(tokens).flatMap(file -> file.problem().stream()))
+                        .flatMap(lines -> lines)
                         .toList(),
                 TickStats.processCpuNanos() / 1_000_000,
                 residentBytes(),

@@ -5,6 +5,7 @@ import io.tailwatch.simulation.world.Wires;
 import io.tailwatch.simulation.world.World;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Zones;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -74,7 +75,8 @@ public final class SimulatedConsensus {
     }
 
     List<List<Integer>> placement(List<Integer> up, List<Integer> down) {
-        return placements.computeIfAbsent(List.of(up, down), _ -> Placement.of(config.shards(), up, down));
+        return placements.computeIfAbsent(
+                List.of(up, down), _ -> Placement.of(config.shards(), up, down, Zones.of(config.members())));
     }
 
     private boolean isAwake(int server) {

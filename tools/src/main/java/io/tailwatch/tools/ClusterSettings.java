@@ -4,9 +4,11 @@ import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
+import io.tailwatch.transport.Zones;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param port the first server's HTTP port
  * @param clock {@code wall} or {@code manual}
  * @param partition {@code cost} or {@code count}
+ * @param zones how many zones a cluster on this machine pretends to have
  */
 public record ClusterSettings(
         @Nullable Integer servers,
@@ -25,7 +28,8 @@ public record ClusterSettings(
         @Nullable Integer window,
         @Nullable Long tickMillis,
         @Nullable Long closeDelayMillis,
-        @Nullable String partition) {
+        @Nullable String partition,
+        @Nullable Integer zones) {
     public static final int DEFAULT_SERVERS = 3;
     public static final int DEFAULT_WINDOW = 60;
     public static final int MAX_WINDOW = 3600;
@@ -49,21 +53,33 @@ public record ClusterSettings(
         requireRange("--close-delay-ms", closeDelayMillis, 0, 3_600_000);
         requireOneOf("--clock", clock, "wall", "manual");
         requireOneOf("--partition", partition, "cost", "count");
+        requireRange("--zones", zones, 1, Objects.requireNonNullElse(servers, MAX_SERVERS));
     }
 
     /** This many servers, and otherwise the defaults. */
     public static ClusterSettings of(int servers) {
-        return new ClusterSettings(servers, null, null, null, null, null, null, null);
+        return new ClusterSettings(servers, null, null, null, null, null, null, null, null);
     }
 
     public ClusterSettings withPort(int newPort) {
-        return new ClusterSettings(servers, newPort, clock, shards, window, tickMillis, closeDelayMillis, partition);
+        return new ClusterSettings(
+                servers, newPort, clock, shards, window, tickMillis, closeDelayMillis, partition, zones);
+    }
+
+    public ClusterSettings withZones(@Nullable Integer count) {
+        return new ClusterSettings(
+                servers, port, clock, shards, window, tickMillis, closeDelayMillis, partition, count);
+    }
+
+    /** The zone of a server of a cluster on this machine. */
+    public String zoneOf(int server) {
+        return zones == null ? "" : "zone-" + server % zones;
     }
 
     /** With no more shards than this, unless a number was named. */
     public ClusterSettings withShardsAtMost(long most) {
         int few = Objects.requireNonNullElse(shards, (int) Math.min(most, defaultShards(serverCount())));
-        return new ClusterSettings(servers, port, clock, few, window, tickMillis, closeDelayMillis, partition);
+        return new ClusterSettings(servers, port, clock, few, window, tickMillis, closeDelayMillis, partition, zones);
     }
 
     /**
@@ -118,6 +134,11 @@ public record ClusterSettings(
         requireSame(folder, "--tick-ms", tickMillis, schedule.tickMillis());
         requireSame(folder, "--close-delay-ms", closeDelayMillis, schedule.closeDelayMillis());
         requireSame(folder, "--partition", partition, stored.partition());
+        requireSame(
+                folder,
+                "--zones",
+                zones,
+                Set.copyOf(Zones.of(stored.members()).names().values()).size());
     }
 
     private static void requireSame(Path folder, String option, @Nullable Object named, Object stored) {

@@ -135,7 +135,7 @@ public final class LocalCluster implements AutoCloseable {
         // Leaves as many HTTP ports again for servers added later.
         int inner = Ports.freeRun(count, http, http + 2 * count);
         return IntStream.range(0, count)
-                .mapToObj(id -> new Member(id, "127.0.0.1", http + id, inner + id))
+                .mapToObj(id -> new Member(id, "127.0.0.1", http + id, inner + id, settings.zoneOf(id)))
                 .toList();
     }
 

@@ -8,7 +8,7 @@ import java.util.Optional;
  * @param settings the parts of the configuration that would give different answers if they differed
  */
 record Hello(int protocol, String clusterId, String graph, String settings, int server, boolean bulk) {
-    static final int PROTOCOL = 4;
+    static final int PROTOCOL = 5;
     /** Short, because a network that heals while a greeting is lost is found only by the next attempt. */
     static final long TIMEOUT_MILLIS = 1000;
 

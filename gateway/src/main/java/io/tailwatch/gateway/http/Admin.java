@@ -1,6 +1,7 @@
 package io.tailwatch.gateway.http;
 
 import io.tailwatch.transport.Member;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -11,4 +12,6 @@ public interface Admin {
     CompletableFuture<Void> addMember(Member member);
 
     CompletableFuture<Void> retireMember(int id);
+
+    CompletableFuture<Void> setZones(Map<Integer, String> zones);
 }

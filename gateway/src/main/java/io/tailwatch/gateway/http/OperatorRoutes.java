@@ -4,13 +4,16 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.transport.Member;
+import io.tailwatch.transport.Zones;
 import io.vertx.ext.web.RoutingContext;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Health, status, metrics, the manual clock and the cluster's members. */
 final class OperatorRoutes {
     private static final int MAX_MEMBER_BYTES = 4096;
+    private static final int MAX_ZONES_BYTES = 128 << 10;
 
     private final Gateway.Parts parts;
     private final Bodies bodies;
@@ -75,13 +78,28 @@ final class OperatorRoutes {
         return parts.admin().retireMember(id).thenApply(_ -> Map.of("id", id));
     }
 
+    CompletableFuture<?> setZones(RoutingContext request) {
+        return bodies.read(request, MAX_ZONES_BYTES, (json, _) -> {
+            Refusal.requireMajority(parts.liveness());
+            Map<Integer, String> zones = new TreeMap<>();
+            QueryJson.tree(json)
+                    .forEachEntry((id, zone) -> zones.put(
+                            (int) Numbers.whole("a server's id", id, 0, Integer.MAX_VALUE),
+                            Zones.requireName(zone.asText(""))));
+            return parts.admin().setZones(zones).thenApply(_ -> zones);
+        });
+    }
+
     private static Member member(JsonNode object) {
         JsonNode host = object.path("host");
         if (!host.isTextual() || host.textValue().isBlank()) {
             throw new Refusal(400, "host must be the server's name or address");
         }
         int id = (int) Numbers.whole("id", Numbers.text(object.path("id")), 0, Integer.MAX_VALUE);
-        return new Member(id, host.textValue(), port(object, "http_port"), port(object, "peer_port"));
+        String zone = object.hasNonNull("zone")
+                ? Zones.requireName(object.path("zone").asText())
+                : "";
+        return new Member(id, host.textValue(), port(object, "http_port"), port(object, "peer_port"), zone);
     }
 
     private static int port(JsonNode object, String name) {

@@ -89,6 +89,7 @@ final class Routes {
         router.post("/v1/ticks/:tick/close").handler(access.with(Right.ADMIN, json(operator::closeTick)));
         router.post("/v1/members").handler(access.with(Right.ADMIN, json(audit.of(operator::addMember))));
         router.delete("/v1/members/:id").handler(access.with(Right.ADMIN, json(audit.of(operator::retireMember))));
+        router.put("/v1/zones").handler(access.with(Right.ADMIN, json(audit.of(operator::setZones))));
         router.get("/v1/map/bounds").handler(access.with(Right.QUERY, json(_ -> map.bounds())));
         router.get("/v1/map/roads/:z/:x/:y").handler(access.with(Right.QUERY, json(map::roads)));
         router.get("/v1/map/regions").handler(access.with(Right.QUERY, json(_ -> map.regions())));

@@ -208,6 +208,12 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
     }
 
     @Override
+    public CompletableFuture<Void> setZones(Map<Integer, String> zones) {
+        members.replaceAll(member -> member.inZone(zones.getOrDefault(member.id(), "")));
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
     public CompletableFuture<Void> retireMember(int id) {
         return members.removeIf(member -> member.id() == id)
                 ? CompletableFuture.completedFuture(null)

@@ -22,8 +22,7 @@ public final class FirstTouch {
     private FirstTouch() {}
 
     public static void growHeap(ClusterConfig config, RoadGraph graph) {
-        Footprint footprint =
-                new Footprint(config.members().size(), config.shards(), config.window(), graph.edgeCount());
+        Footprint footprint = Footprint.of(config.members(), config, graph.edgeCount());
         long load = footprint.bytesPerVehicle() * VEHICLES_PER_NODE * graph.nodeCount()
                 + (footprint.bytesPerQuery() + MemoryAccount.USUAL_K * footprint.bytesPerK())
                         * graph.nodeCount()

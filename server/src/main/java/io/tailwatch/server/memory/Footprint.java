@@ -2,11 +2,15 @@ package io.tailwatch.server.memory;
 
 import io.tailwatch.engine.PredictingEngine;
 import io.tailwatch.region.results.ResultSpace;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Member;
+import io.tailwatch.transport.Zones;
+import java.util.List;
 
 /**
- * The heap that a load takes on the fullest server, after another has been lost. The figures are measured, and journal/memory-account.md has the method.
+ * The heap that a load takes on the fullest server, after a server or a zone has been lost. The figures are measured, and journal/memory-account.md has the method.
  */
-record Footprint(int servers, int shards, int window, int edges) {
+record Footprint(List<Integer> servers, Zones zones, int shards, int window, int edges) {
     /** A region may hold this many times its even share of the paths. {@code PathRent} keeps it to that. */
     private static final double UNEVEN = 1.25;
 
@@ -26,14 +30,18 @@ record Footprint(int servers, int shards, int window, int edges) {
     /** Raft's buffers, recent results, request bodies and streams, each of which has a bound of its own. */
     private static final long BUFFER_BYTES = 160L << 20;
 
+    static Footprint of(List<Member> members, ClusterConfig config, int edges) {
+        return new Footprint(
+                members.stream().map(Member::id).toList(), Zones.of(members), config.shards(), config.window(), edges);
+    }
+
     /** What a server holds whatever the load. */
     long fixedBytes() {
         return BUFFER_BYTES + (long) EDGE_BYTES * edges;
     }
 
     long bytesPerVehicle() {
-        return (long) Math.ceil(
-                        REPLICA_BYTES * inWholeShards(share(REPLICAS)) + SERVING_BYTES * inWholeShards(share(1)))
+        return (long) Math.ceil(REPLICA_BYTES * inWholeShards(replicaShare()) + SERVING_BYTES * inWholeShards(share(1)))
                 + inRegions(PredictingEngine.mostBytesPerPath(window));
     }
 
@@ -58,8 +66,16 @@ record Footprint(int servers, int shards, int window, int edges) {
         return (long) Math.ceil(bytes * regionShare());
     }
 
-    /** Fewer than three servers stop when one is lost, so they need no room for that. */
+    /** However small a zone is, its servers may have to hold a replica of every shard between them. */
+    private double replicaShare() {
+        return Math.max(
+                share(REPLICAS),
+                zones.names().isEmpty() ? 0 : 1.0 / zones.sizes(servers).getLast());
+    }
+
+    /** A loss that leaves no majority stops the cluster, so it needs no room. */
     private double share(double copies) {
-        return Math.min(1, copies / (servers < REPLICAS ? servers : servers - 1));
+        int lost = zones.leaveAMajority(servers) ? zones.sizes(servers).getFirst() : servers.size() < REPLICAS ? 0 : 1;
+        return Math.min(1, copies / (servers.size() - lost));
     }
 }

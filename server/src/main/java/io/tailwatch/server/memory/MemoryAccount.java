@@ -9,6 +9,7 @@ import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
@@ -85,14 +86,14 @@ public final class MemoryAccount {
         long heap = heapBytes;
         long fullestShard = ownFullestShard;
         boolean refusing = refusingHere;
-        int servers = 0;
+        List<Member> counted = new ArrayList<>();
         List<Member> members = liveness.members();
         for (Member member : members) {
             var said = liveness.announced(member.id(), SUBJECT).map(ByteReader::new);
             // A server that was added counts only once it has been heard from.
             if (!retiring.contains(member.id())
-                    && (said.isPresent() || config.members().contains(member))) {
-                servers++;
+                    && (said.isPresent() || member.id() < config.members().size())) {
+                counted.add(member);
             }
             if (said.isPresent()) {
                 heap = Math.min(heap, said.get().unsigned());
@@ -101,7 +102,7 @@ public final class MemoryAccount {
                 refusing |= said.get().unsigned() > 0 && liveness.isUp(member.id());
             }
         }
-        Footprint footprint = new Footprint(Math.max(1, servers), config.shards(), config.window(), edges);
+        Footprint footprint = Footprint.of(counted.isEmpty() ? config.members().subList(0, 1) : counted, config, edges);
         // A heap that is too small even for the buffers' bounds can still serve a small fleet, which never fills them.
         double pool = Math.max(USABLE_SHARE * (double) heap - (double) footprint.fixedBytes(), (double) heap / 4);
         long vehicles = fullestShard * config.shards();

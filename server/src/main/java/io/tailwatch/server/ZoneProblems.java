@@ -1,0 +1,29 @@
+package io.tailwatch.server;
+
+import io.tailwatch.consensus.Groups;
+import io.tailwatch.transport.Member;
+import io.tailwatch.transport.Zones;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Why a cluster that has zones would not survive the loss of one just now. */
+final class ZoneProblems {
+    private ZoneProblems() {}
+
+    static Optional<String> of(List<Member> members, Groups groups, int shards) {
+        Zones zones = Zones.of(members);
+        if (zones.equals(Zones.NONE)) {
+            return Optional.empty();
+        }
+        long exposed = IntStream.rangeClosed(0, shards)
+                .mapToObj(groups::replicas)
+                .filter(voters -> !voters.isEmpty() && !zones.leaveAMajority(voters))
+                .count();
+        return zones.weakness(members.stream().map(Member::id).toList())
+                .or(() -> Optional.of(
+                                "%d of the %d groups have half of their replicas in one zone, until those have moved"
+                                        .formatted(exposed, shards + 1))
+                        .filter(_ -> exposed > 0));
+    }
+}
