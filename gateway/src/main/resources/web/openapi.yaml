@@ -398,6 +398,7 @@ components:
         tick: {$ref: '#/components/schemas/Whole'}
         accepted: {type: integer, minimum: 0}
         outcomes: {type: string, pattern: '^[0-7]+$', description: 'Only with brief. For each position, 0 if accepted, else the place of its reason below.'}
+        detail: {type: string, description: 'Only with outcomes. The limit that made some positions unavailable.'}
         rejected:
           type: array
           items:

@@ -11,38 +11,9 @@ import java.util.function.IntPredicate;
 /**
  * What became of a batch's positions.
  *
- * @param codes an {@link Outcome}'s or a {@link Refusal}'s for each position, or a single one for them all
+ * @param codes an {@link Outcome}'s or a {@link Overload}'s for each position, or a single one for them all
  */
 record Outcomes(byte[] codes) {
-    /** Why a leader turned positions away. Their outcome is {@link Outcome#UNAVAILABLE}. */
-    enum Refusal {
-        BUSY("too many positions are waiting to be saved"),
-        NO_DISK("a server is nearly out of disk space for positions"),
-        NO_MEMORY("too many new vehicles: the cluster's memory is full"),
-        TOO_MANY_REPEATS("too many repeated or late positions");
-
-        private static final Refusal[] ALL = values();
-
-        final String cause;
-
-        Refusal(String cause) {
-            this.cause = cause;
-        }
-
-        static boolean is(int code) {
-            return code < 0;
-        }
-
-        static Refusal ofCode(int code) {
-            return ALL[~code];
-        }
-
-        @SuppressWarnings("EnumOrdinal")
-        byte code() {
-            return (byte) ~ordinal();
-        }
-    }
-
     /** Certainly not saved by this attempt; another leader may take it. */
     static final Outcomes NOT_PROPOSED = all(Outcome.UNAVAILABLE.code());
 
@@ -103,7 +74,7 @@ record Outcomes(byte[] codes) {
     }
 
     boolean isBusy() {
-        return any(code -> code == Refusal.BUSY.code());
+        return any(code -> code == Overload.BUSY.code());
     }
 
     boolean isWorthRetrying() {

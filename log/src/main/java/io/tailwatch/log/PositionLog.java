@@ -26,8 +26,8 @@ public interface PositionLog {
     }
 
     /**
-     * Saves up to 65,536 positions, in order, and gives each one's {@code Outcome} code. Entries whose point is {@code
-     * Point.NONE} are skipped and come back as invalid. Fails only with {@link OverloadedException}.
+     * Saves up to 65,536 positions, in order, and gives each one's {@code Outcome} or {@link Overload} code. Entries whose
+     * point is {@code Point.NONE} are skipped and come back as invalid. Fails only with {@link OverloadedException}.
      */
     CompletableFuture<byte[]> save(long tick, long[] vehicles, long[] points);
 

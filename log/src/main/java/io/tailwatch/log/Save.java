@@ -1,6 +1,5 @@
 package io.tailwatch.log;
 
-import io.tailwatch.log.Outcomes.Refusal;
 import io.tailwatch.model.Outcome;
 import java.util.Arrays;
 
@@ -31,20 +30,19 @@ record Save(long tick, long[] vehicles, long[] points) {
     /** A request fails as a whole only if all that is valid was refused, and so nothing of it is saved. */
     byte[] answer(Outcomes decided) {
         byte[] codes = decided.forEachOf(count());
-        Refusal refusal = null;
+        Overload overload = null;
         boolean allRefused = true;
         for (int i = 0; i < codes.length; i++) {
             if (!isValid(i)) {
                 codes[i] = Outcome.INVALID.code();
-            } else if (Refusal.is(codes[i])) {
-                refusal = Refusal.ofCode(codes[i]);
-                codes[i] = Outcome.UNAVAILABLE.code();
+            } else if (codes[i] < 0) {
+                overload = Overload.ofCode(codes[i]);
             } else {
                 allRefused = false;
             }
         }
-        if (allRefused && refusal != null) {
-            throw new PositionLog.OverloadedException(refusal.cause);
+        if (allRefused && overload != null) {
+            throw new PositionLog.OverloadedException(overload.cause());
         }
         return codes;
     }

@@ -1,6 +1,5 @@
 package io.tailwatch.log;
 
-import io.tailwatch.log.Outcomes.Refusal;
 import io.tailwatch.paths.PositionTable;
 import io.tailwatch.paths.PositionTable.Novelty;
 import io.tailwatch.runtime.Futures;
@@ -86,10 +85,10 @@ final class ShardAdmission {
             if (novelty == Novelty.NEW_VEHICLE
                     && fresh >= freshAllowed
                     && !room.isRider().test(positions.vehicles()[i])) {
-                codes[i] = Refusal.NO_MEMORY.code();
+                codes[i] = Overload.NO_MEMORY.code();
                 room.onRefusal().run();
             } else if (novelty == Novelty.REPEAT && repeated >= repeatsAllowed) {
-                codes[i] = Refusal.TOO_MANY_REPEATS.code();
+                codes[i] = Overload.TOO_MANY_REPEATS.code();
             } else {
                 fresh += novelty == Novelty.NEW_VEHICLE ? 1 : 0;
                 repeated += novelty == Novelty.REPEAT ? 1 : 0;

@@ -1,7 +1,6 @@
 package io.tailwatch.log;
 
 import io.tailwatch.consensus.Groups;
-import io.tailwatch.log.Outcomes.Refusal;
 import io.tailwatch.paths.PositionTable;
 import io.tailwatch.runtime.Futures;
 import io.tailwatch.transport.Failures;
@@ -34,7 +33,7 @@ final class ShardLeader {
 
         void spend(Offer offer, Supplier<CompletableFuture<Outcomes>> work) {
             if (bytes >= MOST_BYTES) {
-                offer.outcomes.complete(Outcomes.all(Refusal.BUSY.code()));
+                offer.outcomes.complete(Outcomes.all(Overload.BUSY.code()));
                 return;
             }
             bytes += offer.batch.bytes();
@@ -52,6 +51,7 @@ final class ShardLeader {
     private final int shard;
     private final LogParts parts;
     private final ShardAdmission admission;
+    private final OpenTickLimit openTicks;
     private final DiskWatch disks;
     private final Rounds rounds;
     private final Gathering<Offer> offers;
@@ -69,7 +69,8 @@ final class ShardLeader {
     private long published = -1;
     private CompletableFuture<?> newestSeal = CompletableFuture.completedFuture(null);
 
-    ShardLeader(int shard, LogParts parts, ShardAdmission admission, DiskWatch disks) {
+    ShardLeader(int shard, LogParts parts, ShardAdmission admission, OpenTickLimit openTicks, DiskWatch disks) {
+        this.openTicks = openTicks;
         this.disks = disks;
         this.shard = shard;
         this.parts = parts;
@@ -152,10 +153,9 @@ final class ShardLeader {
             if (tick <= Math.max(sealed, table.sealed()) || (!offer.timely && tick <= closed)) {
                 tooLate.add(offer);
             } else if (noDisk) {
-                offer.outcomes.complete(Outcomes.all(Refusal.NO_DISK.code()));
+                offer.outcomes.complete(Outcomes.all(Overload.NO_DISK.code()));
             } else {
-                entries.spend(
-                        offer, () -> admission.admit(offer.batch, false, table, admitted -> add(admitted, table)));
+                entries.spend(offer, () -> admit(offer.batch, table));
             }
         }
         if (sealing || !pending.isEmpty()) {
@@ -164,6 +164,11 @@ final class ShardLeader {
         for (Offer offer : tooLate) {
             lookups.spend(offer, () -> admission.admit(offer.batch, true, table, few -> lookUp(few, table)));
         }
+    }
+
+    private CompletableFuture<Outcomes> admit(PackedPositions batch, PositionTable table) {
+        return openTicks.admit(
+                batch, table, () -> admission.admit(batch, false, table, admitted -> add(admitted, table)));
     }
 
     private CompletableFuture<Outcomes> add(PackedPositions batch, PositionTable table) {

@@ -86,7 +86,11 @@ public final class ShardedLog implements PositionLog {
         forwarder = new Forwarder(parts);
         leaders = IntStream.range(0, config.shards())
                 .mapToObj(shard -> new ShardLeader(
-                        shard, parts, new ShardAdmission(room, Retention.secondsKept(config), platform::nanos), disks))
+                        shard,
+                        parts,
+                        new ShardAdmission(room, Retention.secondsKept(config), platform::nanos),
+                        new OpenTickLimit(room, clock),
+                        disks))
                 .toList();
         vehicleReads = new VehicleReads(parts, leaders, config.window());
         reader = new PathReader(shards, peers, loop);

@@ -20,6 +20,7 @@ public final class TickClock {
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final AtomicLong closedByClient = new AtomicLong(-1);
     private volatile long published = -1;
+    private volatile long firstNamed = -1;
 
     public TickClock(Schedule schedule, Liveness liveness) {
         this.schedule = schedule;
@@ -63,6 +64,11 @@ public final class TickClock {
         }
     }
 
+    /** Takes the tick that is the manual clock's current one until the first close, or -1. */
+    public void nameFirst(long tick) {
+        firstNamed = tick;
+    }
+
     /** Calls the listener, which must not block, at each close that no time foretells. */
     void onUnscheduledClose(Runnable listener) {
         listeners.add(listener);
@@ -79,6 +85,12 @@ public final class TickClock {
 
     long millisUntilCloseOf(long tick) {
         return manual() ? NEVER : -millisSinceClose(tick);
+    }
+
+    /** Whether the tick is further ahead than the wall clock would allow, whose current tick is up to two after the closed one. */
+    boolean isFarAhead(long tick) {
+        long closed = closedByClient.get();
+        return manual() && tick - MAX_TICKS_AHEAD - 2 > (closed < 0 ? firstNamed - 1 : closed);
     }
 
     boolean isEarly(long tick) {

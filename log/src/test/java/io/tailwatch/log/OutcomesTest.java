@@ -22,7 +22,7 @@ class OutcomesTest {
 
     @Test
     void nothingElseEndsADoubt() {
-        for (Outcomes.Refusal refusal : Outcomes.Refusal.values()) {
+        for (Overload refusal : Overload.values()) {
             var later = new Outcomes(new byte[] {refusal.code(), EXPIRED.code(), UNAVAILABLE.code(), ACCEPTED.code()});
             assertThat(Outcomes.HIDDEN.then(later).codes())
                     .containsExactly(UNKNOWN.code(), UNKNOWN.code(), UNKNOWN.code(), ACCEPTED.code());

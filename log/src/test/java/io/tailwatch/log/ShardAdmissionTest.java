@@ -12,9 +12,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardAdmissionTest {
     private static final int FLEET = 30_000;
@@ -111,6 +114,38 @@ class ShardAdmissionTest {
 
         cluster.advance(1000);
         assertThat(Town.outcomes(cluster.await(start(tick, 0, FLEET)))).containsOnly(ACCEPTED);
+    }
+
+    @Test
+    void aPartialRefusalNamesMemory() {
+        cluster.shardVehicles = 1;
+        assertThat(cluster.await(start(cluster.tick(), 0, 2)))
+                .containsExactly(ACCEPTED.code(), Overload.NO_MEMORY.code());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 1000})
+    void ticksThatAreNeverClosedAreRefusedUntilEarlierOnesClose(int perTick) {
+        var manual = new SimulatedLog(1, 1, 1, Schedule.MANUAL);
+        manual.shardVehicles = 10_000;
+        long[] vehicles = LongStream.range(0, perTick).toArray();
+        LongFunction<CompletableFuture<byte[]>> send = tick -> manual.log(0).save(tick, vehicles, new long[perTick]);
+        assertThat(accepted(manual, send.apply(0))).isEqualTo(perTick);
+        var flood = LongStream.range(10, 1000).mapToObj(send).toList();
+        manual.advance(200);
+        assertThat(flood.stream().filter(request -> accepted(request) > 0).count())
+                .isBetween(20L, 500L);
+        assertThatThrownBy(flood.getLast()::join).hasMessageContaining("close earlier ticks");
+        assertThat(accepted(manual, send.apply(1))).as("the next tick").isEqualTo(perTick);
+
+        manual.servers.getFirst().clock.advance(900, -1);
+        manual.advance(200);
+        assertThat(accepted(manual, send.apply(999))).isEqualTo(perTick);
+    }
+
+    private static int accepted(SimulatedLog log, CompletableFuture<byte[]> request) {
+        log.await(request);
+        return accepted(request);
     }
 
     private List<Outcome> save(long firstVehicle, int count) {

@@ -127,6 +127,7 @@ final class SimulatedLog {
 
     final class Server implements Peers, Liveness, Groups {
         final ShardedLog log;
+        final TickClock clock;
         long clockError;
 
         private final int id;
@@ -140,6 +141,7 @@ final class SimulatedLog {
         private Server(int id) {
             this.id = id;
             int count = config.members().size();
+            clock = new TickClock(config.schedule(), this);
             log = new ShardedLog(
                     config,
                     Town.ROADS,
@@ -147,7 +149,7 @@ final class SimulatedLog {
                     this,
                     this,
                     this,
-                    new TickClock(config.schedule(), this),
+                    clock,
                     new VehicleRoom(() -> shardVehicles, riders::contains, () -> refusedVehicles++),
                     new ShardedLog.Storage(
                             () -> new DiskWatch.Disk(LogCluster.DISK_BYTES, LogCluster.DISK_BYTES), _ -> Scratch.NONE));

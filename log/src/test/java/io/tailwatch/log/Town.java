@@ -39,7 +39,7 @@ final class Town {
 
     static List<Outcome> outcomes(byte[] codes) {
         return IntStream.range(0, codes.length)
-                .mapToObj(i -> Outcome.ofCode(codes[i]))
+                .mapToObj(i -> Overload.outcomeOf(codes[i]))
                 .toList();
     }
 }

@@ -25,6 +25,21 @@ final class OpenTick {
 
     private int indexed;
 
+    /** What the tick was last counted for in its table. */
+    private long chargedBytes;
+
+    /**
+     * The most heap that a tick takes with a list of this length: 12 bytes in the list, as many again for a copy that a
+     * checkpoint may need, a bit for each slot, and the pages of places.
+     */
+    static long mostBytes(long positions, long slotLimit) {
+        return 256 + 24 * positions + slotLimit / 7 + Integer.BYTES * Math.min(PAGE * positions, slotLimit + PAGE);
+    }
+
+    long chargedBytes() {
+        return chargedBytes;
+    }
+
     /** The first position of a slot wins. Every slot is below the limit. */
     void store(int[] newSlots, int slotLimit, long[] newPoints, byte[] outcomes) {
         if (slotLimit > present.length * Long.SIZE) {
@@ -34,6 +49,7 @@ final class OpenTick {
             slots = Arrays.copyOf(slots, size + size / 4 + newSlots.length);
             points = Arrays.copyOf(points, slots.length);
         }
+        chargedBytes = mostBytes(slots.length, slotLimit);
         Arrays.fill(outcomes, 0, newSlots.length, ACCEPTED);
         for (int i = 0; (i = claim(newSlots, newPoints, i)) < newSlots.length; i++) {
             outcomes[i] = repeat(point(newSlots[i]), newPoints[i]);

@@ -49,6 +49,7 @@ public final class PositionTable {
     private volatile long sealed = -1;
     private volatile long retainedFrom;
     private volatile int vehicleCount;
+    private long openBytes;
 
     /** A table that stays on the heap. */
     public PositionTable(Window window) {
@@ -127,6 +128,7 @@ public final class PositionTable {
         Map<Long, OpenTick> closing = open.headMap(throughTick, true);
         closing.forEach((tick, positions) -> {
             columns.add(tick, positions);
+            openBytes -= positions.chargedBytes();
             spare = positions.successor();
         });
         closing.clear();
@@ -174,6 +176,16 @@ public final class PositionTable {
     /** The vehicles with positions, and for up to 16 ticks those whose last one has expired. Takes no lock. */
     public int vehicleCount() {
         return vehicleCount;
+    }
+
+    /** The most heap that the open ticks take. */
+    public synchronized long openBytes() {
+        return openBytes;
+    }
+
+    /** What so many positions for one tick may add to {@link #openBytes}. */
+    public long mostBytesToOpen(int positions) {
+        return OpenTick.mostBytes(positions, vehicleCount + (long) positions);
     }
 
     /** What positions of these vehicles for this open tick would be to the table. */
@@ -261,7 +273,10 @@ public final class PositionTable {
         if (open.putIfAbsent(tick, spare) == null) {
             spare = new OpenTick();
         }
-        Objects.requireNonNull(open.get(tick)).store(found, slots.limit(), points, outcomes);
+        OpenTick positions = Objects.requireNonNull(open.get(tick));
+        openBytes -= positions.chargedBytes();
+        positions.store(found, slots.limit(), points, outcomes);
+        openBytes += positions.chargedBytes();
         vehicleCount = slots.size();
     }
 
@@ -277,6 +292,7 @@ public final class PositionTable {
         long keepFrom = Math.min(retainedFrom, pinned.longStream().min().orElse(Long.MAX_VALUE));
         Map<Long, OpenTick> neverSealed = open.headMap(keepFrom);
         if (columns.dropBefore(keepFrom) || !neverSealed.isEmpty()) {
+            neverSealed.values().forEach(positions -> openBytes -= positions.chargedBytes());
             neverSealed.clear();
             BitSet used = new BitSet(slots.limit());
             columns.addSlotsTo(used);

@@ -87,6 +87,7 @@ public final class Core implements Admin {
         accounting = platform.newLoop("memory");
         TickClock clock = new TickClock(config.schedule(), liveness);
         view.onChange(() -> clock.advance(view.closed(), view.published()));
+        view.onChange(() -> clock.nameFirst(view.layout().firstNamed()));
         var room = new VehicleRoom(memory::shardVehicles, view::isRider, memory::refusedAVehicle);
         log = new ShardedLog(config, roads, platform, peers, liveness, groups, clock, room, storage);
 

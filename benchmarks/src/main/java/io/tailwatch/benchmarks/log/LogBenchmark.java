@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.RatisGroups;
+import io.tailwatch.log.Overload;
 import io.tailwatch.log.ShardedLog;
 import io.tailwatch.log.TickClock;
 import io.tailwatch.log.VehicleRoom;
@@ -219,7 +220,7 @@ public final class LogBenchmark implements Callable<Integer> {
         ackMicros.recordValue((System.nanoTime() - due) / 1000);
         int[] counts = new int[Byte.MAX_VALUE];
         for (byte code : codes) {
-            counts[code]++;
+            counts[Overload.outcomeOf(code).code()]++;
         }
         accepted.add(counts[Outcome.ACCEPTED.code()]);
         late.add(counts[Outcome.LATE.code()]);

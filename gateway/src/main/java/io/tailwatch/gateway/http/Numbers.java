@@ -2,6 +2,7 @@ package io.tailwatch.gateway.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.model.WholeNumbers;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Whole numbers in paths, parameters and JSON, where they may be numbers or strings. */
@@ -39,10 +40,11 @@ final class Numbers {
 
     /** False if it is absent. */
     static boolean flag(String name, @Nullable String text) {
-        if (text != null && !text.equalsIgnoreCase("true") && !text.equalsIgnoreCase("false")) {
-            throw new Refusal(400, name + " must be true or false, not " + quote(text));
-        }
-        return Boolean.parseBoolean(text);
+        return switch (text == null ? "false" : text.toLowerCase(Locale.ROOT)) {
+            case "true", "1" -> true;
+            case "false", "0" -> false;
+            default -> throw new Refusal(400, name + " must be true or false, not " + quote(String.valueOf(text)));
+        };
     }
 
     /** A JSON value as text, or null if it is absent or null. */

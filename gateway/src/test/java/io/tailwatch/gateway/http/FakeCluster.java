@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.http;
 
+import io.tailwatch.log.Overload;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Outcome;
@@ -31,6 +32,8 @@ import java.util.stream.Stream;
 
 /** Everything behind a gateway, in memory, with a clock that only the test moves. */
 public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
+    volatile long noRoomFor = -1;
+
     record Collect(long tick, int queries) {}
 
     final Schedule schedule;
@@ -153,6 +156,8 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
         for (int i = 0; i < points.length; i++) {
             if (points[i] == Point.NONE) {
                 outcomes[i] = Outcome.INVALID.code();
+            } else if (vehicles[i] == noRoomFor) {
+                outcomes[i] = Overload.NO_MEMORY.code();
             } else {
                 Long stored =
                         saved.computeIfAbsent(vehicles[i], _ -> new TreeMap<>()).putIfAbsent(tick, points[i]);

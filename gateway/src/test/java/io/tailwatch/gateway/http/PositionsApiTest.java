@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.gateway.http.TestGateway.Reply;
+import io.tailwatch.log.Overload;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
@@ -253,6 +254,17 @@ class PositionsApiTest {
         api.cluster.majority = false;
         post(batchOf(1)).join().assertRefused(503, "majority");
         api.get("/v1/vehicles/1/path").assertRefused(503, "majority");
+    }
+
+    @Test
+    void aPartialRefusalNamesItsCause() {
+        api.cluster.noRoomFor = 6;
+        String body = "{'tick':1,'positions':[" + GOOD + ",{'vehicle':6,'edge':17,'offset_m':1}]}";
+        String cause = Overload.NO_MEMORY.cause();
+        assertThat(post(body).json().at("/rejected/0/detail").asText()).isEqualTo(cause);
+        var brief = api.send("POST", "/v1/positions?brief=1", body).json();
+        assertThat(brief.get("outcomes").asText()).isEqualTo("04");
+        assertThat(brief.get("detail").asText()).isEqualTo(cause);
     }
 
     @Test

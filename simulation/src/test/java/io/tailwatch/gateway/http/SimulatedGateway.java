@@ -7,6 +7,7 @@ import io.tailwatch.gateway.streams.Sink;
 import io.tailwatch.gateway.streams.Streams;
 import io.tailwatch.gateway.streams.Subject;
 import io.tailwatch.gateway.streams.Subscription;
+import io.tailwatch.log.Overload;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
@@ -133,7 +134,7 @@ public record SimulatedGateway(
     private static Receipt receipt(long tick, byte[] outcomes) {
         List<Rejection> rejected = IntStream.range(0, outcomes.length)
                 .filter(i -> outcomes[i] != Outcome.ACCEPTED.code())
-                .mapToObj(i -> new Rejection(i, Outcome.ofCode(outcomes[i]).reason()))
+                .mapToObj(i -> new Rejection(i, Overload.outcomeOf(outcomes[i]).reason()))
                 .toList();
         return new Receipt(tick, outcomes.length - rejected.size(), rejected);
     }
