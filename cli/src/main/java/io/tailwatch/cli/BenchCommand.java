@@ -200,6 +200,7 @@ final class BenchCommand implements Callable<Integer> {
         int affordable = Math.clamp(ORACLE_BUDGET / ((long) graph.nodeCount() + traffic.vehicles), 60, 400);
         return new Workload(
                 traffic.scenario(),
+                traffic.wrongPlace(),
                 traffic.seed,
                 traffic.vehicles,
                 traffic.queries,

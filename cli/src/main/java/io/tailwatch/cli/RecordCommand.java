@@ -2,6 +2,7 @@ package io.tailwatch.cli;
 
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.simulator.Followers;
 import io.tailwatch.simulator.Traffic;
 import io.tailwatch.tools.ClusterSettings;
 import io.tailwatch.tools.recording.Recorder;
@@ -50,7 +51,15 @@ final class RecordCommand implements Callable<Integer> {
         ClusterSettings.requireRange("--ticks", ticks, 1, Integer.MAX_VALUE);
         Recorder.Format format = Names.parse("--format", formatName, Recorder.Format.values());
         RoadGraph graph = GraphFolder.read(graphFolder);
-        Traffic generated = new Traffic(graph, traffic.scenario(), traffic.vehicles, traffic.queries, traffic.seed);
+        Traffic generated = new Traffic(
+                graph,
+                traffic.scenario(),
+                traffic.vehicles,
+                traffic.queries,
+                traffic.seed,
+                Followers.DEFAULT,
+                0,
+                traffic.wrongPlace());
         Recorder.write(graph, generated, ticks, traffic.k, format, out);
         System.out.println("Wrote " + out.resolve(format.fileName()) + " and " + out.resolve("queries.csv") + ".");
         return 0;

@@ -1,8 +1,12 @@
 package io.tailwatch.cli;
 
+import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Query;
 import io.tailwatch.simulator.Scenario;
+import io.tailwatch.simulator.WrongPlace;
 import io.tailwatch.tools.ClusterSettings;
+import java.util.HashMap;
+import java.util.Map;
 import picocli.CommandLine.Option;
 
 /** What generated traffic is like. */
@@ -34,7 +38,7 @@ final class TrafficOptions {
             defaultValue = "steady",
             description =
                     "steady (default), rush-hour, event-crowd, parked-ties, dirty, sparse-reports, countryside, teleports,"
-                            + " stale-fixes, wild-points, lonely, query-churn, fleet-churn, mass-jump, moving-hot-spot or everyday.")
+                            + " stale-fixes, wild-points, lonely, query-churn, fleet-churn, mass-jump, moving-hot-spot, flicker, everyday or wrong-place.")
     private String scenario;
 
     @Option(
@@ -44,10 +48,25 @@ final class TrafficOptions {
             description = "The same seed gives the same traffic.")
     long seed;
 
+    @Option(
+            names = "--wrong-place",
+            paramLabel = "NAME=N",
+            split = ",",
+            description = "For that scenario, which draws the rest from the seed: vehicles and riders (percent),"
+                    + " distance and radius (m), speed (m/s round the spot, or 0), from and ticks.")
+    private Map<String, Double> wrongPlace = new HashMap<>();
+
     void validate() {
+        if (!wrongPlace.isEmpty() && scenario() != Scenario.WRONG_PLACE) {
+            throw new BadInputException("--wrong-place needs --scenario wrong-place");
+        }
         ClusterSettings.requireRange("--vehicles", vehicles, 1, Integer.MAX_VALUE);
         ClusterSettings.requireRange("--queries", queries, 1, 10_000_000);
         ClusterSettings.requireRange("--k", k, 1, Query.MAX_K);
+    }
+
+    WrongPlace wrongPlace() {
+        return WrongPlace.of(seed).with(wrongPlace);
     }
 
     Scenario scenario() {

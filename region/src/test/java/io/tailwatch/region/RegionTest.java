@@ -11,6 +11,7 @@ import io.tailwatch.paths.PathKeys;
 import io.tailwatch.paths.RegionMap;
 import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.Window;
+import io.tailwatch.roads.Point;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.city.CityGenerator;
 import io.tailwatch.roads.distance.RoadIndex;
@@ -21,6 +22,7 @@ import io.tailwatch.simulator.oracle.Oracle;
 import io.tailwatch.testkit.OddGraphs;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -31,6 +33,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Any number of regions, under maps that keep changing and servers that die in mid-handoff, equal the oracle. */
 class RegionTest {
@@ -104,6 +107,60 @@ class RegionTest {
             }
         }
         assertThat(cluster.probes() > 0).isEqualTo(regionCount > 1);
+    }
+
+    /** Its slot and its query stay, but a new trip fills the whole path, key ticks included, with its first point. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aRiderOnANewTripProbesRoundItsNewCentre(int eighth) {
+        RoadGraph graph = CityGenerator.generate(1000, 1);
+        RoadIndex roads = RoadIndexes.build(graph);
+        Window window = new Window(60);
+        PathKeys keys = new PathKeys(window, roads.plane());
+        long[] byKey = IntStream.range(0, graph.edgeCount())
+                .mapToObj(edge -> graph.point(graph.edgeId(edge), 0))
+                .sorted(Comparator.comparingLong(point -> keyOfParked(point, keys)))
+                .mapToLong(Long::longValue)
+                .toArray();
+        long oldPlace = byKey[eighth * byKey.length / 8];
+        long newPlace = byKey[byKey.length / 2];
+        // The rider comes back to region 0, beside a vehicle that the border leaves to region 1.
+        long rider = 1;
+        RegionMap map = RegionMap.of(
+                1, new int[] {0, 1}, new TreeMap<>(Map.of(Cut.FIRST, 0, new Cut(keyOfParked(newPlace, keys), 3), 1)));
+        long nextDoor = Arrays.stream(byKey)
+                .filter(point -> keyOfParked(point, keys) < keyOfParked(newPlace, keys))
+                .reduce(oldPlace, (_, later) -> later);
+        List<Query> queries = List.of(Query.of(0, rider, 1));
+        QuerySet set = new QuerySet(queries);
+        Oracle oracle = new Oracle(graph, window.size());
+        SteppedCluster cluster = new SteppedCluster(roads, window);
+        for (long tick = 0; tick < 70; tick++) {
+            Map<Long, Long> points = new TreeMap<>(Map.of(0L, oldPlace, 2L, nextDoor, 3L, newPlace));
+            if (tick <= 3 || tick >= 65) {
+                points.put(rider, tick <= 3 ? oldPlace : newPlace);
+            }
+            PositionBatch batch = new PositionBatch(
+                    tick,
+                    points.keySet().stream().mapToLong(Long::longValue).toArray(),
+                    points.values().stream()
+                            .mapToInt(point -> graph.edgeId(Point.edge(point)))
+                            .toArray(),
+                    points.values().stream().mapToInt(Point::offset).toArray());
+            oracle.add(batch);
+            cluster.storeAndSeal(batch);
+            // One load takes the region from the old trip's last ticks to the new trip.
+            if (tick < 63 || tick > 65) {
+                cluster.load(new RegionView(tick, window.epochOf(tick), map));
+                assertExact(cluster.search(set), queries, oracle, tick);
+            }
+        }
+    }
+
+    private static long keyOfParked(long point, PathKeys keys) {
+        long[] parked = new long[keys.window().size()];
+        Arrays.fill(parked, point);
+        return keys.key(keys.centre(parked, 0, 0));
     }
 
     private static void assertExact(Map<Long, Result> results, List<Query> queries, Oracle oracle, long tick) {

@@ -18,7 +18,8 @@ public record Ride(
         LONELY,
         WILD_POINTS,
         FLICKER,
-        SHARED_ID
+        SHARED_ID,
+        WRONG_PLACE
     }
 
     public boolean isBrief() {
@@ -36,6 +37,10 @@ public record Ride(
     /** Another query for the same rider. */
     public Ride brief(int briefK, int briefFrom, int briefUntil) {
         return new Ride(seat, rider, briefK, briefFrom, briefUntil, hardship, costlyFrom, costlyUntil);
+    }
+
+    Ride costly(Hardship cause, int firstTick, int lastTick) {
+        return new Ride(seat, rider, k, from, until, cause, firstTick, lastTick);
     }
 
     public Ride withRider(int newSeat, long vehicle) {

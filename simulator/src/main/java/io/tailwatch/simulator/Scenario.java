@@ -35,11 +35,13 @@ public enum Scenario {
     /** Stale fixes, wild points, lonely riders, both kinds of churn and flicker, all the time. */
     EVERYDAY,
     /** 3% of riders and 1% of others report other places for some or all ticks, and downtown's fixes are 20 to 80 m off. */
-    FLICKER;
+    FLICKER,
+    /** Everyday traffic, in which most devices of a crowded district report one {@link WrongPlace} for a minute or two. */
+    WRONG_PLACE;
 
     boolean has(Scenario feature) {
         return this == feature
-                || (this == EVERYDAY
+                || ((this == EVERYDAY || this == WRONG_PLACE)
                         && switch (feature) {
                             case STALE_FIXES, WILD_POINTS, LONELY, QUERY_CHURN, FLEET_CHURN, FLICKER -> true;
                             default -> false;

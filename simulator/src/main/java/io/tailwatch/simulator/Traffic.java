@@ -2,10 +2,8 @@ package io.tailwatch.simulator;
 
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.PositionBatch;
-import io.tailwatch.model.Query;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.simulator.Ride.Hardship;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -47,6 +45,7 @@ public final class Traffic {
     private final @Nullable Countryside countryside;
     private final @Nullable Flicker flicker;
     private final @Nullable Canyons canyons;
+    private final @Nullable MisledDistrict misled;
     private final Fleet fleet;
     private final Telemetry telemetry;
     private final RoadGraph graph;
@@ -75,7 +74,7 @@ public final class Traffic {
 
     /** Riders and followers count among the vehicles. If there are more queries than vehicles, they share riders. */
     public Traffic(RoadGraph graph, Scenario scenario, int vehicles, int queries, long seed, Followers followers) {
-        this(graph, scenario, vehicles, queries, seed, followers, 0);
+        this(graph, scenario, vehicles, queries, seed, followers, 0, WrongPlace.of(seed));
     }
 
     /** Each {@code variant} of a seed has the same routes and hot spots, driven by other vehicles under the same ids. */
@@ -86,7 +85,8 @@ public final class Traffic {
             int queries,
             long seed,
             Followers followers,
-            int variant) {
+            int variant,
+            WrongPlace wrongPlace) {
         if (vehicles < 1 || queries < 0) {
             throw new BadInputException("traffic cannot have %d vehicles and %d queries".formatted(vehicles, queries));
         }
@@ -129,6 +129,12 @@ public final class Traffic {
                 .toArray();
         flicker = flickers ? new Flicker(graph, homes, riderCount, places.nodeAt(0), inhabited, random.split()) : null;
         canyons = flickers ? new Canyons(graph, places.downtown(), random.split()) : null;
+        misled = scenario == Scenario.WRONG_PLACE
+                ? new MisledDistrict(graph, places, inhabited, wrongPlace, new SplittableRandom(seed), random.split())
+                : null;
+        if (misled != null) {
+            misled.chooseRiders(riderCount, fleet::nodeAhead);
+        }
         // Followers need a trail to be on at the first tick.
         for (step = -followers.maxLagTicks(); step < 0; step++) {
             for (int rider = 0; rider < riderCount; rider++) {
@@ -176,7 +182,7 @@ public final class Traffic {
                 shiftTree = fleet.addTree(RouteTree.around(graph, places.waysTo(0.5), 1 + graph.nodeCount() / 50));
             case EVENT_CROWD ->
                 fleet.spread(featured, fleet.addTree(RouteTree.around(graph, places.waysTo(0.2), VENUE_NODES)));
-            case COUNTRYSIDE, LONELY, EVERYDAY ->
+            case COUNTRYSIDE, LONELY, EVERYDAY, WRONG_PLACE ->
                 Objects.requireNonNull(countryside).scatter(fleet, featured, random);
             case MOVING_HOT_SPOT -> {
                 hotSpot = anyDistrict();
@@ -229,6 +235,9 @@ public final class Traffic {
         }
         if (flicker != null) {
             flicker.distort(positions);
+        }
+        if (misled != null) {
+            misled.distort(step, positions, riderCount, place -> fleet.nodeAhead(leaderOf(place)));
         }
     }
 
@@ -345,7 +354,7 @@ public final class Traffic {
             case EVENT_CROWD -> rider % 5 == 1;
             case PARKED_TIES, COUNTRYSIDE -> rider % RARE == 1;
             case TELEPORTS -> rider % RIDERS_PER_TELEPORT == 1;
-            case LONELY, EVERYDAY -> rider % 25 == 1;
+            case LONELY, EVERYDAY, WRONG_PLACE -> rider % 25 == 1;
             case MASS_JUMP -> rider % 10 == 1;
             default -> false;
         };
@@ -368,47 +377,26 @@ public final class Traffic {
 
     /** The queries of the first so many ticks: each seat's first ride in order of seat, then all the others. */
     public List<Ride> rides(int ticks) {
-        List<Ride> first = new ArrayList<>();
-        List<Ride> later = new ArrayList<>();
-        Ride[] current = new Ride[queries];
-        int[] numbers = new int[queries];
-        Arrays.setAll(current, seat -> ride(seat, 0, 0, ticks));
-        Arrays.stream(current).filter(ride -> ride.from() < ticks).forEach(first::add);
-        SplittableRandom draws = new SplittableRandom(timetable.seed());
-        for (int tick = 0; tick < ticks; tick++) {
-            for (int seat = 0; seat < queries; seat++) {
-                if (current[seat].until() < tick) {
-                    current[seat] = ride(seat, ++numbers[seat], tick, ticks);
-                    later.add(current[seat]);
-                }
-            }
-            for (int i = scenario.has(Scenario.QUERY_CHURN) ? Math.ceilDiv(queries, 50) : 0; i > 0; i--) {
-                Ride on = current[draws.nextInt(queries)];
-                int k = (int) StrictMath.pow(Query.MAX_K + 1, draws.nextDouble());
-                int until = Math.min(ticks - 1, draws.nextInt(4) == 0 ? tick : tick + draws.nextInt(1, 20));
-                later.add(on.brief(k, tick, until));
-            }
-        }
-        first.addAll(later);
-        return first;
+        return RidePlanner.plan(timetable, queries, ticks, (seat, number, start) -> ride(seat, number, start, ticks));
     }
 
     private Ride ride(int seat, int number, int start, int ticks) {
         int place = placeOf(seat);
         int until = Math.min(ticks, start + timetable.ticks(place, number)) - 1;
-        int stale = timetable.staleReports(place, number);
+        Ride ride = new Ride(
+                seat, idOf(place, number), Ride.USUAL_K, start + queryStart(seat), until, Hardship.NONE, 0, -1);
+        if (misled != null && misled.misleads(place)) {
+            WrongPlace wrong = misled.settings();
+            return ride.costly(
+                    Hardship.WRONG_PLACE, wrong.fromTick(), wrong.fromTick() + wrong.ticks() + SPLIT_TICKS - 1);
+        }
         Hardship lasting = lastingHardship(place);
-        boolean lasts = lasting != Hardship.NONE;
+        if (lasting != Hardship.NONE) {
+            return ride.costly(lasting, 0, Timetable.NEVER);
+        }
+        int stale = timetable.staleReports(place, number);
         int jump = stale > 0 ? start + stale : hasJumps() && isFeatured(place) ? FEATURE_TICK : Timetable.NEVER;
-        return new Ride(
-                seat,
-                idOf(place, number),
-                Ride.USUAL_K,
-                start + queryStart(seat),
-                until,
-                lasts ? lasting : Hardship.SPLIT_WINDOW,
-                lasts ? 0 : jump,
-                lasts ? Timetable.NEVER : jump + SPLIT_TICKS - 1);
+        return ride.costly(Hardship.SPLIT_WINDOW, jump, jump + SPLIT_TICKS - 1);
     }
 
     private Hardship lastingHardship(int place) {

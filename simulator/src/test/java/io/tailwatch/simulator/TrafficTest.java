@@ -1,6 +1,7 @@
 package io.tailwatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.tailwatch.model.PositionBatch;
@@ -24,6 +25,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TrafficTest {
     private static final RoadGraph TOWN = CityGenerator.generate(20_000, 1);
@@ -253,6 +255,44 @@ class TrafficTest {
         List<Map<Long, Long>> ticks = record(traffic(Scenario.FLEET_CHURN), 111);
         assertThat(ticks.get(109).size()).isEqualTo(ticks.get(90).size()).isLessThan(VEHICLES * 99 / 100);
         assertThat(ticks.get(110).size()).isEqualTo(VEHICLES);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 15})
+    void aDistrictReportsOneFarSpotAndRecoversAtOnce(double speed) {
+        WrongPlace wrong = new WrongPlace(2, 10, 4000, 100, speed, 5, 10);
+        Traffic traffic = new Traffic(TOWN, Scenario.WRONG_PLACE, VEHICLES, QUERIES, 1, Followers.DEFAULT, 0, wrong);
+        assertThat(traffic.rides(1).stream().filter(ride -> !ride.isBrief()).map(ride -> ride.hardshipAt(5)))
+                .filteredOn(Ride.Hardship.WRONG_PLACE::equals)
+                .hasSize(QUERIES / 10);
+        List<Map<Long, Long>> ticks = record(traffic, 17);
+        // A few of the district's devices are silent in any tick, and a few others leap in every tick.
+        double usual = share(steps(ticks, 3), metres -> metres > 1000);
+        for (int tick : new int[] {5, 15}) {
+            assertThat(share(steps(ticks, tick), metres -> metres > 1000) - usual)
+                    .isBetween(0.018, 0.028);
+        }
+        assertThat(share(steps(ticks, 10), metres -> metres > 1000)).isLessThan(usual + 0.004);
+        Map<Long, Long> before = ticks.get(4);
+        long[] leapt = ticks.get(5).entrySet().stream()
+                .filter(now -> before.containsKey(now.getKey())
+                        && metres(pointOf(before, now.getKey()), now.getValue()) > 1000)
+                .mapToLong(Map.Entry::getValue)
+                .toArray();
+        assertThat(Arrays.stream(leapt)
+                        .map(one -> Arrays.stream(leapt)
+                                .filter(other -> metres(one, other) < 300)
+                                .count())
+                        .max()
+                        .orElseThrow())
+                .isGreaterThan(VEHICLES / 50);
+    }
+
+    @Test
+    void namesTheWrongPlaceSettingThatIsBad() {
+        assertThat(WrongPlace.of(1).with(Map.of("radius", 7.0)).radiusM()).isEqualTo(7);
+        assertThatThrownBy(() -> WrongPlace.of(1).with(Map.of("size", 7.0))).hasMessageContaining("has size");
+        assertThatThrownBy(() -> WrongPlace.of(1).with(Map.of("riders", 101.0))).hasMessageContaining("riders=101");
     }
 
     private static Traffic traffic(Scenario scenario) {

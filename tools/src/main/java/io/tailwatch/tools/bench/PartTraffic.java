@@ -65,7 +65,15 @@ public final class PartTraffic {
     }
 
     private static Traffic variant(RoadGraph graph, Workload workload, int vehicles, int queries, int variant) {
-        return new Traffic(graph, workload.scenario(), vehicles, queries, workload.seed(), Followers.DEFAULT, variant);
+        return new Traffic(
+                graph,
+                workload.scenario(),
+                vehicles,
+                queries,
+                workload.seed(),
+                Followers.DEFAULT,
+                variant,
+                workload.wrongPlace());
     }
 
     /** The rides that every part follows. */

@@ -5,6 +5,7 @@ import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.simulator.Scenario;
+import io.tailwatch.simulator.WrongPlace;
 import io.tailwatch.tools.ClusterSettings;
 
 /**
@@ -20,6 +21,7 @@ import io.tailwatch.tools.ClusterSettings;
  */
 public record Workload(
         Scenario scenario,
+        WrongPlace wrongPlace,
         long seed,
         int vehicles,
         int queries,

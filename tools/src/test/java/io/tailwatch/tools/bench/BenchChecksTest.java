@@ -11,6 +11,7 @@ import io.tailwatch.model.Result;
 import io.tailwatch.model.Status;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.simulator.Scenario;
+import io.tailwatch.simulator.WrongPlace;
 import io.tailwatch.simulator.oracle.Oracle;
 import io.tailwatch.testkit.OddGraphs;
 import io.tailwatch.tools.Faults;
@@ -28,8 +29,8 @@ class BenchChecksTest {
     private static final int WINDOW = 3;
     private static final long FIRST = 100;
     private static final RoadGraph GRAPH = OddGraphs.random(1, 40);
-    private static final Workload WORKLOAD =
-            new Workload(Scenario.STEADY, 1, 20, 1, 19, 0, 4, 100, 10, 0, 0, 0, false, 32, Part.WHOLE);
+    private static final Workload WORKLOAD = new Workload(
+            Scenario.STEADY, WrongPlace.of(1), 1, 20, 1, 19, 0, 4, 100, 10, 0, 0, 0, false, 32, Part.WHOLE);
 
     private final QueryPlan plan = new QueryPlan(WORKLOAD, WORKLOAD.newTraffic(GRAPH), FIRST);
     private final Query query = plan.queries().getFirst();
@@ -107,8 +108,23 @@ class BenchChecksTest {
 
     @Test
     void samplesComeFromEveryKindOfRiderAndFromAFaultAndItsAftermath() {
-        Workload workload =
-                new Workload(Scenario.WILD_POINTS, 1, 200, 100, 10, 0, 300, 100, 10, 0, 0, 0, false, 12, Part.WHOLE);
+        Workload workload = new Workload(
+                Scenario.WILD_POINTS,
+                WrongPlace.of(1),
+                1,
+                200,
+                100,
+                10,
+                0,
+                300,
+                100,
+                10,
+                0,
+                0,
+                0,
+                false,
+                12,
+                Part.WHOLE);
         QueryPlan wide = new QueryPlan(workload, workload.newTraffic(GRAPH), FIRST);
         Samples samples = new Samples(wide, workload.samples(), 1);
         List<Tally> tallies = Stream.generate(Tally::new).limit(300).toList();
@@ -135,8 +151,8 @@ class BenchChecksTest {
 
     @Test
     void aSurgeStandsForTheMiddleThirdAndIsCountedApart() {
-        Workload workload =
-                new Workload(Scenario.WILD_POINTS, 1, 200, 100, 10, 2, 9, 100, 10, 0, 0, 40, false, 0, Part.WHOLE);
+        Workload workload = new Workload(
+                Scenario.WILD_POINTS, WrongPlace.of(1), 1, 200, 100, 10, 2, 9, 100, 10, 0, 0, 40, false, 0, Part.WHOLE);
         QueryPlan surging = new QueryPlan(workload, workload.newTraffic(GRAPH), FIRST);
         Surge surge = new Surge(surging);
         List<Query> own = surging.queries().stream()

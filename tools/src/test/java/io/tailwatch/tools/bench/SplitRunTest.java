@@ -10,6 +10,7 @@ import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.simulator.Scenario;
+import io.tailwatch.simulator.WrongPlace;
 import io.tailwatch.simulator.oracle.Oracle;
 import io.tailwatch.testkit.OddGraphs;
 import io.tailwatch.tools.Faults;
@@ -27,7 +28,22 @@ class SplitRunTest {
 
     private static Workload workload(int index) {
         return new Workload(
-                Scenario.STEADY, 1, 400, 10, 10, 0, 4, 100, 10, 0, 0, 0, false, 64, new Part(index, PARTS, 1));
+                Scenario.STEADY,
+                WrongPlace.of(1),
+                1,
+                400,
+                10,
+                10,
+                0,
+                4,
+                100,
+                10,
+                0,
+                0,
+                0,
+                false,
+                64,
+                new Part(index, PARTS, 1));
     }
 
     /** The faults that one part finds in a cluster which does this to the last part's positions. */
