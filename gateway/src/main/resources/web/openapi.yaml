@@ -248,6 +248,19 @@ paths:
           description: Its work is being moved to the others.
           content: {application/json: {schema: {type: object, required: [id]}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/zones:
+    put:
+      operationId: setZones
+      summary: Give every server a zone. Replicas then move until each group survives the loss of one.
+      security: [{}, token: [admin]]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, additionalProperties: {type: string}, description: "Each server's zone, by its id."}}}
+      responses:
+        '200':
+          description: The zones are saved.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/status:
     get:
       operationId: getStatus
@@ -390,6 +403,7 @@ components:
               lat: {type: number, description: With lon. Snapped to the nearest road within 50 m.}
               lon: {type: number}
               bearing: {type: number, description: "Degrees clockwise from north. Roads that run that way are preferred."}
+              speed: {type: number, description: "In any unit. Under 1, a bearing of 0 means none."}
     Receipt:
       type: object
       required: [tick, accepted]
@@ -512,6 +526,7 @@ components:
         host: {type: string}
         http_port: {type: integer}
         peer_port: {type: integer}
+        zone: {type: string}
     Bounds:
       type: object
       required: [south, west, north, east]
