@@ -57,7 +57,7 @@ final class ReplayCommand implements Callable<Integer> {
             names = "--accept",
             paramLabel = "CHECK",
             split = ",",
-            description = "Insists on a recording that a check refuses: ticks, offsets or invalid.")
+            description = "Insists on a recording that a check refuses: ticks, offsets, gaps or invalid.")
     private Set<RecordingCheck.Doubt> accepted = new HashSet<>();
 
     @Mixin
@@ -77,7 +77,7 @@ final class ReplayCommand implements Callable<Integer> {
                     queries,
                     graph,
                     Objects.requireNonNullElse(settings.window(), ClusterSettings.DEFAULT_WINDOW));
-            check.requireUnits(accepted);
+            check.requireCredible(accepted);
             long invalid = replay(settings, positions, queries);
             check.requireLiveRider();
             check.requireMostValid(invalid, accepted);

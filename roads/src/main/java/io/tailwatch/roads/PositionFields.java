@@ -22,7 +22,8 @@ public final class PositionFields {
         OFFSET_M("a number of metres"),
         LAT("a number from -90 to 90"),
         LON("a number from -180 to 180"),
-        BEARING("degrees clockwise from north");
+        BEARING("degrees clockwise from north"),
+        SPEED("a number");
 
         private final String expected;
 
@@ -45,11 +46,13 @@ public final class PositionFields {
     private double lat;
     private double lon;
     private double bearing = Double.NaN;
+    private double speed = Double.NaN;
 
     public void clear() {
         faults.clear();
         given.clear();
         bearing = Double.NaN;
+        speed = Double.NaN;
     }
 
     /** An empty text is a field that is absent. */
@@ -96,6 +99,7 @@ public final class PositionFields {
                 case LAT -> lat = Decimals.parse(text);
                 case LON -> lon = Decimals.parse(text);
                 case BEARING -> bearing = Decimals.parse(text);
+                case SPEED -> speed = Decimals.parse(text);
             }
         } catch (NumberFormatException _) {
             return false;
@@ -105,7 +109,7 @@ public final class PositionFields {
             case EDGE -> edgeId >= 0;
             case LAT -> Math.abs(lat) <= 90;
             case LON -> Math.abs(lon) <= 180;
-            case OFFSET_M, BEARING -> true;
+            case OFFSET_M, BEARING, SPEED -> true;
         };
     }
 
@@ -152,7 +156,8 @@ public final class PositionFields {
     }
 
     public Fix fix() {
-        // Phones give -1 for a bearing that they do not know.
-        return new Fix(lat, lon, bearing >= 0 && bearing <= 360 ? bearing : Double.NaN);
+        // For a bearing that they do not know, some devices give -1. Others give 0, as they all must when at rest.
+        boolean known = bearing >= 0 && bearing <= 360 && !(bearing == 0 && speed < 1);
+        return new Fix(lat, lon, known ? bearing : Double.NaN);
     }
 }

@@ -26,6 +26,9 @@ public final class TrackSnapper {
     /** Between fixes a vehicle may turn a corner, and noise may put one of them round another. */
     private static final double DETOUR_METRES = 40;
 
+    /** The fixes of a vehicle at rest may be this far apart. */
+    private static final double NOISE_METRES = 8;
+
     private record Choice(
             int fix, long point, double cost, @Nullable Choice before) {}
 
@@ -38,7 +41,10 @@ public final class TrackSnapper {
     }
 
     /** For each fix, in order of time, its {@link Point} or {@link Point#NONE}. */
-    public long[] snap(List<Fix> fixes) {
+    public long[] snap(List<Fix> reported) {
+        List<Fix> fixes = IntStream.range(0, reported.size())
+                .mapToObj(i -> withCredibleBearing(reported, i))
+                .toList();
         long[] points = fixes.stream().mapToLong(snapper::snap).toArray();
         int[] onRoad = IntStream.range(0, points.length)
                 .filter(i -> points[i] != Point.NONE)
@@ -59,6 +65,19 @@ public final class TrackSnapper {
             points[choice.fix()] = choice.point();
         }
         return points;
+    }
+
+    /** Many devices write 0 for no bearing, so it counts only where the track does go north. */
+    private static Fix withCredibleBearing(List<Fix> fixes, int index) {
+        Fix fix = fixes.get(index);
+        if (fix.bearing() != 0 || fixes.size() == 1) {
+            return fix;
+        }
+        Fix before = fixes.get(Math.max(0, index - 1));
+        Fix after = fixes.get(Math.min(fixes.size() - 1, index + 1));
+        double northMetres = (after.lat() - before.lat()) * Earth.METRES_PER_DEGREE;
+        boolean goesNorth = northMetres > Math.max(NOISE_METRES, Math.sqrt(0.5) * metres(before, after));
+        return goesNorth ? fix : new Fix(fix.lat(), fix.lon(), Double.NaN);
     }
 
     /** The cheapest way to each road near the fix, cheapest first. */

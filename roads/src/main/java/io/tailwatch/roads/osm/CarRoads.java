@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
-/** Decides from its tags whether a way is a road that cars or taxis may use. */
+/** Decides from its tags whether a way is a road that cars or taxis may use, and whether a node stops them. */
 final class CarRoads {
     private static final Set<String> KINDS = Set.of(
             "motorway",
@@ -35,7 +35,37 @@ final class CarRoads {
     /** Private roads are not among these: residents and taxis drive there, and their positions need a road. */
     private static final Set<String> CLOSED = Set.of("no", "agricultural", "forestry", "emergency");
 
+    /** These stop cars unless a tag lets them by. Others, such as gates and toll booths, need a tag to stop them. */
+    private static final Set<String> FIXED_BARRIERS = Set.of(
+            "block",
+            "bollard",
+            "bus_trap",
+            "cycle_barrier",
+            "debris",
+            "ditch",
+            "fence",
+            "full-height_turnstile",
+            "guard_rail",
+            "jersey_barrier",
+            "kissing_gate",
+            "log",
+            "motorcycle_barrier",
+            "planter",
+            "stile",
+            "sump_buster",
+            "turnstile",
+            "wall");
+
     private CarRoads() {}
+
+    static boolean stopsCars(Map<String, String> nodeTags) {
+        String barrier = nodeTags.get("barrier");
+        if (barrier == null || isOpen(nodeTags, TAXI_KEYS).orElse(false)) {
+            return false;
+        }
+        boolean fixed = FIXED_BARRIERS.contains(barrier) && !"rising".equals(nodeTags.get("bollard"));
+        return !isOpen(nodeTags, CAR_KEYS).orElse(!fixed && !"yes".equals(nodeTags.get("locked")));
+    }
 
     static boolean includes(Map<String, String> tags) {
         String kind = tags.getOrDefault("highway", "");

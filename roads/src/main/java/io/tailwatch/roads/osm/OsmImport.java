@@ -7,6 +7,8 @@ import io.tailwatch.roads.Fix;
 import io.tailwatch.roads.GraphBuilder;
 import io.tailwatch.roads.RoadGraph;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -66,7 +68,8 @@ public record OsmImport(
             throw new BadInputException(file + ": it holds no roads that are open to cars");
         }
         nodes.joinAcrossAntimeridian();
-        RoadGraph all = builder.build();
+        RoadGraph uncut = builder.build();
+        RoadGraph all = Barriers.cut(uncut, node -> ways.barriers.contains(uncut.nodeId(node)));
         Components parts = new Components(all);
         RoadGraph kept = GraphBuilder.subgraph(all, parts.keep(around));
         return new OsmImport(
@@ -109,7 +112,15 @@ public record OsmImport(
 
     private static final class Ways implements OsmVisitor {
         final List<Way> roads = new ArrayList<>();
+        final LongSet barriers = new LongOpenHashSet();
         int others;
+
+        @Override
+        public void nodeTags(long id, Map<String, String> tags) {
+            if (CarRoads.stopsCars(tags)) {
+                barriers.add(id & Long.MAX_VALUE);
+            }
+        }
 
         @Override
         public void way(Map<String, String> tags, long[] nodeIds) {

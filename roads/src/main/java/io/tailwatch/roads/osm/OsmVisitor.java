@@ -6,5 +6,8 @@ import java.util.Map;
 interface OsmVisitor {
     default void node(long id, double lat, double lon) {}
 
+    /** Only for a node that has tags. */
+    default void nodeTags(long id, Map<String, String> tags) {}
+
     default void way(Map<String, String> tags, long[] nodeIds) {}
 }

@@ -82,6 +82,9 @@ final class PbfFile extends BinaryParser {
     protected void parseNodes(List<Osmformat.Node> nodes) {
         for (Osmformat.Node node : nodes) {
             visitor.node(node.getId(), parseLat(node.getLat()), parseLon(node.getLon()));
+            if (node.getKeysCount() > 0) {
+                visitor.nodeTags(node.getId(), tags(node.getKeysList(), node.getValsList()));
+            }
         }
     }
 
@@ -90,28 +93,42 @@ final class PbfFile extends BinaryParser {
         long id = 0;
         long lat = 0;
         long lon = 0;
+        int tag = 0;
         for (int i = 0; i < nodes.getIdCount(); i++) {
             id += nodes.getId(i);
             lat += nodes.getLat(i);
             lon += nodes.getLon(i);
             visitor.node(id, parseLat(lat), parseLon(lon));
+            // Each node's keys and values alternate, and end with a 0. A block with no tags has none of that.
+            Map<String, String> tags = new HashMap<>();
+            for (; tag < nodes.getKeysValsCount() && nodes.getKeysVals(tag) != 0; tag += 2) {
+                tags.put(getStringById(nodes.getKeysVals(tag)), getStringById(nodes.getKeysVals(tag + 1)));
+            }
+            tag++;
+            if (!tags.isEmpty()) {
+                visitor.nodeTags(id, tags);
+            }
         }
+    }
+
+    private Map<String, String> tags(List<Integer> keys, List<Integer> values) {
+        Map<String, String> tags = new HashMap<>();
+        for (int i = 0; i < keys.size(); i++) {
+            tags.put(getStringById(keys.get(i)), getStringById(values.get(i)));
+        }
+        return tags;
     }
 
     @Override
     protected void parseWays(List<Osmformat.Way> ways) {
         for (Osmformat.Way way : ways) {
-            Map<String, String> tags = new HashMap<>();
-            for (int i = 0; i < way.getKeysCount(); i++) {
-                tags.put(getStringById(way.getKeys(i)), getStringById(way.getVals(i)));
-            }
             long[] nodeIds = new long[way.getRefsCount()];
             long id = 0;
             for (int i = 0; i < nodeIds.length; i++) {
                 id += way.getRefs(i);
                 nodeIds[i] = id;
             }
-            visitor.way(tags, nodeIds);
+            visitor.way(tags(way.getKeysList(), way.getValsList()), nodeIds);
             parseLocations(way, nodeIds);
         }
     }

@@ -26,6 +26,7 @@ final class XmlFile extends DefaultHandler {
     private @Nullable Locator locator;
     private boolean begun;
     private boolean deleted;
+    private long nodeId;
     private String lastObject = "";
 
     private XmlFile(OsmVisitor visitor) {
@@ -63,6 +64,7 @@ final class XmlFile extends DefaultHandler {
             switch (name) {
                 case "node" -> {
                     startObject(name, values);
+                    nodeId = Long.parseLong(values.getValue("id"));
                     locate(values.getValue("id"), values);
                 }
                 case "way" -> startObject(name, values);
@@ -107,6 +109,8 @@ final class XmlFile extends DefaultHandler {
     public void endElement(String uri, String local, String name) {
         if (name.equals("way") && !deleted) {
             visitor.way(tags, nodeIds.toLongArray());
+        } else if (name.equals("node") && !deleted && !tags.isEmpty()) {
+            visitor.nodeTags(nodeId, tags);
         }
     }
 }

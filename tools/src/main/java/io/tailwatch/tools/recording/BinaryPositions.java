@@ -11,11 +11,13 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** Reads {@code positions.bin}, holding one tick in memory at a time. */
 final class BinaryPositions implements Positions {
     private final TreeMap<Long, Integer> batchesByTick = new TreeMap<>();
+    private final WholeTicks wholeTicks = new WholeTicks();
     private final Path file;
     private InputStream stream;
     private long count;
@@ -70,6 +72,7 @@ final class BinaryPositions implements Positions {
                                 .formatted(count, tick, end - size));
             }
             batchesByTick.merge(tick, 1, Integer::sum);
+            wholeTicks.addBatch(tick, count);
             this.count += count;
             at = end;
         }
@@ -87,6 +90,11 @@ final class BinaryPositions implements Positions {
     @Override
     public long count() {
         return count;
+    }
+
+    @Override
+    public Optional<String> gapIn(long fromTick, long untilTick) {
+        return wholeTicks.gapIn(fromTick, untilTick);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.tailwatch.tools.recording;
 
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Decimals;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.roads.PositionFields;
 import io.tailwatch.roads.PositionFields.Field;
@@ -27,6 +28,7 @@ final class CsvPositions implements Positions {
     private long count;
     private long unreadable;
     private long anonymous;
+    private long vanishingOffsets;
 
     /** What is gathered until the last row is in. */
     private static final class Rows {
@@ -89,6 +91,9 @@ final class CsvPositions implements Positions {
         }
         PositionBatch.Builder batch = rows.byTick.computeIfAbsent(tick, PositionBatch.Builder::new);
         if (fault == null && fields.isOnEdge()) {
+            if (fields.offsetDm() == 0 && Decimals.parse(table.number(table.column("offset_m"))) > 0) {
+                vanishingOffsets++;
+            }
             batch.add(fields.vehicle(), orNowhere(fields.edgeId()), orNowhere(fields.offsetDm()));
             return;
         }
@@ -121,6 +126,11 @@ final class CsvPositions implements Positions {
     @Override
     public long inNoTick() {
         return anonymous;
+    }
+
+    @Override
+    public long vanishingOffsets() {
+        return vanishingOffsets;
     }
 
     @Override

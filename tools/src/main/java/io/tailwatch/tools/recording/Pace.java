@@ -5,6 +5,7 @@ import io.tailwatch.roads.Point;
 import io.tailwatch.roads.RoadGraph;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Optional;
 
 /**
  * Whether a sample of vehicles moves as vehicles can. Only slowness tells of a wrong unit, since any jump is valid. Parked
@@ -18,6 +19,8 @@ final class Pace {
     private static final int ENOUGH_REPORTS = 100 * SAMPLE_VEHICLES;
     private static final int ENOUGH_LEAD_OF_BRISK_MOVES = 500;
 
+    private static final int FEWEST_CONFLICTS = 10;
+
     // What it takes to count as travelling.
     private static final int TRAVEL_MOVES = 3;
     private static final double TRAVEL_METRES = 15;
@@ -29,6 +32,9 @@ final class Pace {
         int brisk;
         int creeping;
         boolean leftStart;
+
+        /** Of its latest move along one edge, or NaN. */
+        double dmATick = Double.NaN;
 
         Track(long tick, long point) {
             this.tick = tick;
@@ -43,15 +49,18 @@ final class Pace {
 
     private final RoadGraph graph;
     private final Long2ObjectMap<Track> tracks = new Long2ObjectOpenHashMap<>();
+    private final Crossings crossings;
     private int reports;
+    private int conflicts;
     private int leadOfBriskMoves;
 
     Pace(RoadGraph graph) {
         this.graph = graph;
+        crossings = new Crossings(graph);
     }
 
     boolean wantsMore() {
-        return reports < ENOUGH_REPORTS && leadOfBriskMoves < ENOUGH_LEAD_OF_BRISK_MOVES;
+        return reports < ENOUGH_REPORTS && (leadOfBriskMoves < ENOUGH_LEAD_OF_BRISK_MOVES || crossings.wantsMore());
     }
 
     boolean samples(long vehicle) {
@@ -62,6 +71,7 @@ final class Pace {
     void add(long vehicle, long tick, long point) {
         Track track = tracks.computeIfAbsent(vehicle, _ -> new Track(tick, point));
         if (tick == track.tick) {
+            conflicts += point == track.point ? 0 : 1;
             return;
         }
         reports++;
@@ -72,6 +82,11 @@ final class Pace {
         } else if (metres > 0) {
             track.creeping++;
             leadOfBriskMoves--;
+        }
+        if (Point.edge(point) == Point.edge(track.point)) {
+            track.dmATick = 10 * metres / (double) (tick - track.tick);
+        } else if (!Double.isNaN(track.dmATick)) {
+            crossings.add(track.point, point, track.dmATick * (double) (tick - track.tick));
         }
         track.leftStart |= metres(track.start, point) >= TRAVEL_METRES;
         track.tick = tick;
@@ -85,6 +100,15 @@ final class Pace {
                 .filter(track -> track.travels() && track.brisk >= track.creeping)
                 .count();
         return 20 * brisk < travelling;
+    }
+
+    /** Whether vehicles are mostly in several places in one tick. */
+    boolean isCrowdedIntoTicks() {
+        return conflicts >= FEWEST_CONFLICTS && conflicts > reports + tracks.size();
+    }
+
+    Optional<String> whyOffsetsAreMisread() {
+        return crossings.whyMisread();
     }
 
     private double metres(long point, long other) {

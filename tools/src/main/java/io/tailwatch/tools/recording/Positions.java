@@ -6,6 +6,7 @@ import io.tailwatch.roads.RoadGraph;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.Optional;
 
 /** A recording's positions, one whole tick at a time, in rising order of tick and otherwise in the file's order. */
 public interface Positions extends AutoCloseable {
@@ -38,6 +39,16 @@ public interface Positions extends AutoCloseable {
     /** How many of those lack a readable tick or vehicle, and so are invalid without being sent. */
     default long inNoTick() {
         return 0;
+    }
+
+    /** How many offsets are above 0 but too small to make a decimetre. */
+    default long vanishingOffsets() {
+        return 0;
+    }
+
+    /** If the file is an export, which marks each whole tick: the first run of ticks between these that it lacks. */
+    default Optional<String> gapIn(long fromTick, long untilTick) {
+        return Optional.empty();
     }
 
     /** The positions of a tick, perhaps none. Ask for rising ticks, and skip none of {@link #ticks}. */

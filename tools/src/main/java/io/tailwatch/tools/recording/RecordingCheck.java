@@ -8,6 +8,7 @@ import io.tailwatch.roads.RoadGraph;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IntSummaryStatistics;
@@ -22,11 +23,15 @@ public final class RecordingCheck {
     public enum Doubt {
         TICKS,
         OFFSETS,
+        GAPS,
         INVALID
     }
 
     /** As Unix seconds this is the year 5138, and as milliseconds 1973. */
     private static final long FIRST_MILLIS = 100_000_000_000L;
+
+    /** From here on a 32-bit float skips whole numbers. Smaller ticks are counts, not times. */
+    private static final long FIRST_ROUNDED = 1L << 24;
 
     private static final long DAY_SECONDS = 86_400;
     private static final int FEWEST_OFFSETS = 10;
@@ -93,10 +98,14 @@ public final class RecordingCheck {
         }
     }
 
-    /** Refuses times and offsets that cannot be ticks and metres. */
-    public void requireUnits(Set<Doubt> accepted) {
-        refuse(Doubt.OFFSETS, offsetsInAnotherUnit(), accepted);
-        refuse(Doubt.TICKS, ticksTooFine().or(this::clockDigits).or(this::queryInMillis), accepted);
+    /** Refuses times and offsets that cannot be ticks and metres, and an export that lacks ticks which a query needs. */
+    public void requireCredible(Set<Doubt> accepted) {
+        refuse(Doubt.OFFSETS, offsetsInAnotherUnit().or(pace::whyOffsetsAreMisread), accepted);
+        refuse(
+                Doubt.TICKS,
+                ticksTooFine().or(this::ticksRounded).or(this::clockDigits).or(this::queryInMillis),
+                accepted);
+        refuse(Doubt.GAPS, gap(), accepted);
     }
 
     /** Refuses a recording of which the results would rest on the lesser part. */
@@ -122,10 +131,11 @@ public final class RecordingCheck {
     private Optional<String> offsetsInAnotherUnit() {
         return !offsetsSpanEdges
                         && offsetsOnLongEdges.getCount() >= FEWEST_OFFSETS
-                        && offsetsOnLongEdges.getMin() < offsetsOnLongEdges.getMax()
+                        && (offsetsOnLongEdges.getMin() < offsetsOnLongEdges.getMax()
+                                || positions.vanishingOffsets() >= FEWEST_OFFSETS)
                 ? Optional.of(
-                        "no offset is over 1 m, or a thousandth of a longer edge: they look like shares of an edge "
-                                + "or kilometres, but must be metres")
+                        "no offset is over 1 m, or a thousandth of a longer edge: they look like shares of an edge, "
+                                + "kilometres or degrees, but must be metres")
                 : Optional.empty();
     }
 
@@ -136,6 +146,34 @@ public final class RecordingCheck {
                                         + "Turn them into seconds in both files")
                                 .formatted(Pace.LEAST_METRES_A_TICK))
                 : Optional.empty();
+    }
+
+    /** A vehicle that reports ten times a second has conflicts too, but its ticks are not all round numbers. */
+    private Optional<String> ticksRounded() {
+        long step = Arrays.stream(ticks)
+                .mapToObj(BigInteger::valueOf)
+                .reduce(BigInteger.ZERO, BigInteger::gcd)
+                .longValue();
+        return pace.isCrowdedIntoTicks() && ticks[0] >= FIRST_ROUNDED && (ticks.length > 1 ? step > 1 : isRound(step))
+                ? Optional.of(
+                        ("most rows are in conflict, and the ticks, such as %d, are all round numbers: the times look "
+                                        + "rounded, as by a 32-bit float or to whole minutes. Write them with every second")
+                                .formatted(ticks[0]))
+                : Optional.empty();
+    }
+
+    private static boolean isRound(long tick) {
+        return tick % 60 == 0 || tick % 100 == 0 || tick % 128 == 0;
+    }
+
+    /** A slot of a query's first tick can need a position from two windows before it. */
+    private Optional<String> gap() {
+        return queries.stream()
+                .flatMap(query -> positions.gapIn(query.fromTick() - 2L * window + 2, query.untilTick()).stream()
+                        .map(gap ->
+                                "%s, and query %d needs them. The file is an export, which ends every tick with an empty batch"
+                                        .formatted(gap, query.id())))
+                .findFirst();
     }
 
     /** Speeds miss these, as only one step in sixty is wrong. Read as a clock, that step is like the others. */

@@ -46,7 +46,7 @@ class RecordingCheckTest {
             """)
     void ticksInMillisecondsAreRefused(long first, long step, long from, long until, String cause) throws IOException {
         try (Positions positions = reports(first, step, step == 100 ? 20 : 80)) {
-            assertThatThrownBy(() -> check(positions, 1, from, until).requireUnits(Set.of()))
+            assertThatThrownBy(() -> check(positions, 1, from, until).requireCredible(Set.of()))
                     .isInstanceOf(BadInputException.class)
                     .hasMessageContainingAll("milliseconds", cause, "--accept ticks");
         }
@@ -57,7 +57,7 @@ class RecordingCheckTest {
     void largeTicksAndLongGapsAreValidAndTheRecordingIsStillWhole(long first, long step) throws IOException {
         try (Positions positions = reports(first, step, 1)) {
             RecordingCheck check = check(positions, 1, first + 59, first + 70);
-            check.requireUnits(Set.of());
+            check.requireCredible(Set.of());
             check.requireLiveRider();
             assertThat(positions.read(first).vehicles()).containsExactly(1, 2);
         }
@@ -123,7 +123,7 @@ class RecordingCheckTest {
         String parked = rows(400, i -> (1_800_000_000 + i / 20 * 600) + "," + (10 + i % 20) + ",9," + (40 + i % 7));
         String walking = rows(20, i -> (1_800_012_000 + i) + ",1,9," + i);
         try (Positions positions = csv(parked + walking)) {
-            check(positions, 1, 1_800_012_010, 1_800_012_010).requireUnits(Set.of());
+            check(positions, 1, 1_800_012_010, 1_800_012_010).requireCredible(Set.of());
             assertThat(positions.count()).isEqualTo(420);
         }
     }
@@ -131,7 +131,7 @@ class RecordingCheckTest {
     private void assertRefused(String rows, String cause) throws IOException {
         try (Positions positions = csv(rows)) {
             long last = positions.ticks()[positions.ticks().length - 1];
-            assertThatThrownBy(() -> check(positions, 1, last, last).requireUnits(Set.of()))
+            assertThatThrownBy(() -> check(positions, 1, last, last).requireCredible(Set.of()))
                     .isInstanceOf(BadInputException.class)
                     .hasMessageContainingAll(cause, "--accept");
         }
