@@ -26,6 +26,9 @@ public interface Engine extends PathSink {
      */
     void plan(Workers workers, BooleanSupplier hurry);
 
+    /** Sets how much heap all watches together may keep between ticks. Answers are exact with none. From any thread. */
+    void keepAtMost(long bytes);
+
     /** A new watch, whose results leave out the given vehicles: the rider, and at most a query's excluded ids. */
     Watch watch(int k, long[] leftOut);
 

@@ -47,6 +47,7 @@ final class Forecaster {
             forecast.generation = index.generation();
             forecast.epoch = index.epoch();
             forecast.sleepers.clear();
+            forecast.crowded = false;
             forecast.guard = Forecast.UNKNOWN;
         }
     }
@@ -76,5 +77,6 @@ final class Forecaster {
     /** Collects sleepers for a k-th score that the guard does not reach. */
     void widen(Forecast forecast, long guess) {
         collector.collect(forecast, Math.min(forecast.above(guess, GUARD), Pairs.MOST - 1));
+        forecast.crowded |= collector.droppedTies() && forecast.guard < guess;
     }
 }

@@ -90,7 +90,6 @@ final class ForestSearch {
             follow(trees, forecast);
         }
         cursor.took(nanos + scorer.finish());
-        cursor.fit(forest.spareBytes);
         return ranking.matches();
     }
 

@@ -13,7 +13,8 @@ record Horizon(int window, int period, int blocks) {
 
     /** A window of one tick has no past to predict from, so its key is the loaded tick itself. */
     static Horizon of(Window window) {
-        return new Horizon(window.size(), window.period(), Math.max(1, window.keyTicks() / window.period()));
+        int period = Math.max(1, window.size() / 6);
+        return new Horizon(window.size(), period, Math.max(1, window.size() / period - 1));
     }
 
     int keyTicks() {

@@ -31,6 +31,11 @@ final class Rider {
         return slot != Engine.ABSENT && !paths.holds(slot);
     }
 
+    /** Whether its points can be read. */
+    boolean isKnown() {
+        return slot == Engine.ABSENT ? remote.length > 0 : paths.holds(slot);
+    }
+
     long latest() {
         return slot == Engine.ABSENT ? remote[remote.length - 1] : paths.latest(slot);
     }

@@ -1,6 +1,7 @@
 package io.tailwatch.engine;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
 /** The paths under a watch's guard for which no distance has been read, lowest floor first. */
@@ -27,6 +28,16 @@ final class Sleepers {
     void clear() {
         first = 0;
         end = 0;
+    }
+
+    long bytes() {
+        return (long) Long.BYTES * keys.length;
+    }
+
+    /** Also gives up the room. */
+    void empty() {
+        clear();
+        keys = LongArrays.EMPTY_ARRAY;
     }
 
     void addAll(LongArrayList more) {

@@ -14,6 +14,9 @@ final class TermReader {
     private static final int LACKS_TAIL = 1;
     private static final int ONE_TERM = 2;
 
+    /** Bounds the arrays of one read, however many pairs are listed and however long the window is. */
+    private static final int MOST_TERMS = 1 << 14;
+
     private final PathStore paths;
     private final PathIndex index;
     private final Horizon horizon;
@@ -64,27 +67,38 @@ final class TermReader {
         sortByLack(due.size, ONE_TERM);
         // In a ring the head and the tail are next to each other.
         touchRings(due, window - Math.max(1, head), Math.max(0, tail - 1));
-        reserve(currentCount + behindCount * (head + tail));
+        reserve(currentCount);
         for (int n = 0; n < currentCount; n++) {
             riderPoints[n] = due.owner(owners[current[n]]).rider.latest();
             pathPoints[n] = latest[current[n]];
         }
         queued = currentCount;
-        for (int n = 0; n < behindCount; n++) {
-            int i = behind[n];
-            int missing = lacks[i] / ONE_TERM;
-            queue(due.owner(owners[i]), slots[i], window - missing, missing + (lacks[i] & LACKS_TAIL) * tail);
-        }
         read();
         for (int n = 0; n < currentCount; n++) {
             due.owner(owners[current[n]]).pairs.extendHead(due.pairs[current[n]], 1, terms[n]);
         }
-        for (int n = 0, at = currentCount; n < behindCount; n++) {
-            int i = behind[n];
-            at = takeHead(due, i, at);
-            if ((lacks[i] & LACKS_TAIL) != 0) {
-                due.owner(owners[i]).pairs.setTail(due.pairs[i], head, terms, at, tail);
-                at += tail;
+        readBehind(due, window, head, tail);
+    }
+
+    /** Reads the head terms before this index of the window and the tails that the pairs which are behind lack. */
+    private void readBehind(Listing listing, int headEnd, int head, int tail) {
+        int together = Math.max(1, MOST_TERMS / (head + tail + 1));
+        for (int from = 0; from < behindCount; from += together) {
+            int to = Math.min(behindCount, from + together);
+            reserve((to - from) * (head + tail));
+            for (int n = from; n < to; n++) {
+                int i = behind[n];
+                int missing = lacks[i] / ONE_TERM;
+                queue(listing.owner(owners[i]), slots[i], headEnd - missing, missing + (lacks[i] & LACKS_TAIL) * tail);
+            }
+            read();
+            for (int n = from, at = 0; n < to; n++) {
+                int i = behind[n];
+                at = takeHead(listing, i, at);
+                if ((lacks[i] & LACKS_TAIL) != 0) {
+                    listing.owner(owners[i]).pairs.setTail(listing.pairs[i], head, terms, at, tail);
+                    at += tail;
+                }
             }
         }
     }
@@ -95,15 +109,7 @@ final class TermReader {
         survey(carried, horizon.period(), 0);
         sortByLack(carried.size, 0);
         touchRings(carried, end - horizon.period(), end - 1);
-        reserve(behindCount * horizon.period());
-        for (int n = 0; n < behindCount; n++) {
-            int i = behind[n];
-            queue(carried.owner(owners[i]), slots[i], end - lacks[i] / ONE_TERM, lacks[i] / ONE_TERM);
-        }
-        read();
-        for (int n = 0, at = 0; n < behindCount; n++) {
-            at = takeHead(carried, behind[n], at);
-        }
+        readBehind(carried, end, horizon.period(), 0);
     }
 
     /** For one owner's pairs. It also names their vehicles. */

@@ -2,6 +2,7 @@ package io.tailwatch.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.model.PositionBatch;
 import io.tailwatch.paths.VehiclePath;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
@@ -12,6 +13,7 @@ import io.tailwatch.roads.distance.RoadIndexes;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
@@ -48,6 +50,45 @@ class LeapingFleetTest {
         assertThat(heapOf(30, 1000, 100, share) - least).isBetween(share / 4, share);
     }
 
+    /** Every rider has hundreds of neighbours that score nearly the same, and half of the watches are probes. */
+    @Test
+    void ridersInTrainsKeepNoMoreThanTheirShareAndAreExact() throws IllegalAccessException {
+        long share = 1 << 19;
+        List<List<Matches>> answers = new ArrayList<>();
+        long least = heapOfTrains(0, answers);
+        assertThat(heapOfTrains(Long.MAX_VALUE, answers) - least).isGreaterThan(8 * share);
+        assertThat(heapOfTrains(share, answers) - least).isBetween(share / 4, share);
+        assertThat(answers.get(0)).usingRecursiveComparison().isEqualTo(answers.get(1));
+        assertThat(answers.get(2)).usingRecursiveComparison().isEqualTo(answers.get(1));
+    }
+
+    private static long heapOfTrains(long keptBytes, List<List<Matches>> answers) throws IllegalAccessException {
+        TwoRegions regions = new TwoRegions(ROADS, 12, Search.FARTHEST_DM, keptBytes);
+        Engine engine = regions.engine(0);
+        List<Watch> watches = LongStream.range(0, 150)
+                .mapToObj(rider -> engine.watch(10, new long[] {rider}))
+                .toList();
+        SplittableRandom random = new SplittableRandom(1);
+        List<Matches> found = new ArrayList<>();
+        for (int tick = 0; tick < 6; tick++) {
+            PositionBatch.Builder batch = new PositionBatch.Builder(tick);
+            for (int vehicle = 0; vehicle < 1800; vehicle++) {
+                batch.add(vehicle, ROADS.graph().edgeId(vehicle % 3 * 1000), random.nextInt(3));
+            }
+            regions.advance(batch.build(), _ -> false);
+            for (int rider = 0; rider < watches.size(); rider++) {
+                int slot = engine.slotOf(rider);
+                found.add(
+                        rider % 2 == 0
+                                ? watches.get(rider).search(slot, Watch.NO_LIMIT)
+                                : watches.get(rider).search(engine.path(slot).points(), 1000));
+            }
+            engine.plan(Workers.INLINE, () -> false);
+        }
+        answers.add(found);
+        return arrayBytes(engine);
+    }
+
     /** A region may close a watch whose id has gone to another query while a late probe still searches it. */
     @Test
     void aClosedWatchKeepsNothingThoughItIsSearchedAgain() {
@@ -62,21 +103,20 @@ class LeapingFleetTest {
             paths.add(new VehiclePath(vehicle, points, 0));
         }
         index.update(Workers.INLINE);
-        long share = 1 << 24;
-        Forest forest = new Forest(index, share);
-        Search search = new Search(index, forest, -1);
-        Tracker tracker = new Tracker(index, forest, 3, new long[] {0});
+        MemoryBudget budget = new MemoryBudget(1 << 24);
+        Search search = new Search(index, new Forest(index), -1);
+        Tracker tracker = new Tracker(index, budget, 3, new long[] {0});
         tracker.watches = 1;
         long[] found =
                 tracker.search(search, 0, Rider.NO_POINTS, Watch.NO_LIMIT).vehicles();
-        assertThat(forest.spareBytes).hasValueLessThan(share);
+        assertThat(budget.used()).isPositive();
 
         tracker.watches = 0;
         tracker.closed();
-        assertThat(forest.spareBytes).hasValue(share);
+        assertThat(budget.used()).isZero();
         assertThat(tracker.search(search, 0, Rider.NO_POINTS, Watch.NO_LIMIT).vehicles())
                 .isEqualTo(found);
-        assertThat(forest.spareBytes).hasValue(share);
+        assertThat(budget.used()).isZero();
     }
 
     private static long heapOf(int window, int vehicles, int riders, long cursorBytes) throws IllegalAccessException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.Query;
 import io.tailwatch.paths.VehiclePath;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
@@ -25,6 +26,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -180,6 +182,43 @@ class PredictingEngineTest {
         Matches matches = engine.watch(10, new long[] {Long.MAX_VALUE}).search(engine.slotOf(Long.MAX_VALUE), 0);
         assertThat(matches.vehicles()).hasSize(10).startsWith(Long.MAX_VALUE - crowd + 1);
         assertThat(engine.lookups()).isLessThan(15_000);
+    }
+
+    /** The query leaves out the crowd's lowest ids, so its last matches are the last that are not hidden. */
+    @Test
+    void aParkedCrowdShowsEnoughForTheLargestQueryWithEveryExclusion() {
+        TwoRegions regions = new TwoRegions(TOWN, 12);
+        PositionBatch.Builder batch = new PositionBatch.Builder(0);
+        for (int vehicle = 0; vehicle < 400; vehicle++) {
+            batch.add(vehicle, TOWN.graph().edgeId(40), 0);
+        }
+        regions.advance(batch.build(), _ -> false);
+        Engine engine = regions.engine(0);
+        long[] leftOut = LongStream.rangeClosed(0, Query.MAX_EXCLUDED).toArray();
+        assertThat(engine.watch(Query.MAX_K, leftOut)
+                        .search(engine.slotOf(0), Watch.NO_LIMIT)
+                        .vehicles())
+                .isEqualTo(LongStream.range(leftOut.length, leftOut.length + Query.MAX_K)
+                        .toArray());
+    }
+
+    /** More paths share one floor than a watch may collect. */
+    @ParameterizedTest
+    @CsvSource({"1", "4"})
+    void equalsTheOracleInAndBesideATrain(int seed) {
+        Traffic traffic = new Traffic(TOWN.graph(), Scenario.STEADY, 3000, 4, seed);
+        Seats seats = new Seats(traffic.riders());
+        new Trial(TOWN, 12, traffic.riders(), seed).run(20, tick -> {
+            PositionBatch batch = traffic.next(tick);
+            for (int i = 0; i < batch.size(); i++) {
+                int seat = seats.of(batch, i);
+                if (seat < 2800) {
+                    batch.edgeIds()[i] = TOWN.graph().edgeId(seat % 100 == 0 ? 41 : 40);
+                    batch.offsetsDm()[i] = (int) (tick + seat % 2 * (tick % 2));
+                }
+            }
+            return batch;
+        });
     }
 
     /** A pair's sums stop at an int's range. Each leap here is a tenth of that or more, and must leave the window without a trace. */

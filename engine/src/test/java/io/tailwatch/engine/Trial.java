@@ -42,7 +42,7 @@ final class Trial {
     }
 
     Trial(RoadIndex roads, int window, long[] riders, long seed, boolean forestOnly) {
-        // Some have room for only a few of their riders' cursors.
+        // Some have room for only a few of their watches.
         regions = new TwoRegions(
                 roads, window, forestOnly ? -1 : Search.FARTHEST_DM, seed % 5 == 4 ? 30_000 : Long.MAX_VALUE);
         oracle = new Oracle(roads.graph(), window);

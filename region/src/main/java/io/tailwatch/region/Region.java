@@ -148,6 +148,11 @@ public final class Region {
         return CostProfile.of(now.tick(), now.map(), costs, place, byCount ? pathCount() : measuredNanos);
     }
 
+    /** See {@link Engine#keepAtMost}. */
+    public void keepAtMost(long bytes) {
+        engine.keepAtMost(bytes);
+    }
+
     public int pathCount() {
         return engine.pathCount();
     }

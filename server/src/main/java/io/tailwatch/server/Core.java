@@ -104,7 +104,9 @@ public final class Core implements Admin {
         resultFiles = resultSpace.scratch();
         results = new ResultStore(platform, peers, liveness, resultSpace);
         ticks = new TickDriver(
-                new TickParts(platform, config, roads, peers, liveness, clock, log, view, results), this::report);
+                new TickParts(
+                        platform, config, roads, peers, liveness, clock, log, view, results, memory::regionQueryBytes),
+                this::report);
         queries = new ReplicatedQueryBook(platform, config.schedule(), liveness, control, memory::queryLimit);
         Gauge.builder("tailwatch.kept.results.bytes", results::heapBytes)
                 .tag("in", "heap")

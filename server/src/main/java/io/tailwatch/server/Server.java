@@ -16,6 +16,7 @@ import io.tailwatch.roads.distance.RoadIndexes;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.ThreadPlatform;
 import io.tailwatch.server.memory.FirstTouch;
+import io.tailwatch.server.memory.MemoryAccount;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
@@ -67,6 +68,7 @@ public final class Server implements AutoCloseable {
                     "A cluster of {} cannot survive a crash; that takes three servers",
                     config.members().size() == 1 ? "one server" : "two servers");
         }
+        MemoryAccount.requireHeapFor(config.window(), Runtime.getRuntime().maxMemory());
         String graph = GraphFolder.fingerprint(options.graph());
         boolean isNew = !DataStamp.check(data, config, graph);
         // Before the first heartbeat, so that a server which is up can take a region.

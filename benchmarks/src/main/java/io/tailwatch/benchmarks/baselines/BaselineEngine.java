@@ -28,6 +28,11 @@ abstract class BaselineEngine implements Engine {
     }
 
     @Override
+    public final void keepAtMost(long bytes) {
+        // A baseline keeps all that it likes.
+    }
+
+    @Override
     public final void beginLoad(long tick) {
         trips.moveTo(tick);
     }

@@ -243,6 +243,7 @@ public final class TickDriver {
     /** It runs at matching's priority: on a thread that can starve, it would keep the region from the next tick. */
     private Phase plan(RegionView now, Consumer<Workers> handover) {
         Region region = feed.region();
+        region.keepAtMost(parts.queryBytes().getAsLong());
         QuerySet queries = queriesAt(now.tick() + 1);
         TickMeter.Timeline times = timeline;
         jobs.startAlone(hurry -> {

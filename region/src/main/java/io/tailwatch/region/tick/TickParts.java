@@ -14,6 +14,7 @@ import io.tailwatch.transport.Peers;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /** What the tick driver needs from the rest of its server. */
@@ -26,7 +27,8 @@ public record TickParts(
         TickClock clock,
         PositionLog log,
         ControlView control,
-        ResultStore results) {
+        ResultStore results,
+        LongSupplier queryBytes) {
 
     Window window() {
         return new Window(config.window());

@@ -1,5 +1,6 @@
 package io.tailwatch.server.memory;
 
+import io.tailwatch.control.QueryLoad;
 import io.tailwatch.engine.PredictingEngine;
 import io.tailwatch.region.results.ResultSpace;
 import io.tailwatch.transport.ClusterConfig;
@@ -19,8 +20,11 @@ record Footprint(List<Integer> servers, Zones zones, int shards, int window, int
     /** What a leader keeps to serve the regions. */
     private static final int SERVING_BYTES = 100;
 
-    private static final int WATCH_BYTES = 3000;
-    private static final int WATCH_BYTES_PER_K = 700;
+    private static final int WATCH_BYTES = PredictingEngine.usualBytesPerWatch(0);
+    private static final int WATCH_BYTES_PER_K = PredictingEngine.usualBytesPerWatch(1) - WATCH_BYTES;
+
+    /** With this many servers the control group outlives two of them, and the regions of both are shared out. */
+    private static final int OUTLIVE_TWO = 5;
 
     /** A packed match, in each of the parts that a store keeps on the heap whatever their size. Half are copies. */
     private static final int RESULT_BYTES_PER_K = 16 * ResultSpace.ALWAYS_KEPT;
@@ -45,17 +49,23 @@ record Footprint(List<Integer> servers, Zones zones, int shards, int window, int
                 + inRegions(PredictingEngine.mostBytesPerPath(window));
     }
 
+    /** Any query may probe every region, and leaves a watch there. */
     long bytesPerQuery() {
-        return inRegions(WATCH_BYTES);
+        return PredictingEngine.EMPTY_WATCH_BYTES + inRegions(WATCH_BYTES);
+    }
+
+    /** The part of the queries' charge that a region's watches may keep between ticks. */
+    long keptBytes(QueryLoad queries) {
+        return queries.standing() * inRegions(WATCH_BYTES) + queries.sumOfK() * inRegions(WATCH_BYTES_PER_K);
     }
 
     long bytesPerK() {
         return inRegions(WATCH_BYTES_PER_K + RESULT_BYTES_PER_K);
     }
 
-    /** The part of all paths that one region may hold. */
+    /** The part of all paths that one region may hold. After a second loss that is at least an even share. */
     double regionShare() {
-        return share(UNEVEN);
+        return Math.max(share(UNEVEN), servers.size() < OUTLIVE_TWO ? 0 : 1.0 / (servers.size() - 2));
     }
 
     private double inWholeShards(double share) {

@@ -4,6 +4,7 @@ import io.tailwatch.control.QueryLimit;
 import io.tailwatch.control.QueryLoad;
 import io.tailwatch.engine.PredictingEngine;
 import io.tailwatch.log.VehicleRoom;
+import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.transport.ClusterConfig;
@@ -19,7 +20,12 @@ import java.util.Set;
  */
 public final class MemoryAccount {
     private record Limits(
-            long shardVehicles, long regionPaths, QueryLimit queries, Headroom headroom, boolean refusing) {}
+            long shardVehicles,
+            long regionPaths,
+            long regionQueryBytes,
+            QueryLimit queries,
+            Headroom headroom,
+            boolean refusing) {}
 
     private static final String SUBJECT = "memory";
 
@@ -29,6 +35,9 @@ public final class MemoryAccount {
     private static final double KEPT_FOR_QUERIES = 0.15;
     private static final double KEPT_FOR_VEHICLES = 0.3;
     static final int USUAL_K = 10;
+
+    /** A server's warm-up holds about this many paths, counting the room that its regions take in advance. */
+    private static final int LEAST_PATHS = 45_000;
 
     /** A refusal is a problem for so long, which is longer than the usual interval between scrapes. */
     private static final long REFUSAL_MILLIS = 20_000;
@@ -47,6 +56,16 @@ public final class MemoryAccount {
         this.edges = edges;
         this.heapBytes = heapBytes;
         limits = divide(0, false, QueryLoad.NONE, Set.of());
+    }
+
+    /** Refuses a heap in which a server could not even start. */
+    public static void requireHeapFor(int window, long heapBytes) {
+        long needed = (long) (LEAST_PATHS * (double) PredictingEngine.mostBytesPerPath(window) / USABLE_SHARE);
+        if (heapBytes < needed) {
+            throw new BadInputException(
+                    "A window of %d ticks needs a heap of at least %d MB, and this one has %d: raise -Xmx in TAILWATCH_JAVA_OPTS, or choose a shorter --window"
+                            .formatted(window, Math.ceilDiv(needed, 1 << 20), heapBytes >> 20));
+        }
     }
 
     /**
@@ -116,6 +135,8 @@ public final class MemoryAccount {
         return new Limits(
                 vehicleLimit / config.shards(),
                 (long) (withReserve * footprint.regionShare()),
+                (long) (PredictingEngine.HEAP_SHARE * (double) heapBytes)
+                        + Math.min(footprint.keptBytes(queries), queryLimit.maxBytes()),
                 queryLimit,
                 new Headroom(
                         vehicles,
@@ -134,6 +155,11 @@ public final class MemoryAccount {
     /** The paths that one region has room for. */
     public long regionPaths() {
         return limits.regionPaths();
+    }
+
+    /** What all the watches of this server's region may keep between ticks, however the queries are spread. */
+    public long regionQueryBytes() {
+        return limits.regionQueryBytes();
     }
 
     public QueryLimit queryLimit() {

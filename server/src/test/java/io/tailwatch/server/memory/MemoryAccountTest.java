@@ -1,8 +1,10 @@
 package io.tailwatch.server.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.tailwatch.control.QueryLoad;
+import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.testkit.SimulatedTime;
 import io.tailwatch.transport.ClusterConfig;
@@ -34,6 +36,27 @@ class MemoryAccountTest {
         Headroom headroom = account(0, SMALL_MACHINE, 2_000_000, CITY_QUERIES).headroom();
         assertThat(headroom.roomForVehicles()).isBetween(400_000L, 4_000_000L);
         assertThat(headroom.roomForQueries()).isPositive();
+    }
+
+    @Test
+    void aLongWindowIsRefusedOnASmallHeap() {
+        MemoryAccount.requireHeapFor(60, 128 << 20);
+        MemoryAccount.requireHeapFor(3600, SMALL_MACHINE);
+        assertThatExceptionOfType(BadInputException.class)
+                .isThrownBy(() -> MemoryAccount.requireHeapFor(3600, 512 << 20))
+                .withMessageContaining("3600 ticks needs a heap of at least");
+    }
+
+    @Test
+    void aRegionsQueriesKeepNoMoreThanWasChargedForThem() {
+        long heap = 500 << 20;
+        long most = account(0, heap, 0, QueryLoad.NONE).headroom().roomForQueries();
+        QueryLoad full = new QueryLoad(most, most, 10 * most);
+        MemoryAccount account = account(0, heap, 0, full);
+        assertThat(account.regionQueryBytes() - heap / 16)
+                .isBetween(
+                        account.queryLimit().bytesOf(full) / 2,
+                        account.queryLimit().bytesOf(full));
     }
 
     @Test
