@@ -42,6 +42,25 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/Receipt'}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/queries:
+    get:
+      operationId: listQueries
+      summary: Every query that stands or is yet to start, in order of id. Each can be posted as it is.
+      security: [{}, token: [query]]
+      parameters:
+        - {name: after, in: query, description: The next_after of the page before., schema: {$ref: '#/components/schemas/Whole'}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+      responses:
+        '200':
+          description: One page. The last has no next_after.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [queries]
+                properties:
+                  queries: {type: array, items: {$ref: '#/components/schemas/NewQuery'}}
+                  next_after: {$ref: '#/components/schemas/Whole'}
+        default: {$ref: '#/components/responses/Error'}
     post:
       operationId: addQueries
       summary: Add all of these queries, or none.
@@ -59,6 +78,29 @@ paths:
         '200':
           description: One entry for each query, in the same order.
           content: {application/json: {schema: {type: array, items: {$ref: '#/components/schemas/Added'}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/queries/history:
+    get:
+      operationId: listQueryHistory
+      summary: The queries that began or ended from a tick on, in order of id. An archive reads this.
+      security: [{}, token: [export]]
+      parameters:
+        - {name: from, in: query, schema: {type: integer, format: int64, minimum: 0, default: 0}}
+        - {name: after, in: query, description: The next_after of the page before., schema: {$ref: '#/components/schemas/Whole'}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+      responses:
+        '200':
+          description: One page. The last has no next_after.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [queries, fixed_through, forgotten_through]
+                properties:
+                  queries: {type: array, items: {$ref: '#/components/schemas/Query'}}
+                  next_after: {$ref: '#/components/schemas/Whole'}
+                  fixed_through: {type: integer, format: int64, description: The queries of ticks up to this one are final.}
+                  forgotten_through: {type: integer, format: int64, description: A query that ended by this tick may be missing.}
         default: {$ref: '#/components/responses/Error'}
   /v1/queries/version:
     get:
@@ -432,6 +474,9 @@ components:
         k: {type: integer, minimum: 1, maximum: 100, default: 10}
         feed: {type: string, minLength: 1, maxLength: 128, default: default}
         exclude: {type: array, maxItems: 16, items: {$ref: '#/components/schemas/Id'}}
+        query_text: {type: string, description: Takes the place of query.}
+        rider_text: {type: string, description: Takes the place of rider.}
+        exclude_text: {type: array, maxItems: 16, items: {type: string}, description: Takes the place of exclude.}
         from_tick: {$ref: '#/components/schemas/Id'}
         until_tick: {$ref: '#/components/schemas/Id'}
     Added:

@@ -20,6 +20,9 @@ final class ControlMachine implements Machine {
     /** A checkpoint is due once the log has grown by this share of it, so that both cost in proportion to change. */
     private static final int CHECKPOINT_BYTES_PER_LOG_BYTE = 8;
 
+    /** One is also due after this many ticks, so that a forgotten query's rider leaves the disks of a quiet cluster too. */
+    static final int MOST_TICKS_BETWEEN_CHECKPOINTS = 600;
+
     private final ControlState founding;
     private final Executor encoder;
     private final Listener listener;
@@ -27,6 +30,7 @@ final class ControlMachine implements Machine {
     private long appliedIndex = -1;
     private long bytesLogged;
     private int checkpointBytes;
+    private long checkpointTick = -1;
     private @Nullable CompletableFuture<Checkpoint> encoding;
 
     ControlMachine(ControlState founding, Executor encoder, Listener listener) {
@@ -64,7 +68,10 @@ final class ControlMachine implements Machine {
         encoding = null;
         Optional<Checkpoint> ready = Optional.ofNullable(last).map(CompletableFuture::join);
         ready.ifPresent(checkpoint -> checkpointBytes = checkpoint.state().length);
-        if (bytesLogged * CHECKPOINT_BYTES_PER_LOG_BYTE > checkpointBytes) {
+        long tick = state.layout().fixedThrough();
+        if (bytesLogged * CHECKPOINT_BYTES_PER_LOG_BYTE > checkpointBytes
+                || tick - checkpointTick >= MOST_TICKS_BETWEEN_CHECKPOINTS) {
+            checkpointTick = tick;
             ControlState now = state;
             long index = appliedIndex;
             bytesLogged = 0;

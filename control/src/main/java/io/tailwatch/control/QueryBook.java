@@ -38,6 +38,14 @@ public interface QueryBook {
     record EndedFeed(long ended, long lastTick) {}
 
     /**
+     * Some queries in order of id, all read from one state.
+     *
+     * @param nextAfter the id that the next page comes after, unless this is the last
+     * @param forgottenThrough no query that ended after this tick has been forgotten
+     */
+    record Page(List<StandingQuery> queries, OptionalLong nextAfter, long fixedThrough, long forgottenThrough) {}
+
+    /**
      * A version that is no older than any change acknowledged before the call. A change that names it undoes no change
      * made after it, however long it is delayed and however often it is repeated.
      */
@@ -85,6 +93,15 @@ public interface QueryBook {
 
     /** The first so many of those. */
     List<StandingQuery> ofFeed(String feed, long tick, int limit);
+
+    /** The queries after that id that stand or are yet to start. */
+    Page standing(long afterId, int limit);
+
+    /**
+     * The queries after that id whose first or last tick is fixed, and no earlier than the given one. A page has all
+     * of an id's queries or none, so it may pass the limit.
+     */
+    Page begunOrEndedSince(long tick, long afterId, int limit);
 
     /** The newest tick whose set of queries can no longer change, or -1. */
     long fixedThrough();

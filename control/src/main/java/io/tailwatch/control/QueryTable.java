@@ -7,6 +7,7 @@ import io.tailwatch.model.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -142,6 +143,34 @@ final class QueryTable {
                     return found.size() < limit;
                 });
         return found;
+    }
+
+    QueryBook.Page standing(long afterId, int limit) {
+        return page(afterId, limit, query -> query.lastTick() > fixedThrough);
+    }
+
+    QueryBook.Page begunOrEndedSince(long tick, long afterId, int limit) {
+        return page(
+                afterId,
+                limit,
+                query -> query.hasTicks()
+                        && (placeIn(tick, fixedThrough, query.firstTick()) == 0
+                                || placeIn(tick, fixedThrough, query.lastTick()) == 0));
+    }
+
+    private QueryBook.Page page(long afterId, int limit, Predicate<StoredQuery> test) {
+        List<StoredQuery> found = new ArrayList<>();
+        boolean isLast = byId.scan(query -> query.id() > afterId ? 0 : -1, query -> {
+            if (!test.test(query)) {
+                return true;
+            }
+            return (found.size() < limit || found.getLast().id() == query.id()) && found.add(query);
+        });
+        return new QueryBook.Page(
+                found.stream().map(StoredQuery::standing).toList(),
+                isLast ? OptionalLong.empty() : OptionalLong.of(found.getLast().id()),
+                fixedThrough,
+                Math.max(-1, forgottenThrough));
     }
 
     boolean isEmptyAt(long tick) {

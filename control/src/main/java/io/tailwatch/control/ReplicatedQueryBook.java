@@ -133,6 +133,16 @@ public final class ReplicatedQueryBook implements QueryBook {
     }
 
     @Override
+    public Page standing(long afterId, int limit) {
+        return view.state().queries().standing(afterId, limit);
+    }
+
+    @Override
+    public Page begunOrEndedSince(long tick, long afterId, int limit) {
+        return view.state().queries().begunOrEndedSince(tick, afterId, limit);
+    }
+
+    @Override
     public long fixedThrough() {
         return view.layout().fixedThrough();
     }

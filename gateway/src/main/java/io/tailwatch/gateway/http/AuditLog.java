@@ -15,8 +15,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,8 +32,14 @@ final class AuditLog {
     private static final String CONCERNS = "audit";
     private static final Duration FLUSH = Duration.ofSeconds(1);
 
-    /** A line counts once, and again for each query that it lists. */
-    private static final long MAX_WAITING = 200_000;
+    /** For each token. A line counts once, and again for each query that it lists. */
+    private static final long MAX_WAITING = 100_000;
+
+    /** Phones are too many for a share each. One's lines beyond so many in an hour share theirs with others like it. */
+    static final int QUIET_PHONE_LINES = 100;
+
+    /** Phones are counted by a hash of their query, in a fixed megabyte. */
+    private static final int PHONE_COUNTERS = 1 << 18;
 
     /** The parameters that say what was read. Others may be secret, or of any length. */
     private static final List<String> PARAMETERS = List.of("from", "until", "seconds", "origin", "paths");
@@ -52,9 +61,9 @@ final class AuditLog {
             List<Concern> queries) {}
 
     /** Each has room of its own, on disk and in the queue, so that a flood of one kind pushes out no other. */
-    private record Series(AuditFiles files, AtomicLong waiting) {
+    private record Series(AuditFiles files, Map<String, AtomicLong> waitingByWriter) {
         Series(Path folder, String suffix, long fileBytes) {
-            this(new AuditFiles(folder, suffix, fileBytes), new AtomicLong());
+            this(new AuditFiles(folder, suffix, fileBytes), new ConcurrentHashMap<>());
         }
     }
 
@@ -64,6 +73,7 @@ final class AuditLog {
     private final Series refused;
     private final Loop loop;
     private final Counter lost;
+    private volatile AtomicIntegerArray phoneLines = new AtomicIntegerArray(PHONE_COUNTERS);
     private boolean failing;
 
     AuditLog(Gateway.Parts parts) {
@@ -76,6 +86,7 @@ final class AuditLog {
                 .register(parts.registry());
         // It waits for the disk, so it shares its loop with nothing.
         loop = parts.platform().newLoop("audit");
+        loop.every(Duration.ofHours(1), () -> phoneLines = new AtomicIntegerArray(PHONE_COUNTERS));
         loop.every(
                 FLUSH, () -> onAll(files -> files.flush(parts.platform().wall().instant())));
     }
@@ -129,19 +140,32 @@ final class AuditLog {
                 queries.stream()
                         .map(query -> new Concern(query.id(), query.rider(), query.feed()))
                         .toList());
-        enqueue(didNothing ? refused : grant == null ? done : byPhones, now, line);
+        enqueue(didNothing ? refused : grant == null ? done : byPhones, writerOf(line), now, line);
     }
 
-    private void enqueue(Series series, Instant now, Line line) {
+    /** Whose share of the log the line comes out of. */
+    private String writerOf(Line line) {
+        String token = Objects.requireNonNullElse(line.token(), "anonymous");
+        String query = line.tokenForQuery();
+        if (query == null) {
+            return token;
+        }
+        int lines = phoneLines.getAndUpdate(
+                Math.floorMod(query.hashCode(), PHONE_COUNTERS), count -> Math.min(count + 1, QUIET_PHONE_LINES));
+        return token + (lines < QUIET_PHONE_LINES ? "+phone" : "+busy-phone");
+    }
+
+    private void enqueue(Series series, String writer, Instant now, Line line) {
+        AtomicLong waiting = series.waitingByWriter().computeIfAbsent(writer, _ -> new AtomicLong());
         int weight = 1 + line.queries().size();
-        if (series.waiting().addAndGet(weight) > MAX_WAITING) {
-            series.waiting().addAndGet(-weight);
+        if (waiting.addAndGet(weight) > MAX_WAITING) {
+            waiting.addAndGet(-weight);
             lost.increment();
             return;
         }
         loop.execute(() -> {
-            series.waiting().addAndGet(-weight);
-            attempt(series, files -> files.append(now, Json.write(line)));
+            waiting.addAndGet(-weight);
+            attempt(series, files -> files.append(writer, now, Json.write(line)));
         });
     }
 

@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 final class ExportRoutes {
     static final int MOST_AT_ONCE = 4;
 
-    private static final long MAJORITY_CHECK_MILLIS = 250;
+    private static final long CHECK_MILLIS = 250;
 
     /** An export whose client has not taken a part in this time gives its place to any other that wants it. */
     private static final long STALLED_NANOS = Duration.ofSeconds(2).toNanos();
@@ -43,7 +43,6 @@ final class ExportRoutes {
                 "until", request.request().getParam("until", Long.toString(Numbers.MAX_TICK)), from, Numbers.MAX_TICK);
         Refusal.requireMajority(parts.liveness());
         Export export = new Export(request, from, until);
-        admit(export);
         export.start();
     }
 
@@ -91,6 +90,7 @@ final class ExportRoutes {
         private final long until;
         private long tick;
         private int shard;
+        private boolean admitted;
         private volatile OptionalLong untakenSinceNanos = OptionalLong.empty();
         private CompletableFuture<?> reading = CompletableFuture.completedFuture(null);
 
@@ -104,9 +104,11 @@ final class ExportRoutes {
 
         /** The head waits for the first positions, so that a tick which has left the log is refused in words. */
         void start() {
-            long checks = request.vertx().setPeriodic(MAJORITY_CHECK_MILLIS, _ -> {
+            long checks = request.vertx().setPeriodic(CHECK_MILLIS, _ -> {
                 if (!parts.liveness().hasMajority()) {
                     fail(Refusal.noMajority());
+                } else {
+                    beginIfDue();
                 }
             });
             request.addEndHandler(_ -> {
@@ -114,7 +116,24 @@ final class ExportRoutes {
                 reading.cancel(false);
                 forget(this);
             });
-            readNext();
+            beginIfDue();
+        }
+
+        /** An export of the future holds no positions, so it takes none of the places until its first tick is next. */
+        private void beginIfDue() {
+            if (admitted
+                    || response.closed()
+                    || response.ended()
+                    || tick > parts.book().fixedThrough() + 1) {
+                return;
+            }
+            admitted = true;
+            try {
+                admit(this);
+                readNext();
+            } catch (Refusal full) {
+                fail(full);
+            }
         }
 
         private void readNext() {

@@ -80,7 +80,11 @@ final class QueryParser {
         String rider = null;
         int k = Query.DEFAULT_K;
         String feed = Query.DEFAULT_FEED;
-        List<Long> exclude = List.of();
+        List<@Nullable String> exclude = List.of();
+        // A reply repeats large ids as text. JavaScript that posts one back has rounded the numbers, so the text wins.
+        String idText = null;
+        String riderText = null;
+        List<@Nullable String> excludeText = null;
         long fromTick = Query.AT_ONCE;
         long untilTick = Query.FOREVER;
         for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
@@ -91,6 +95,9 @@ final class QueryParser {
                 case "k" -> k = (int) whole(name, 1, Query.MAX_K, k);
                 case "feed" -> feed = feed();
                 case "exclude" -> exclude = exclude();
+                case "query_text" -> idText = scalar(name);
+                case "rider_text" -> riderText = scalar(name);
+                case "exclude_text" -> excludeText = exclude();
                 case "from_tick" -> fromTick = whole(name, 0, Numbers.MAX_TICK, fromTick);
                 case "until_tick" -> untilTick = whole(name, 0, Long.MAX_VALUE, untilTick);
                 default ->
@@ -100,6 +107,11 @@ final class QueryParser {
                                     + "; it takes query, rider, k, feed, exclude, from_tick and until_tick");
             }
         }
+        id = idText == null ? id : idText;
+        rider = riderText == null ? rider : riderText;
+        List<Long> excluded = new ArrayList<>();
+        (excludeText == null ? exclude : excludeText)
+                .forEach(text -> excluded.add(Numbers.id("an id in exclude", text)));
         long stated = id == null && idInPath != NO_ID ? idInPath : Numbers.id("query", id);
         if (idInPath != NO_ID && stated != idInPath) {
             throw new Refusal(400, "the body names query %d, but the path names %d".formatted(stated, idInPath));
@@ -107,7 +119,7 @@ final class QueryParser {
         if (untilTick < fromTick) {
             throw new Refusal(400, "until_tick %d is before from_tick %d".formatted(untilTick, fromTick));
         }
-        return new Query(stated, Numbers.id("rider", rider), k, feed, exclude, fromTick, untilTick);
+        return new Query(stated, Numbers.id("rider", rider), k, feed, List.copyOf(excluded), fromTick, untilTick);
     }
 
     private @Nullable String scalar(String name) throws IOException {
@@ -130,18 +142,18 @@ final class QueryParser {
         };
     }
 
-    private List<Long> exclude() throws IOException {
+    private List<@Nullable String> exclude() throws IOException {
         if (json.hasToken(JsonToken.VALUE_NULL)) {
             return List.of();
         }
-        List<Long> ids = new ArrayList<>();
+        List<@Nullable String> ids = new ArrayList<>();
         boolean array = json.isExpectedStartArrayToken();
         while (array && ids.size() <= Query.MAX_EXCLUDED && json.nextToken() != JsonToken.END_ARRAY) {
-            ids.add(Numbers.id("an id in exclude", scalar("an id in exclude")));
+            ids.add(scalar("an id in exclude"));
         }
         if (!array || ids.size() > Query.MAX_EXCLUDED) {
             throw new Refusal(400, "exclude must be an array of at most " + Query.MAX_EXCLUDED + " vehicle ids");
         }
-        return List.copyOf(ids);
+        return ids;
     }
 }

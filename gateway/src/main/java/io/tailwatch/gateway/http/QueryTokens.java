@@ -11,7 +11,6 @@ import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jose.crypto.MACVerifier;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
-import java.io.UncheckedIOException;
 import java.text.ParseException;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +23,7 @@ final class QueryTokens {
     /**
      * A token's claims. Ids are text, because JavaScript's numbers cannot hold them.
      *
+     * @param cluster the id of the cluster that gave it out, or null if that is the one it is signed under
      * @param exp Unix seconds
      * @param origin the one site whose pages may use it
      * @param paths whether it reads its matches' paths
@@ -34,7 +34,8 @@ final class QueryTokens {
             long firstTick,
             long exp,
             @Nullable String origin,
-            boolean paths) {
+            boolean paths,
+            @Nullable String cluster) {
         static Grant of(StandingQuery standing, long exp, @Nullable String origin, boolean paths) {
             return new Grant(
                     Long.toString(standing.query().id()),
@@ -42,16 +43,28 @@ final class QueryTokens {
                     standing.firstTick(),
                     exp,
                     origin,
-                    paths);
+                    paths,
+                    null);
+        }
+
+        private Grant from(String clusterId) {
+            return new Grant(query, rider, firstTick, exp, origin, paths, clusterId);
         }
 
         long millisLeftAt(long nowMillis) {
             return exp * 1000 - nowMillis;
         }
 
-        /** False for any other query that has had the id, before or since. */
-        boolean isFor(StandingQuery standing) {
-            return equals(of(standing, exp, origin, paths));
+        /**
+         * False for any other query that has had the id, before or since. But a query's copy in another cluster began at
+         * another tick, so there it is known by its rider.
+         */
+        boolean isFor(StandingQuery standing, String clusterId) {
+            return query.equals(Long.toString(standing.query().id()))
+                    && rider.equals(Long.toString(standing.query().rider()))
+                    && (clusterId.equals(cluster)
+                            ? standing.firstTick() == firstTick
+                            : standing.lastTick() >= firstTick);
         }
     }
 
@@ -66,7 +79,8 @@ final class QueryTokens {
     }
 
     String issue(Tokens.Token issuer, Grant grant) {
-        JWSObject token = new JWSObject(new JWSHeader(JWSAlgorithm.HS256), new Payload(Json.write(grant)));
+        JWSObject token =
+                new JWSObject(new JWSHeader(JWSAlgorithm.HS256), new Payload(Json.write(grant.from(clusterId))));
         try {
             token.sign(new MACSigner(keyOf(issuer)));
         } catch (JOSEException e) {
@@ -81,18 +95,20 @@ final class QueryTokens {
             JWSObject token = JWSObject.parse(text);
             for (Tokens.Token issuer : tokens.tokens()) {
                 if (issuer.rights().contains(Tokens.Right.QUERY) && token.verify(new MACVerifier(keyOf(issuer)))) {
-                    return Optional.of(
-                            new Signed(issuer, Json.read(token.getPayload().toBytes(), Grant.class)));
+                    Grant grant = Json.read(token.getPayload().toBytes(), Grant.class);
+                    return Optional.of(new Signed(
+                            issuer, grant.cluster == null ? grant.from(tokens.signingId(clusterId)) : grant));
                 }
             }
             return Optional.empty();
-        } catch (ParseException | JOSEException | UncheckedIOException notOurs) {
+        } catch (ParseException | JOSEException | RuntimeException notOurs) {
+            // The parser also throws unchecked exceptions, as for a header that is JSON's null.
             return Optional.empty();
         }
     }
 
-    /** At least the 32 bytes that HS256 needs, and of no use in another cluster that has the same secret. */
+    /** At least the 32 bytes that HS256 needs, and of no use in an unrelated cluster that has the same secret. */
     private byte[] keyOf(Tokens.Token issuer) {
-        return ("tailwatch query token 1\n" + clusterId + "\n" + issuer.secret()).getBytes(UTF_8);
+        return ("tailwatch query token 1\n" + tokens.signingId(clusterId) + "\n" + issuer.secret()).getBytes(UTF_8);
     }
 }

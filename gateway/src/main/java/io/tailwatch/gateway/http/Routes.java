@@ -22,6 +22,7 @@ final class Routes {
     private final PositionRoutes positions;
     private final ExportRoutes exports;
     private final QueryRoutes queries;
+    private final QueryListing listing;
     private final OperatorRoutes operator;
     private final MapRoutes map;
     private final Pages pages = new Pages();
@@ -35,6 +36,7 @@ final class Routes {
         positions = new PositionRoutes(parts, bodies);
         exports = new ExportRoutes(parts);
         queries = new QueryRoutes(parts, bodies);
+        listing = new QueryListing(parts, queries);
         granted = new GrantedQuery(parts, queries);
         operator = new OperatorRoutes(parts, bodies, loads);
         map = new MapRoutes(parts);
@@ -72,6 +74,8 @@ final class Routes {
         router.post("/v1/positions").handler(access.with(Right.POSITIONS, favoured(positions::post)));
         router.get("/v1/positions").handler(access.with(Right.EXPORT, audit.ofStream(exports::get)));
         router.post("/v1/queries").handler(access.with(Right.QUERY, json(audit.of(queries::post))));
+        router.get("/v1/queries").handler(access.with(Right.QUERY, json(audit.of(listing::standing))));
+        router.get("/v1/queries/history").handler(access.with(Right.EXPORT, json(audit.of(listing::history))));
         router.get("/v1/queries/version").handler(access.with(Right.QUERY, json(_ -> queries.version())));
         router.put("/v1/queries/:id").handler(access.with(Right.QUERY, json(audit.of(queries::put))));
         router.get("/v1/queries/:id").handler(access.with(Right.QUERY, json(audit.of(queries::get))));

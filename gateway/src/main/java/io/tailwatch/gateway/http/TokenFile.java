@@ -23,6 +23,8 @@ public final class TokenFile implements Supplier<Tokens> {
     private static final Pattern STRING_OR_COMMENT =
             Pattern.compile("(\"[^\"\\n]*\")|(?://|#).*|(?s:/\\*.*?(?:\\*/|\\z)|<!--.*?(?:-->|\\z))");
 
+    private static final Pattern EMPTY_LIST = Pattern.compile("(?:\\A|\"tokens\"\\s*:)\\s*(?:\\[[\\s,]*]|null)");
+
     private final Path file;
     private volatile Tokens tokens;
     private volatile Optional<String> problem = Optional.empty();
@@ -66,15 +68,14 @@ public final class TokenFile implements Supplier<Tokens> {
         lastText = text;
     }
 
-    /** Text with no secret at all is no edit of the file. */
+    /** Text with no secret at all is no edit of the file, unless its list has been emptied. */
     private void dropThoseMissingFrom(String text) {
-        if (tokens.tokens().stream().anyMatch(token -> text.contains(token.secret()))) {
+        if (EMPTY_LIST.matcher(text).find()
+                || tokens.tokens().stream().anyMatch(token -> text.contains(token.secret()))) {
             String uncommented = STRING_OR_COMMENT.matcher(text).replaceAll("$1");
-            use(new Tokens(
-                    tokens.format(),
-                    tokens.tokens().stream()
-                            .filter(token -> uncommented.contains(token.secret()))
-                            .toList()));
+            use(tokens.with(tokens.tokens().stream()
+                    .filter(token -> uncommented.contains(token.secret()))
+                    .toList()));
         }
     }
 

@@ -2,6 +2,7 @@ package io.tailwatch.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -13,22 +14,28 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bearer tokens that a cluster accepts, as kept in its tokens file.
  *
  * @param format the version of the file's format
+ * @param signsAs the id of the cluster that these tokens were copied from, whose phones' tokens then work here too
  */
-public record Tokens(int format, List<Token> tokens) {
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record Tokens(
+        int format, List<Token> tokens, @Nullable String signsAs) {
     private static final int FORMAT = 2;
 
     private static final int SECRET_BYTES = 32;
@@ -53,6 +60,11 @@ public record Tokens(int format, List<Token> tokens) {
 
     /** A secret and what it allows. The name goes into the audit log. */
     public record Token(String name, String secret, List<Right> rights) {
+        /** With a new secret. */
+        public static Token generate(String name, List<Right> rights) {
+            return new Token(name, newSecret(), rights);
+        }
+
         @Override
         public String toString() {
             return name + rights;
@@ -63,17 +75,38 @@ public record Tokens(int format, List<Token> tokens) {
     public static Tokens create(Path file) {
         List<Token> tokens = new ArrayList<>();
         for (Right right : Right.values()) {
-            tokens.add(new Token(right.label(), newSecret(), List.of(right)));
+            tokens.add(Token.generate(right.label(), List.of(right)));
         }
-        tokens.add(new Token("all", newSecret(), List.of(Right.values())));
-        Tokens created = new Tokens(FORMAT, List.copyOf(tokens));
+        tokens.add(Token.generate("all", List.of(Right.values())));
+        Tokens created = new Tokens(FORMAT, List.copyOf(tokens), null);
         try {
-            DurableFiles.writeNew(
-                    file, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(created));
+            DurableFiles.writeNew(file, created.toJson());
         } catch (IOException e) {
             throw new BadInputException("cannot create " + file + ": " + e, e);
         }
         return created;
+    }
+
+    public byte[] toJson() throws IOException {
+        return Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(this);
+    }
+
+    public Tokens with(List<Token> others) {
+        return new Tokens(format, List.copyOf(others), signsAs);
+    }
+
+    /** The id that phones' tokens are signed under, in the cluster that has this file. */
+    public String signingId(String clusterId) {
+        return Objects.requireNonNullElse(signsAs, clusterId);
+    }
+
+    /** Tells whether a server has loaded this file. It is too short to help in guessing a secret. */
+    public String digest() {
+        try {
+            return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(Json.write(this)), 0, 4);
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     public static Tokens read(Path file) {
@@ -113,7 +146,7 @@ public record Tokens(int format, List<Token> tokens) {
         return read.format == FORMAT
                 ? read
                 : new Tokens(
-                        FORMAT, read.tokens.stream().map(Tokens::fromFormat1).toList());
+                        FORMAT, read.tokens.stream().map(Tokens::fromFormat1).toList(), null);
     }
 
     /** A token that could do everything still reads paths. There was no export then, so none may use it. */

@@ -4,6 +4,7 @@ import static io.tailwatch.gateway.http.TestGateway.secretFor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.gateway.http.Tokens.Right;
 import io.tailwatch.model.Schedule;
 import java.io.IOException;
@@ -67,8 +68,8 @@ class AuditLogTest {
                     .containsExactly(
                             "{'token':'query','request':'PUT /v1/queries/7','status':200,'queries':[{'query':7,'rider':5,'feed':'a\\nb'}]}",
                             "{'token':'query','request':'POST /v1/queries/7/token','status':200,'queries':[{'query':7,'rider':5,'feed':'a\\nb'}]}",
-                            "{'token':'vehicles','request':'GET /v1/vehicles/9/path','status':200}",
                             "{'token':'query','request':'DELETE /v1/queries/7','status':200}",
+                            "{'token':'vehicles','request':'GET /v1/vehicles/9/path','status':200}",
                             "{'token':'query','token_for_query':'7','request':'GET /v1/queries/7/results','parameters':{'from':'0'}}",
                             "{'token':'query','request':'GET /v1/vehicles/9/path','status':403}");
             assertThat(api.parts.auditFolder().toFile().list())
@@ -148,8 +149,8 @@ class AuditLogTest {
     @Test
     void linesGoAfterThirtyDaysEvenOnAnIdleServer() throws IOException {
         AuditFiles files = new AuditFiles(folder, ".jsonl", 100);
-        files.append(START, "old".getBytes(UTF_8));
-        files.append(START.plus(Duration.ofDays(2)), "new".getBytes(UTF_8));
+        files.append("query", START, "old".getBytes(UTF_8));
+        files.append("query", START.plus(Duration.ofDays(2)), "new".getBytes(UTF_8));
         files.flush(START.plus(Duration.ofDays(29)));
         assertThat(lines(folder)).containsExactly("old", "new");
         files.flush(START.plus(Duration.ofDays(30)));
@@ -160,7 +161,7 @@ class AuditLogTest {
     void theOldestLinesMakeRoomForTheNewest() throws IOException {
         AuditFiles files = new AuditFiles(folder, ".jsonl", 100);
         for (int line = 1000; line < 3000; line++) {
-            files.append(START.plusMillis(line), Integer.toString(line).getBytes(UTF_8));
+            files.append("query", START.plusMillis(line), Integer.toString(line).getBytes(UTF_8));
         }
         files.close();
         assertThat(lines(folder)).hasSize(AuditFiles.FULL_FILES * 20).endsWith("2999");
@@ -170,12 +171,52 @@ class AuditLogTest {
     void refusalsAndPhonesHaveFilesOfTheirOwnThatPushOutNoOthers() throws IOException {
         AuditFiles done = new AuditFiles(folder, ".jsonl", 100);
         AuditFiles refused = new AuditFiles(folder, ".refused.jsonl", 100);
-        done.append(START, "kept".getBytes(UTF_8));
+        done.append("query", START, "kept".getBytes(UTF_8));
         done.close();
         for (int line = 1000; line < 3000; line++) {
-            refused.append(START.plusMillis(line), Integer.toString(line).getBytes(UTF_8));
+            refused.append(
+                    "query", START.plusMillis(line), Integer.toString(line).getBytes(UTF_8));
         }
         done.flush(START.plus(Duration.ofDays(1)));
         assertThat(lines(folder)).contains("kept").doesNotContain("1000");
+    }
+
+    @Test
+    void aTokenThatFloodsTheLogPushesOutOnlyItsOwnLines() throws IOException {
+        Files.writeString(folder.resolve("20261231T000000.000Z.jsonl"), "of the last release\n");
+        AuditFiles files = new AuditFiles(folder, ".jsonl", 100);
+        files.append("../desk", START, "kept".getBytes(UTF_8));
+        for (int line = 1000; line < 3000; line++) {
+            files.append(
+                    "flood",
+                    START.plusSeconds(2L * line),
+                    Integer.toString(line).getBytes(UTF_8));
+        }
+        files.close();
+
+        assertThat(lines(folder))
+                .contains("kept", "of the last release", "2999")
+                .doesNotContain("1000");
+    }
+
+    @Test
+    void aBusyPhoneTakesNoRoomFromQuietOnes() {
+        Tokens tokens = Tokens.create(folder.resolve("tokens.json"));
+        String[] asBackend = {"Authorization", "Bearer " + secretFor(tokens, Right.QUERY)};
+        try (TestGateway api =
+                new TestGateway(Schedule.MANUAL, TestGateway.TWO_ROADS, null, tokens, HttpClient.newBuilder())) {
+            api.send("PUT", "/v1/queries/7", "{'rider':5}", asBackend);
+            JsonNode phone =
+                    api.send("POST", "/v1/queries/7/token", "", asBackend).json();
+            for (int i = 0; i <= AuditLog.QUIET_PHONE_LINES; i++) {
+                api.get("/v1/status?access_token=" + phone.get("token").asText());
+            }
+            TestGateway.await(
+                    "it is flushed", () -> lines(api.parts.auditFolder()).size() == AuditLog.QUIET_PHONE_LINES + 3);
+
+            assertThat(api.parts.auditFolder().toFile().list())
+                    .extracting(name -> name.replaceFirst("\\.20.*Z", ""))
+                    .containsOnly("query.jsonl", "query+phone.refused.jsonl", "query+busy-phone.refused.jsonl");
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +9,7 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.PositionBatchCodec;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -60,5 +62,27 @@ class ExportApiTest {
         api.cluster.majority = true;
         TestGateway.await(
                 "their places are free", () -> api.get("/v1/positions?from=1").status() == 404);
+    }
+
+    @Test
+    void exportsOfTheFutureLeaveThePlacesToOthersAndBeginWhenTheirTickComes() throws IOException {
+        api.cluster.book.fix(6);
+        List<Socket> waiting = new ArrayList<>();
+        while (waiting.size() < 2 * ExportRoutes.MOST_AT_ONCE) {
+            long tick = waiting.isEmpty() ? 50 : 5000;
+            String request = "GET /v1/positions?from=%d&until=%d".formatted(tick, tick);
+            waiting.add(api.sendRaw(request, new byte[0], 1, "Connection: close"));
+        }
+        for (int i = 0; i < 20; i++) {
+            try (InputStream in = export("from=6&until=6")) {
+                assertThat(in.readAllBytes()).hasSize(PositionBatchCodec.HEADER_BYTES);
+            }
+        }
+        api.cluster.book.fix(50);
+        assertThat(new String(waiting.getFirst().getInputStream().readAllBytes(), UTF_8))
+                .startsWith("HTTP/1.1 200");
+        for (Socket socket : waiting) {
+            socket.close();
+        }
     }
 }

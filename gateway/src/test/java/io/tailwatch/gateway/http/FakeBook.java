@@ -130,6 +130,27 @@ public final class FakeBook implements QueryBook {
                 .toList();
     }
 
+    @Override
+    public Page standing(long afterId, int limit) {
+        return page(afterId, limit, life -> life.lastTick() > fixedThrough);
+    }
+
+    @Override
+    public Page begunOrEndedSince(long tick, long afterId, int limit) {
+        return page(afterId, limit, life -> life.firstTick() >= tick && life.firstTick() <= fixedThrough);
+    }
+
+    private Page page(long afterId, int limit, Predicate<StandingQuery> test) {
+        List<StandingQuery> all = select(test.and(life -> life.query().id() > afterId));
+        return all.size() <= limit
+                ? new Page(all, OptionalLong.empty(), fixedThrough, -1)
+                : new Page(
+                        all.subList(0, limit),
+                        OptionalLong.of(all.get(limit - 1).query().id()),
+                        fixedThrough,
+                        -1);
+    }
+
     private List<StandingQuery> select(Predicate<StandingQuery> test) {
         return lives.values().stream().flatMap(List::stream).filter(test).toList();
     }

@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tailwatch.gateway.http.Tokens.Right;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.Status;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -54,14 +56,11 @@ class QueryTokenTest {
     }
 
     private void giveRights(String name, Right... rights) {
-        api.tokens = new Tokens(
-                tokens.format(),
-                api.tokens.tokens().stream()
-                        .filter(token -> !token.name().equals(name) || rights.length > 0)
-                        .map(token -> token.name().equals(name)
-                                ? new Tokens.Token(name, token.secret(), List.of(rights))
-                                : token)
-                        .toList());
+        api.tokens = tokens.with(api.tokens.tokens().stream()
+                .filter(token -> !token.name().equals(name) || rights.length > 0)
+                .map(token ->
+                        token.name().equals(name) ? new Tokens.Token(name, token.secret(), List.of(rights)) : token)
+                .toList());
     }
 
     private String token(String parameters) {
@@ -138,6 +137,7 @@ class QueryTokenTest {
                 parts[0] + "." + edited + "." + parts[2],
                 unsigned + "." + parts[1] + ".",
                 "..",
+                base64.encodeToString("null".getBytes(UTF_8)) + "." + parts[1] + "." + parts[2],
                 new QueryTokens(revoked, "test").issue(revoked.tokens().getLast(), grant),
                 new QueryTokens(tokens, "another cluster").issue(tokens.tokens().getLast(), grant),
                 new QueryTokens(tokens, "test").issue(tokens.tokens().getFirst(), grant),
@@ -197,5 +197,27 @@ class QueryTokenTest {
         for (EventStream stream : kept) {
             assertThat(stream.next().tick()).isEqualTo(5);
         }
+    }
+
+    @Test
+    void worksForTheSameRidersQueryInTheClusterThatTheTokensWereCopiedToOrFrom() throws IOException {
+        Tokens.Token issuer = tokens.tokens().getLast();
+        StandingQuery there = new StandingQuery(Query.of(7, 5, 2), 3, Query.FOREVER);
+        StandingQuery otherRider = new StandingQuery(Query.of(7, 6, 2), 3, Query.FOREVER);
+        QueryTokens old = new QueryTokens(tokens, "old");
+        String path = "/v1/queries/7/results?from=4&access_token=";
+        String moved = old.issue(issuer, QueryTokens.Grant.of(there, 1000, null, false));
+        api.get(path + moved).assertRefused(401, "only a token for one query");
+
+        api.tokens = new Tokens(tokens.format(), tokens.tokens(), "old");
+
+        try (Socket socket = api.sendRaw("GET " + path + moved, new byte[0], 1)) {
+            assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
+                    .isEqualTo("HTTP/1.1 200");
+        }
+        api.get(path + old.issue(issuer, QueryTokens.Grant.of(otherRider, 1000, null, false)))
+                .assertRefused(404, "has ended");
+        assertThat(old.verify(token("")).orElseThrow().grant().isFor(there, "old"))
+                .isTrue();
     }
 }

@@ -118,7 +118,7 @@ class SecurityTest {
             }
         }
         String forOneQuery = new QueryTokens(tokens, "test")
-                .issue(tokens.tokens().getLast(), new QueryTokens.Grant("7", "5", 0, 1000, null, true));
+                .issue(tokens.tokens().getLast(), new QueryTokens.Grant("7", "5", 0, 1000, null, true, null));
         TestGateway.Reply reply = api.send(method, target, "", "Authorization", "Bearer " + forOneQuery);
         if (security.at("/2").has("queryToken")) {
             assertThat(reply.status()).as(target).isIn(204, 400);
@@ -301,5 +301,18 @@ class SecurityTest {
         tls.init(null, trust.getTrustManagerFactory(vertx).getTrustManagers(), null);
         vertx.close().await();
         return HttpClient.newBuilder().sslContext(tls);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{'format':2,'tokens':[]}", "{'tokens':[ ]}", "{'format':2,'tokens':[\n],}", "[]\n"})
+    void anEmptiedListRevokesEveryTokenEvenIfTheFileHasAMistake(String emptied) throws IOException {
+        Path file = folder.resolve("tokens.json");
+        SimulatedTime time = new SimulatedTime(1, Instant.EPOCH);
+        TokenFile tokens = new TokenFile(file, Tokens.create(file), time.newLoop("tokens"));
+
+        Files.writeString(file, emptied.replace('\'', '"'));
+        time.advance(Duration.ofSeconds(2));
+
+        assertThat(tokens.get().tokens()).isEmpty();
     }
 }

@@ -1,0 +1,106 @@
+package io.tailwatch.gateway.http;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tailwatch.control.QueryBook;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.StandingQuery;
+import io.tailwatch.model.wire.Json;
+import io.tailwatch.runtime.Priority;
+import io.vertx.ext.web.RoutingContext;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the cluster's queries by pages. */
+final class QueryListing {
+    private static final int DEFAULT_LIMIT = 1000;
+
+    /** A query as it was stated, so that it can be posted again. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    private record Stated(
+            long query,
+            long rider,
+            int k,
+            String feed,
+            List<Long> exclude,
+            @Nullable Long fromTick,
+            @Nullable Long untilTick) {
+        static Stated of(StandingQuery standing) {
+            QueryJson.Shown shown = QueryJson.Shown.of(standing);
+            return new Stated(
+                    shown.query(),
+                    shown.rider(),
+                    shown.k(),
+                    shown.feed(),
+                    shown.exclude(),
+                    shown.fromTick(),
+                    shown.untilTick());
+        }
+    }
+
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    private record StandingPage(
+            List<Stated> queries, @Nullable Long nextAfter) {}
+
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    private record HistoryPage(
+            List<QueryJson.Shown> queries, @Nullable Long nextAfter, long fixedThrough, long forgottenThrough) {}
+
+    private final QueryBook book;
+    private final QueryRoutes queries;
+    private final Executor encoder;
+
+    QueryListing(Gateway.Parts parts, QueryRoutes queries) {
+        this.queries = queries;
+        book = parts.book();
+        encoder = parts.platform().workers(Priority.BACKGROUND);
+    }
+
+    CompletableFuture<?> standing(RoutingContext request) {
+        long after = after(request);
+        int limit = limit(request);
+        return queries.sync()
+                .thenApplyAsync(
+                        _ -> {
+                            QueryBook.Page page = book.standing(after, limit);
+                            return Json.write(new StandingPage(
+                                    page.queries().stream().map(Stated::of).toList(), nextAfter(page)));
+                        },
+                        encoder);
+    }
+
+    /** For an archive, which must also learn of a query that began and ended between two of its requests. */
+    CompletableFuture<?> history(RoutingContext request) {
+        long from = Numbers.tick("from", request.request().getParam("from", "0"));
+        long after = after(request);
+        int limit = limit(request);
+        return queries.sync()
+                .thenApplyAsync(
+                        _ -> {
+                            QueryBook.Page page = book.begunOrEndedSince(from, after, limit);
+                            return Json.write(new HistoryPage(
+                                    page.queries().stream()
+                                            .map(QueryJson.Shown::of)
+                                            .toList(),
+                                    nextAfter(page),
+                                    page.fixedThrough(),
+                                    page.forgottenThrough()));
+                        },
+                        encoder);
+    }
+
+    private static long after(RoutingContext request) {
+        String text = request.request().getParam("after");
+        return text == null ? -1 : Numbers.id("after", text);
+    }
+
+    private static int limit(RoutingContext request) {
+        String text = request.request().getParam("limit", Integer.toString(DEFAULT_LIMIT));
+        return (int) Numbers.whole("limit", text, 1, Query.MAX_PER_REQUEST);
+    }
+
+    private static @Nullable Long nextAfter(QueryBook.Page page) {
+        return page.nextAfter().isPresent() ? page.nextAfter().getAsLong() : null;
+    }
+}
