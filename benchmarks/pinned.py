@@ -4,8 +4,9 @@
     benchmarks/pinned.py --servers 12 --cores 2 --graph city --faults crash:shard,pause:control,cut:five,crash:all \\
         -- --vehicles 600000 --queries 15000 --scenario everyday --mobile-delay
 
-A fault is crash, pause or cut, on a shard's leader, the control leader, five servers with a shard's majority, or all.
-A crashed server goes silent, as if it had lost power, but the page cache survives. Needs unshare, ip and taskset.
+A fault is KIND:TARGET or KIND:TARGET:SECONDS. The kinds are crash, pause, cut, stop (SIGTERM) and narrow
+(20 Mbit/s). The targets are shard and control (their leaders), five (with a shard's majority), zone and all.
+A crashed server goes silent, as if it had lost power, but the page cache survives. Needs unshare, ip, tc and taskset.
 """
 import argparse
 import csv
@@ -22,7 +23,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-FAULT_SECONDS = {"crash": 5, "pause": 8, "cut": 10}
+FAULT_SECONDS = {"crash": 5, "pause": 8, "cut": 10, "stop": 5, "narrow": 12}
+SIGNALS = {"crash": signal.SIGKILL, "pause": signal.SIGSTOP, "stop": signal.SIGTERM}
 HEAP_MB_A_CORE = 2400
 
 
@@ -35,6 +37,10 @@ class Outage:
 
 def ip(commands: str, *namespace: str) -> None:
     subprocess.run(["ip", *namespace, "-batch", "-"], input=commands, text=True, check=True)
+
+
+def tc(server: int, command: str) -> None:
+    subprocess.run(["tc", "-n", f"s{server}", "qdisc", *command.split()], check=True)
 
 
 def address(host: int) -> str:
@@ -59,9 +65,10 @@ class Cluster:
         self.config = folder / "cluster"
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         hosts = ",".join(map(address, range(options.servers)))
-        subprocess.run(
-            [options.launcher, "init", "--hosts", hosts, "--out", self.config], check=True, capture_output=True
-        )
+        init = [options.launcher, "init", "--hosts", hosts, "--out", self.config]
+        if options.zones:
+            init += ["--zones", ",".join(f"zone-{server % options.zones}" for server in range(options.servers))]
+        subprocess.run(init, check=True, capture_output=True)
 
     def start(self, server: int) -> None:
         options, cores = self.options, sorted(os.sched_getaffinity(0))
@@ -126,25 +133,31 @@ class Cluster:
         victims: dict[str, list[int]] = {
             "shard": [shard["leader"]],
             "control": [control],
+            "zone": list(self.processes)[control % (self.options.zones or 3)::self.options.zones or 3],
             "all": list(self.processes),
             "five": shard["replicas"][:2] + others[:3],
         }
         return victims[target]
 
     def inflict(self, fault: str) -> Outage:
-        kind, target = fault.split(":")
+        kind, target, *seconds = fault.split(":")
         victims = self.victims(target)
         start = time.time()
-        if kind != "pause":
+        if kind in ("crash", "cut"):
             ip("".join(f"link set v{server} nomaster\n" for server in victims))
-        for server in victims if kind != "cut" else []:
-            self.processes[server].send_signal(signal.SIGKILL if kind == "crash" else signal.SIGSTOP)
-        time.sleep(FAULT_SECONDS[kind])
+        for server in victims:
+            if kind in SIGNALS:
+                self.processes[server].send_signal(SIGNALS[kind])
+            elif kind == "narrow":
+                tc(server, "add dev eth0 root tbf rate 20mbit burst 128k latency 200ms")
+        time.sleep(float(seconds[0]) if seconds else FAULT_SECONDS[kind])
         ip("".join(f"link set v{server} master eth0\n" for server in victims))
         for server in victims:
-            if kind == "crash":
+            if kind in ("crash", "stop"):
                 self.processes[server].wait()
                 self.start(server)
+            elif kind == "narrow":
+                tc(server, "del dev eth0 root")
             self.processes[server].send_signal(signal.SIGCONT)
         return Outage(f"{fault} {victims if target != 'all' else ''}", start, time.time())
 
@@ -221,6 +234,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--servers", type=int, default=5)
     parser.add_argument("--cores", type=int, default=4, help="for each server; they are shared if there are too few")
+    parser.add_argument("--zones", type=int, help="server i is in zone i mod this")
     parser.add_argument("--load-cores", type=int, default=8)
     parser.add_argument("--graph", required=True)
     parser.add_argument("--warmup", type=int, default=60)
