@@ -23,7 +23,7 @@ Two readings of Ratis's source turned up these things that we work around. The s
 | An append drops every change of voters from its first index on, even if its entries are repeats and the log is kept. | Repeats are stripped first. |
 | A new voter cannot vote until its first ordinary append. If the leader dies just then, no election can succeed. | `Replica.wakeFor` |
 | A half-written last entry can fail the whole load. | `LogTail` |
-| The open segment stays on the heap until it is full. An idle server grew by 4.6 kB a tick, for half a day. | `OpenSegment` closes it. Padding entries would bound the growth but speed it up. |
+| The open segment stays on the heap until it is full. An idle server grew by 4.6 kB a tick, for half a day. | `RatisInternals` closes it. Padding entries would bound the growth but speed it up. |
 
 ## A replica behind the purged log
 

@@ -32,6 +32,7 @@ final class FenceFinder {
     private final LeaderDirectory directory;
     private final TargetPlacement placement;
     private final Executor thread;
+    private final RepeatedFailure failures;
     private final Path acceptLoss;
 
     private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
@@ -46,6 +47,7 @@ final class FenceFinder {
             LeaderDirectory directory,
             TargetPlacement placement,
             Executor thread,
+            RepeatedFailure failures,
             Path acceptLoss) {
         this.local = local;
         this.group = group;
@@ -53,6 +55,7 @@ final class FenceFinder {
         this.directory = directory;
         this.placement = placement;
         this.thread = thread;
+        this.failures = failures;
         this.acceptLoss = acceptLoss;
         restartWait();
     }
@@ -69,7 +72,8 @@ final class FenceFinder {
         boolean content = replica != null
                 ? !unfenced && (replica.info().isLeader() || keeper.gate().silentMillis() < patience)
                 : keeper.isEmpty() && directory.leader(group).isPresent();
-        // Or every server of a large cluster would ask every other about every group, as they all start.
+        // A server that should hold no replica waits before it asks. At the start of a large cluster no leader is
+        // known yet, and every server would otherwise ask every other about every group.
         boolean stranger =
                 keeper.isEmpty() && !placement.of(group).contains(local.self()) && now - contentAt < STRANGER_MILLIS;
         if (content) {
@@ -80,7 +84,7 @@ final class FenceFinder {
             asking = Futures.after(
                     local.messenger().survey(servers, Messenger.Kind.STATUS, group, ReplicaStatus.class),
                     thread,
-                    (answers, _) -> RatisRaces.tolerate(() -> weigh(replica, answers, leeway)));
+                    (answers, _) -> failures.watch(() -> weigh(replica, answers, leeway)));
         }
     }
 
@@ -114,7 +118,7 @@ final class FenceFinder {
                 return;
             }
         } catch (IOException e) {
-            LOG.warn("Cannot delete the replica of {}: {}", LocalServer.name(group), e.toString());
+            LOG.warn("Cannot delete the replica of {}: {}", Groups.name(group), e.toString());
         }
         if (asked != keeper.replica() || own.isEmpty()) {
             return;
@@ -156,11 +160,11 @@ final class FenceFinder {
             keeper.gate().setFence(fence.leapt());
             LOG.warn(
                     "The replica of {} goes on from entry {} without proof from servers {}",
-                    LocalServer.name(group),
+                    Groups.name(group),
                     fence.last().getIndex(),
                     unheard(replica.voters(), statuses));
         } catch (IOException e) {
-            LOG.debug("The replica of {} is no voter yet", LocalServer.name(group), e);
+            LOG.debug("The replica of {} is no voter yet", Groups.name(group), e);
         }
     }
 
@@ -195,7 +199,7 @@ final class FenceFinder {
                             keeper.install(Snapshot.decode(bytes));
                         }
                     } catch (IOException e) {
-                        LOG.warn("Cannot store a replica of {}: {}", LocalServer.name(group), e.toString());
+                        LOG.warn("Cannot store a replica of {}: {}", Groups.name(group), e.toString());
                     }
                 });
     }
@@ -204,7 +208,7 @@ final class FenceFinder {
         Doubt doubt = statuses.getOrDefault(local.self(), ReplicaStatus.ABSENT).doubt();
         String message = ("nothing vouches for the replica of %s: %s. It waits for servers %s with their own disks;"
                         + " to go on without them, and perhaps lose saved data, create %s")
-                .formatted(LocalServer.name(group), doubt.reason(), unheard(voters, statuses), acceptLoss);
+                .formatted(Groups.name(group), doubt.reason(), unheard(voters, statuses), acceptLoss);
         if (!message.equals(problem)) {
             LOG.warn("{}", message);
         }

@@ -7,9 +7,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -17,12 +17,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The parts that run one group on this server, and the thread that they share. Any of them may wait for the disk. */
 final class Group {
-    private static final Logger LOG = LoggerFactory.getLogger(Group.class);
+    /** Only other servers' requests are refused. Each part of the group has at most one task of its own waiting. */
     private static final int MAX_WAITING_REQUESTS = 64;
     /** A replica that has just lost its leader is tended this often, for a while. */
     private static final int HURRY_MILLIS = 25;
@@ -42,6 +40,7 @@ final class Group {
     private final FenceFinder fenceFinder;
     private final Succession succession;
     private final ReplicaMover mover;
+    private final RepeatedFailure failures;
     private final AtomicBoolean tending = new AtomicBoolean();
     private volatile boolean elsewhere;
     private volatile boolean closed;
@@ -66,10 +65,11 @@ final class Group {
                 1,
                 10,
                 TimeUnit.SECONDS,
-                new ArrayBlockingQueue<>(MAX_WAITING_REQUESTS),
+                new LinkedBlockingQueue<>(),
                 Thread.ofPlatform().daemon().name("group-" + number).factory());
-        fenceFinder = new FenceFinder(local, number, keeper, directory, layout, this::submit, acceptLoss);
-        succession = new Succession(local, number, keeper, this::submit, () -> layout.of(number));
+        failures = new RepeatedFailure(Groups.name(number), LocalServer::millis);
+        fenceFinder = new FenceFinder(local, number, keeper, directory, layout, this::submit, failures, acceptLoss);
+        succession = new Succession(local, number, keeper, this::submit, failures, () -> layout.of(number));
         mover = new ReplicaMover(local, number, layout, directory, feeding);
     }
 
@@ -82,7 +82,7 @@ final class Group {
     }
 
     Optional<String> problem() {
-        return fenceFinder.problem().or(keeper::trouble);
+        return fenceFinder.problem().or(keeper::trouble).or(failures::problem);
     }
 
     CompletableFuture<byte[]> handle(byte[] request) {
@@ -99,7 +99,7 @@ final class Group {
             }
         }
         CompletableFuture<CompletableFuture<byte[]>> reply = new CompletableFuture<>();
-        if (!submit(() -> reply.complete(answer(request)))) {
+        if (thread.getQueue().size() >= MAX_WAITING_REQUESTS || !submit(() -> reply.complete(answer(request)))) {
             return CompletableFuture.completedFuture(Messenger.REFUSED);
         }
         return reply.thenCompose(later -> later);
@@ -150,6 +150,7 @@ final class Group {
                 fenceFinder.restartWait();
             }
             fenceFinder.tend();
+            mover.forgetStepUnlessLeading(replica);
             if (replica != null) {
                 replica.keepAlive();
                 succession.tend(replica);
@@ -161,11 +162,11 @@ final class Group {
                 }
             }
         } catch (IOException | UncheckedIOException e) {
-            LOG.warn("Cannot tend {}: {}", LocalServer.name(number), e.toString());
+            failures.note(e);
         } catch (RuntimeException e) {
             RatisRaces.rethrowIfOurs(e);
+            failures.note(e);
         } finally {
-
             tending.set(false);
         }
     }
@@ -197,11 +198,12 @@ final class Group {
                 reply = replica.machine().snapshot().encode();
             }
         } catch (IOException | RuntimeException e) {
-            LOG.debug("Refusing {} for {}", kind, LocalServer.name(number), e);
+            failures.note(e);
         }
         return CompletableFuture.completedFuture(reply);
     }
 
+    /** False only once the group is closed. */
     private boolean submit(Runnable task) {
         try {
             thread.execute(() -> {
@@ -213,7 +215,7 @@ final class Group {
                 }
             });
             return true;
-        } catch (RejectedExecutionException fullOrClosed) {
+        } catch (RejectedExecutionException closing) {
             return false;
         }
     }

@@ -13,6 +13,11 @@ public interface Groups {
 
     int MAX_ENTRY_BYTES = 4 << 20;
 
+    /** How logs and problems call the group. */
+    static String name(int group) {
+        return group == CONTROL ? "the control group" : "shard " + (group - 1);
+    }
+
     /** The entry was certainly not added to the log. After any other failure it may yet be committed. */
     final class NotProposedException extends RuntimeException {
         public NotProposedException(String message) {

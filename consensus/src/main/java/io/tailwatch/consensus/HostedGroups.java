@@ -1,5 +1,6 @@
 package io.tailwatch.consensus;
 
+import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
 
@@ -24,6 +25,9 @@ public interface HostedGroups extends Groups {
 
     /** False once every group's leader has said that the server is not one of its voters. */
     boolean holdsReplicas(int server);
+
+    /** While the group has fewer working replicas than it should: the servers that ought to have one, and do not. */
+    List<Integer> absentFrom(int group);
 
     /**
      * Whether this server's replicas have caught up since it started, so that another server may stop. Groups that are

@@ -13,6 +13,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -84,6 +85,18 @@ final class LeaderDirectory {
                 .noneMatch(group -> voters(group).contains(self) && !caughtUp.contains(group) && hasQuorum(group));
     }
 
+    /** See {@link HostedGroups#absentFrom}. */
+    List<Integer> absentFrom(int group, List<Integer> wanted) {
+        List<Integer> ready = replicas(group).stream().filter(liveness::isUp).toList();
+        return ready.size() >= wanted.size()
+                ? List.of()
+                : Stream.concat(voters(group).stream(), wanted.stream())
+                        .filter(server -> !ready.contains(server))
+                        .distinct()
+                        .sorted()
+                        .toList();
+    }
+
     boolean isJoining(int group, int server) {
         Heard heard = groups.get(group);
         return heard != null && heard.claim().joining().contains(server);
@@ -133,7 +146,7 @@ final class LeaderDirectory {
         for (Claim claim : claims) {
             claimed.add(claim.group());
             if (claim.term() > term(claim.group())) {
-                LOG.debug("Server {} leads {} in term {}", server, LocalServer.name(claim.group()), claim.term());
+                LOG.debug("Server {} leads {} in term {}", server, Groups.name(claim.group()), claim.term());
             }
             // A leader that is being deposed can name its successor's term for a moment.
             if (claim.term() > term(claim.group())

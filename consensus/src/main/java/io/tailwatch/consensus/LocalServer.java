@@ -14,10 +14,6 @@ record LocalServer(
         DiskRecord diskRecord,
         Tuning tuning,
         Runnable onLeadChange) {
-    static String name(int group) {
-        return group == Groups.CONTROL ? "the control group" : "shard " + (group - 1);
-    }
-
     static long millis() {
         return System.nanoTime() / 1_000_000;
     }

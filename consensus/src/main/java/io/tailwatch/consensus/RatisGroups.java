@@ -128,7 +128,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         }
         if (replica == null || !replica.leads()) {
             return CompletableFuture.failedFuture(
-                    new NotProposedException("server " + local.self() + " does not lead " + LocalServer.name(group)));
+                    new NotProposedException("server " + local.self() + " does not lead " + Groups.name(group)));
         }
         return replica.propose(entry);
     }
@@ -159,6 +159,11 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     @Override
     public boolean hasQuorum(int group) {
         return directory.hasQuorum(group);
+    }
+
+    @Override
+    public List<Integer> absentFrom(int group) {
+        return directory.absentFrom(group, layout.of(group));
     }
 
     @Override
@@ -242,9 +247,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     private void checkpoint() {
         for (int group = 0; group < groups.size(); group++) {
             Replica replica = replica(group);
-            attempt(
-                    "save a checkpoint of " + LocalServer.name(group),
-                    replica == null ? () -> {} : replica::checkpoint);
+            attempt("save a checkpoint of " + Groups.name(group), replica == null ? () -> {} : replica::checkpoint);
         }
     }
 

@@ -49,6 +49,7 @@ final class Replica implements AutoCloseable {
     private final PeerRpc rpc;
     private final RaftServer server;
     private final RaftServer.Division division;
+    private final Thread cacheEvictor;
     private final ClientId client = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
     private final ArrayDeque<Long> checkpoints = new ArrayDeque<>();
@@ -92,6 +93,7 @@ final class Replica implements AutoCloseable {
             if (first > snapshot.at().getIndex() + 1) {
                 throw new IOException("the log starts at " + first + ", past the checkpoint at " + snapshot.at());
             }
+            cacheEvictor = RatisInternals.adoptCacheEvictor(division.getRaftLog());
         } catch (IOException | RuntimeException e) {
             machine.close();
             server.close();
@@ -235,9 +237,7 @@ final class Replica implements AutoCloseable {
             }
             Throwable cause = thrown != null ? thrown : reply.getException();
             throw new CompletionException(
-                    proposal.appended()
-                            ? cause
-                            : new Groups.NotProposedException(LocalServer.name(group) + ": " + cause));
+                    proposal.appended() ? cause : new Groups.NotProposedException(Groups.name(group) + ": " + cause));
         });
     }
 
@@ -316,7 +316,7 @@ final class Replica implements AutoCloseable {
         var _ = log().purge(limit);
         long first = log().getStartIndex();
         if (first >= 0 && first + MAX_UNNEEDED_ENTRIES < limit) {
-            OpenSegment.close(log());
+            RatisInternals.closeOpenSegment(log());
         }
     }
 
@@ -324,6 +324,7 @@ final class Replica implements AutoCloseable {
     public synchronized void close() throws IOException {
         closed = true;
         machine.close();
+        cacheEvictor.interrupt();
         server.close();
         // If Ratis had begun to close the division itself, the call above has not waited for it to free the files.
         long deadline = LocalServer.millis() + CLOSE_MILLIS;

@@ -161,7 +161,7 @@ final class ReplicaKeeper {
         if (undoing.isPresent()) {
             LOG.error(
                     "SAVED DATA WAS LOST: {} went on without entry {}, which this server had seen committed. Another server's disk was rolled back, or a loss was accepted",
-                    LocalServer.name(group),
+                    Groups.name(group),
                     committed);
             try {
                 close();
@@ -202,7 +202,7 @@ final class ReplicaKeeper {
         if (!isEmpty()) {
             LOG.warn(
                     "Rebuilding the replica of {}, which {}",
-                    LocalServer.name(group),
+                    Groups.name(group),
                     working ? "is too far behind" : "does not work");
         }
         DiskRecord.Mark before = local.diskRecord().mark(group);
@@ -252,7 +252,7 @@ final class ReplicaKeeper {
             return;
         }
         if (isDiskFull()) {
-            trouble = "the replica of " + LocalServer.name(group) + " waits because the disk is full";
+            trouble = "the replica of " + Groups.name(group) + " waits because the disk is full";
             openAt = LocalServer.millis() + 500;
             return;
         }
@@ -268,7 +268,7 @@ final class ReplicaKeeper {
             if (opened.last().getIndex() < mark.committed() || opened.info().getCurrentTerm() < mark.term()) {
                 LOG.warn(
                         "The replica of {} ends at {}, but once held entry {}",
-                        LocalServer.name(group),
+                        Groups.name(group),
                         opened.last(),
                         mark.committed());
                 doubt(Doubt.LOST);
@@ -294,7 +294,7 @@ final class ReplicaKeeper {
         while (cause.getCause() != null) {
             cause = cause.getCause();
         }
-        String message = "the replica of " + LocalServer.name(group) + " " + how + ": " + cause;
+        String message = "the replica of " + Groups.name(group) + " " + how + ": " + cause;
         if (failures == 0) {
             LOG.warn("{}", message, cause instanceof IOException ? null : cause);
         }

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftClientReply;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +29,7 @@ final class ReplicaMover {
     /** Shared by this server's groups, so that it feeds one new replica at a time. */
     private final AtomicBoolean feeding;
 
+    private CompletableFuture<?> change = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> step = CompletableFuture.completedFuture(null);
     private volatile List<Integer> joining = List.of();
     private volatile long retryAt = LocalServer.millis();
@@ -46,6 +48,13 @@ final class ReplicaMover {
         List<Integer> voters = leader.voters();
         return new LeaderDirectory.Claim(
                 group, leader.info().getCurrentTerm(), local.self(), voters, ready(leader, voters), joining);
+    }
+
+    /** Ratis may never answer a change whose replica has failed or closed, and no other group could then feed one. */
+    void forgetStepUnlessLeading(@Nullable Replica replica) {
+        if (replica == null || !replica.info().isLeader()) {
+            change.cancel(false);
+        }
     }
 
     void tend(Replica replica) throws IOException {
@@ -82,7 +91,7 @@ final class ReplicaMover {
         if (successor.isPresent() && (misplaced || leaving)) {
             begin(replica.handOver(successor));
         } else if (surplus.isPresent() && !leaving) {
-            LOG.info("Dropping server {} from {}", surplus.get(), LocalServer.name(group));
+            LOG.info("Dropping server {} from {}", surplus.get(), Groups.name(group));
             begin(replica.setVoters(voters.stream()
                     .filter(voter -> !voter.equals(surplus.get()))
                     .toList()));
@@ -108,7 +117,7 @@ final class ReplicaMover {
         if (directory.joining(server) >= MAX_JOINING_ONE_SERVER || !feeding.compareAndSet(false, true)) {
             return;
         }
-        LOG.info("Adding server {} to {}", server, LocalServer.name(group));
+        LOG.info("Adding server {} to {}", server, Groups.name(group));
         joining = List.of(server);
         try {
             begin(replica.setVoters(
@@ -121,13 +130,12 @@ final class ReplicaMover {
         }
     }
 
-    private void begin(CompletableFuture<RaftClientReply> change) {
-        step = Futures.after(change, (reply, thrown) -> {
+    private void begin(CompletableFuture<RaftClientReply> asked) {
+        CompletableFuture<RaftClientReply> own = asked.copy();
+        change = own;
+        step = Futures.after(own, (reply, thrown) -> {
             if (thrown != null || !reply.isSuccess()) {
-                LOG.debug(
-                        "A change to {} failed",
-                        LocalServer.name(group),
-                        thrown != null ? thrown : reply.getException());
+                LOG.debug("A change to {} failed", Groups.name(group), thrown != null ? thrown : reply.getException());
                 retryAt = LocalServer.millis() + RETRY_MILLIS;
             }
         });

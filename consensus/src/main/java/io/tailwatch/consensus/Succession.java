@@ -21,14 +21,22 @@ final class Succession {
     private final int group;
     private final ReplicaKeeper keeper;
     private final Executor thread;
+    private final RepeatedFailure failures;
     private final Supplier<List<Integer>> preferred;
     private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
 
-    Succession(LocalServer local, int group, ReplicaKeeper keeper, Executor thread, Supplier<List<Integer>> preferred) {
+    Succession(
+            LocalServer local,
+            int group,
+            ReplicaKeeper keeper,
+            Executor thread,
+            RepeatedFailure failures,
+            Supplier<List<Integer>> preferred) {
         this.local = local;
         this.group = group;
         this.keeper = keeper;
         this.thread = thread;
+        this.failures = failures;
         this.preferred = preferred;
     }
 
@@ -39,7 +47,7 @@ final class Succession {
             asking = Futures.after(
                     local.messenger().survey(others, Messenger.Kind.STATUS, group, ReplicaStatus.class),
                     thread,
-                    (statuses, _) -> RatisRaces.tolerate(() -> standIfChosen(replica, statuses)));
+                    (statuses, _) -> failures.watch(() -> standIfChosen(replica, statuses)));
         }
     }
 

@@ -1,6 +1,7 @@
 package io.tailwatch.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.tailwatch.model.Schedule;
 import io.tailwatch.runtime.disk.Syncs;
@@ -15,6 +16,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.AbstractOwnableSynchronizer;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -22,6 +25,7 @@ import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.apache.ratis.util.ProtoUtils;
@@ -35,6 +39,7 @@ class AcknowledgementTest {
     private static final String WRITER_STARTS = "SegmentedRaftLogWorker.runWorker";
 
     private final String cluster;
+    private final LocalServer local;
     private final ReplicaFolder folder;
     private final ReplicaKeeper keeper;
     private final CompletableFuture<Boolean> diskWakes = new CompletableFuture<>();
@@ -46,8 +51,7 @@ class AcknowledgementTest {
         var config = new ClusterConfig(ClusterConfig.FORMAT, cluster, List.of(), 1, 60, Schedule.WALL, "cost");
         var tuning = TestCluster.tuning(Duration.ofHours(1), Duration.ofHours(1));
         var record = new DiskRecord(disk, cluster, SELF);
-        var local =
-                new LocalServer(config, SELF, allUp, new Messenger(new NoPeers(SELF), allUp), record, tuning, () -> {});
+        local = new LocalServer(config, SELF, allUp, new Messenger(new NoPeers(SELF), allUp), record, tuning, () -> {});
         folder = new ReplicaFolder(disk, cluster, 1);
         folder.install(Snapshot.founding(List.of(1, 2, SELF)), false);
         keeper = new ReplicaKeeper(local, 1, folder, _ -> new Tally());
@@ -134,6 +138,66 @@ class AcknowledgementTest {
         assertThat(Syncs.during(folder::syncSegmentNames)).doesNotContain(log);
     }
 
+    /** Ratis syncs the vote's file but not its name, and a vote that a power cut undoes can elect two leaders. */
+    @Test
+    void aVoteLeavesOnlyOnceItsNameIsSynced() throws Exception {
+        append(2, TermIndex.valueOf(1, 0), entries(2, 1, 1)).join();
+        Path log = Objects.requireNonNull(folder.openSegments().getFirst().getParent());
+        var candidacy = RequestVoteRequestProto.newBuilder()
+                .setCandidateTerm(3)
+                .setCandidateLastEntry(replica().last().toProto());
+
+        byte[] others = Messenger.serialize(
+                Messenger.HEADER, candidacy.setServerRequest(address(2, SELF)).build());
+        assertThat(Syncs.during(() -> keeper.gate().vote(replica(), others)))
+                .as("for another")
+                .contains(log);
+
+        var rpc = new PeerRpc(local, 1, folder, replica().machine(), _ -> true);
+        var own = candidacy.setServerRequest(address(SELF, 2)).build();
+        assertThat(Syncs.during(() -> assertThatIOException().isThrownBy(() -> rpc.requestVote(own))))
+                .as("for itself")
+                .contains(log);
+    }
+
+    /** {@link Appender} sends the leader's whole commit index, and relies on Ratis to cap it. */
+    @Test
+    void aFollowerCommitsNothingPastWhatTheLeaderHasMatched() throws IOException {
+        append(2, TermIndex.valueOf(1, 0), entries(2, 1, 10)).join();
+
+        assertThat(succeeds(append(3, TermIndex.valueOf(2, 4), List.of(), 10))).isTrue();
+        assertThat(replica().log().getLastCommittedIndex()).isEqualTo(4);
+
+        var heartbeat = AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(address(2, SELF))
+                .setLeaderTerm(3)
+                .setLeaderCommit(10);
+        assertThat(succeeds(keeper.gate().append(replica(), Messenger.serialize(Messenger.HEADER, heartbeat.build()))))
+                .isTrue();
+        assertThat(replica().log().getLastCommittedIndex()).isEqualTo(4);
+    }
+
+    @Test
+    void aLogClosesWhileItsCacheIsBeingEvicted() throws Exception {
+        append(2, TermIndex.valueOf(1, 0), entries(2, 1, 3)).join();
+        var log = (SegmentedRaftLog) replica().log();
+        Thread evictor = Thread.getAllStackTraces().keySet().stream()
+                .filter(thread ->
+                        thread.getName().startsWith(log.getName().replace("SegmentedRaftLog", "cacheEviction")))
+                .findAny()
+                .orElseThrow();
+
+        try (var _ = log.writeLock()) {
+            // Each new term closes a segment, and wakes the evictor.
+            for (int term = 3; !(LockSupport.getBlocker(evictor) instanceof AbstractOwnableSynchronizer); term++) {
+                log.appendEntry(entries(term, term + 1, term + 1).getFirst()).join();
+            }
+            log.close();
+        }
+        keeper.close();
+        evictor.join();
+    }
+
     @Test
     void aRepeatedEntryDoesNotUndoALaterChangeOfVoters() throws IOException {
         var grown = Snapshot.founding(List.of(1, 2, 3, SELF)).voters().toBuilder()
@@ -158,7 +222,13 @@ class AcknowledgementTest {
 
     private CompletableFuture<byte[]> append(int term, TermIndex previous, List<LogEntryProto> entries)
             throws IOException {
+        return append(term, previous, entries, 0);
+    }
+
+    private CompletableFuture<byte[]> append(int term, TermIndex previous, List<LogEntryProto> entries, long committed)
+            throws IOException {
         var request = AppendEntriesRequestProto.newBuilder()
+                .setLeaderCommit(committed)
                 .setServerRequest(address(1 + term % 2, SELF))
                 .setLeaderTerm(term)
                 .setPreviousLog(previous.toProto())

@@ -74,6 +74,11 @@ public final class SoleVoter implements HostedGroups {
     }
 
     @Override
+    public List<Integer> absentFrom(int group) {
+        return List.of();
+    }
+
+    @Override
     public boolean ready() {
         return true;
     }

@@ -56,6 +56,7 @@ final class TestCluster implements AutoCloseable {
     private final Map<Integer, CompletableFuture<Void>> closing = new ConcurrentHashMap<>();
     private final Relays relays = new Relays();
     private boolean relayed;
+    private volatile Runnable beforeOpening = () -> {};
     private volatile Set<Integer> deaf = Set.of();
     private volatile Map<Integer, CompletableFuture<Void>> delayed = Map.of();
     private volatile BiPredicate<Integer, byte[]> lost = (_, _) -> false;
@@ -118,6 +119,11 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
+    /** Runs on the thread of each replica that is being opened. */
+    void beforeOpening(Runnable delay) {
+        beforeOpening = delay;
+    }
+
     void heal() {
         relays.heal();
     }
@@ -143,6 +149,7 @@ final class TestCluster implements AutoCloseable {
             RatisGroups groups =
                     new RatisGroups(config, member, networks.dataDir(server), peers, network.liveness(), tuning);
             groups.start(group -> {
+                beforeOpening.run();
                 Tally tally = new Tally();
                 tallies.put(List.of(server, group), tally);
                 everyTally.add(tally);

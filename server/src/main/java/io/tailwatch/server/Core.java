@@ -55,6 +55,7 @@ public final class Core implements Admin {
     private final ControlView view;
     private final MemoryAccount memory;
     private final Loop accounting;
+    private final Absences absences;
     private final PathRent rent = new PathRent();
     private final ShardedLog log;
     private final Steering steering;
@@ -85,6 +86,7 @@ public final class Core implements Admin {
         view.onChange(this::applyMembership);
         memory = new MemoryAccount(liveness, config, roads.graph().edgeCount(), platform.heapBytes());
         accounting = platform.newLoop("memory");
+        absences = new Absences(peers.self(), config.shards(), liveness, groups, platform::nanos);
         TickClock clock = new TickClock(config.schedule(), liveness);
         view.onChange(() -> clock.advance(view.closed(), view.published()));
         view.onChange(() -> clock.nameFirst(view.layout().firstNamed()));
@@ -176,6 +178,7 @@ public final class Core implements Admin {
     public List<String> problems() {
         return Stream.of(
                         groups.problems(),
+                        absences.problems(),
                         log.problems(),
                         memory.problems(),
                         resultFiles.problems().toList())
@@ -214,6 +217,6 @@ public final class Core implements Admin {
         Set<Integer> retiring = layout.membership().retiring();
         memory.update(log.fullestShard(), view.queryLoad(), retiring);
         groups.spare(new HostedGroups.Spared(retiring, log.serversShortOfDisk(), layout.withoutRegion()));
-        ready();
+        absences.review(ready());
     }
 }

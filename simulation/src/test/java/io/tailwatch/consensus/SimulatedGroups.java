@@ -92,6 +92,11 @@ final class SimulatedGroups implements HostedGroups {
     }
 
     @Override
+    public List<Integer> absentFrom(int group) {
+        return directory.absentFrom(group, wanted(group));
+    }
+
+    @Override
     public boolean ready() {
         return directory.isReady(id());
     }

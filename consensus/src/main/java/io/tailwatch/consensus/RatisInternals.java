@@ -3,19 +3,32 @@ package io.tailwatch.consensus;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 
-/**
- * Closes the segment that a log is writing. Ratis keeps that one on the heap, cannot purge it, and closes it only when it
- * is full, which takes an idle group half a day. It has no public call for this; these are the steps that it takes itself
- * after installing a snapshot.
- */
-final class OpenSegment {
-    private OpenSegment() {}
+/** What Ratis has no public call for. The module's tests use each of these, so an upgrade that breaks one fails them. */
+final class RatisInternals {
+    private RatisInternals() {}
 
-    static void close(RaftLog log) throws IOException {
+    /**
+     * Takes over the thread that evicts a log's cache, which the caller must interrupt when it closes the log. Ratis joins
+     * it while holding the lock that it may be waiting for, and the replica would then never close or open again.
+     */
+    static Thread adoptCacheEvictor(RaftLog log) throws IOException {
+        try {
+            return (Thread) ((AtomicReference<?>) field(field(log, "cacheEviction"), "daemon")).getAndSet(null);
+        } catch (ReflectiveOperationException e) {
+            throw new IOException("cannot find the cache evictor of " + log, e);
+        }
+    }
+
+    /**
+     * Closes the segment that a log is writing. Ratis keeps that one on the heap, cannot purge it, and closes it only when
+     * it is full, which takes an idle group half a day. These are the steps that it takes after installing a snapshot.
+     */
+    static void closeOpenSegment(RaftLog log) throws IOException {
         try (var _ = ((SegmentedRaftLog) log).writeLock()) {
             Object cache = field(log, "cache");
             Object writer = field(log, "fileLogWorker");

@@ -1,0 +1,83 @@
+package io.tailwatch.transport;
+
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
+import java.util.EnumSet;
+import java.util.Set;
+
+/**
+ * The work that a server is giving to the others, and why. Each server decides that for itself, and says it with its
+ * heartbeats. It stays up meanwhile, and does whatever it is still asked to do.
+ */
+public record Drain(Cause cause, Set<Work> givenUp) {
+    /** Ordinals are part of the wire format. */
+    public enum Work {
+        /** Of shards and of the control group. */
+        LEADS,
+        /** And the copies of other regions' new results. */
+        REGION,
+        CLIENTS,
+        REPLICAS
+    }
+
+    /** Ordinals are part of the wire format. */
+    public enum Cause {
+        NONE("is well"),
+        STOPPING("is stopping"),
+        RETIRING("is retiring"),
+        FULL_DISK("is short of disk space"),
+        SLOW_DISK("has a far slower disk than the others"),
+        SLOW_LINK("has a far slower network than the others"),
+        SLOW_CORES("gets far less of its cores than the others");
+
+        private final String symptom;
+
+        Cause(String symptom) {
+            this.symptom = symptom;
+        }
+
+        /** Ends a sentence that begins with the server. */
+        public String symptom() {
+            return symptom;
+        }
+    }
+
+    /** For {@link Liveness#onAnnouncement}. */
+    public static final String SUBJECT = "drain";
+
+    public static final Drain NONE = new Drain(Cause.NONE, Set.of());
+
+    private static final Cause[] CAUSES = Cause.values();
+    private static final Work[] WORK = Work.values();
+
+    /** The latest that a server, or this one, has said. */
+    public static Drain of(Liveness liveness, int server) {
+        return liveness.announced(server, SUBJECT).map(Drain::read).orElse(NONE);
+    }
+
+    public boolean givesUp(Work work) {
+        return givenUp.contains(work);
+    }
+
+    /** Whether the server is too slow to hand its work over, so that the others take it as they would a lost server's. */
+    public boolean isUrgent() {
+        return cause == Cause.SLOW_LINK || cause == Cause.SLOW_CORES;
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    public void announce(Liveness liveness) {
+        var out = new ByteWriter(8).unsigned(cause.ordinal());
+        givenUp.stream().sorted().forEach(work -> out.unsigned(work.ordinal()));
+        liveness.announce(SUBJECT, out.toArray());
+    }
+
+    private static Drain read(byte[] bytes) {
+        var in = new ByteReader(bytes);
+        Cause cause = CAUSES[in.unsignedInt()];
+        Set<Work> givenUp = EnumSet.noneOf(Work.class);
+        while (in.hasMore()) {
+            givenUp.add(WORK[in.unsignedInt()]);
+        }
+        return new Drain(cause, givenUp);
+    }
+}
