@@ -3,10 +3,12 @@ package io.tailwatch.consensus;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
+import org.jspecify.annotations.Nullable;
 
 /** What Ratis has no public call for. The module's tests use each of these, so an upgrade that breaks one fails them. */
 final class RatisInternals {
@@ -18,7 +20,9 @@ final class RatisInternals {
      */
     static Thread adoptCacheEvictor(RaftLog log) throws IOException {
         try {
-            return (Thread) ((AtomicReference<?>) field(field(log, "cacheEviction"), "daemon")).getAndSet(null);
+            @SuppressWarnings("unchecked")
+            var thread = (AtomicReference<@Nullable Thread>) field(field(log, "cacheEviction"), "daemon");
+            return Objects.requireNonNull(thread.getAndSet(null));
         } catch (ReflectiveOperationException e) {
             throw new IOException("cannot find the cache evictor of " + log, e);
         }
