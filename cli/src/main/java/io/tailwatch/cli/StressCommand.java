@@ -8,6 +8,7 @@ import io.tailwatch.faults.stress.Churn;
 import io.tailwatch.faults.stress.DeafSubscribers;
 import io.tailwatch.faults.stress.Flood;
 import io.tailwatch.faults.stress.Hoard;
+import io.tailwatch.faults.stress.NewConnections;
 import io.tailwatch.faults.stress.Resumes;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.PositionBatch;
@@ -28,7 +29,7 @@ import picocli.CommandLine.Option;
         name = "stress",
         description = "Misbehaves towards a running test cluster, and tallies its answers. Run bench beside it.",
         footer = "  tailwatch stress flood --cluster marrow --graph city --rate 10000000 --seconds 30",
-        synopsisSubcommandLabel = "(flood | hoard | churn | deaf | resume)")
+        synopsisSubcommandLabel = "(flood | hoard | churn | deaf | resume | connect)")
 final class StressCommand {
     /** What every kind of stress needs. */
     static final class Target {
@@ -153,6 +154,26 @@ final class StressCommand {
         ClusterSettings.requireRange("--streams", streams, 1, 1_000_000);
         ClusterSettings.requireRange("--back", back, 0, 86_400);
         run(target, new Resumes(streams, back)::run);
+    }
+
+    @Command(name = "connect", description = "Sends single positions and health checks, each on a new connection.")
+    void connect(
+            @Mixin Target target,
+            @Option(
+                            names = "--rate",
+                            paramLabel = "N",
+                            defaultValue = "100",
+                            description = "Positions a second (default: 100).")
+                    int rate,
+            @Option(
+                            names = "--edge",
+                            paramLabel = "ID",
+                            defaultValue = "0",
+                            description = "Where they are (default: 0).")
+                    int edge)
+            throws IOException, InterruptedException {
+        ClusterSettings.requireRange("--rate", rate, 1, 100_000);
+        run(target, (caller, _, schedule, duration) -> new NewConnections(rate, edge).run(caller, schedule, duration));
     }
 
     private static void run(Target target, Stress stress) throws IOException, InterruptedException {

@@ -21,7 +21,6 @@ import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.ShardedLog;
 import io.tailwatch.log.TickClock;
 import io.tailwatch.log.VehicleRoom;
-import io.tailwatch.paths.Scratch;
 import io.tailwatch.paths.Window;
 import io.tailwatch.region.results.ResultCollector;
 import io.tailwatch.region.results.ResultSpace;
@@ -63,7 +62,6 @@ public final class Core implements Admin {
     private final QueryBook queries;
     private final ResultStore results;
     private final Streams streams;
-    private final Scratch resultFiles;
 
     private final CompletableFuture<Void> firstReady = new CompletableFuture<>();
     private boolean caughtUp;
@@ -103,7 +101,6 @@ public final class Core implements Admin {
                 groups,
                 view::layout,
                 control::submit));
-        resultFiles = resultSpace.scratch();
         results = new ResultStore(platform, peers, liveness, resultSpace);
         ticks = new TickDriver(
                 new TickParts(
@@ -176,12 +173,7 @@ public final class Core implements Admin {
     }
 
     public List<String> problems() {
-        return Stream.of(
-                        groups.problems(),
-                        absences.problems(),
-                        log.problems(),
-                        memory.problems(),
-                        resultFiles.problems().toList())
+        return Stream.of(groups.problems(), absences.problems(), log.problems(), memory.problems(), results.problems())
                 .flatMap(List::stream)
                 .distinct()
                 .toList();

@@ -64,20 +64,22 @@ public final class Caller implements AutoCloseable {
         }
     }
 
-    /** Sends a GET on a connection of its own. */
-    Socket connect(String path) throws IOException {
+    /** Sends a request on a connection of its own. */
+    Socket connect(String method, String path, String body) throws IOException {
         URI server = nextServer();
         Socket socket = server.getScheme().equals("https")
                 ? http.sslContext().getSocketFactory().createSocket(server.getHost(), server.getPort())
                 : new Socket(server.getHost(), server.getPort());
-        socket.getOutputStream().write(getRequest(path).getBytes(StandardCharsets.UTF_8));
+        socket.setTcpNoDelay(true);
+        socket.getOutputStream().write(requestText(method, path, body).getBytes(StandardCharsets.UTF_8));
         return socket;
     }
 
     /** In HTTP/1.0, so that the body comes as it is and ends with the socket. */
-    String getRequest(String path) {
+    String requestText(String method, String path, String asciiBody) {
         String token = options.token() == null ? "" : "Authorization: Bearer " + options.token() + "\r\n";
-        return "GET " + path + " HTTP/1.0\r\n" + token + "\r\n";
+        return method + " " + path + " HTTP/1.0\r\nHost: localhost\r\n" + token + "Content-Length: "
+                + asciiBody.length() + "\r\n\r\n" + asciiBody;
     }
 
     ClientOptions options() {
@@ -92,11 +94,12 @@ public final class Caller implements AutoCloseable {
         List<String> lines = new ArrayList<>();
         microsByAnswer.forEach((answer, micros) -> lines.add(String.format(
                 Locale.ROOT,
-                "%,12d  %s  (p50 %.0f ms, p99 %.0f ms)",
+                "%,12d  %s  (p50 %.0f ms, p99 %.0f ms, slowest %.0f ms)",
                 micros.getTotalCount(),
                 answer,
                 micros.getValueAtPercentile(50) / 1000.0,
-                micros.getValueAtPercentile(99) / 1000.0)));
+                micros.getValueAtPercentile(99) / 1000.0,
+                micros.getMaxValue() / 1000.0)));
         counts.forEach((what, count) -> lines.add(String.format(Locale.ROOT, "%,12d  %s", count.sum(), what)));
         return lines;
     }

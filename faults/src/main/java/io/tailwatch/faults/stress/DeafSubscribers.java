@@ -30,7 +30,7 @@ public record DeafSubscribers(int count, int ticksBack) {
         Thread.sleep(ticksBack * schedule.tickMillis());
         List<InputStream> streams = new ArrayList<>();
         for (int i = 0; i < count; i++) {
-            streams.add(caller.connect("/v1/feeds/stress-deaf/results?from=" + firstTick)
+            streams.add(caller.connect("GET", "/v1/feeds/stress-deaf/results?from=" + firstTick, "")
                     .getInputStream());
         }
         Thread.sleep(duration);

@@ -105,8 +105,8 @@ public record Resumes(int count, int ticksBack) {
                         socket.handler(RecordParser.newDelimited("\n", line -> read(line.toString(ISO_8859_1))))
                                 .exceptionHandler(ended::tryFail)
                                 .closeHandler(_ -> ended.tryComplete());
-                        socket.write(
-                                caller.getRequest("/v1/queries/" + query.query().id() + "/results?from=" + tick));
+                        socket.write(caller.requestText(
+                                "GET", "/v1/queries/" + query.query().id() + "/results?from=" + tick, ""));
                     }));
         }
 

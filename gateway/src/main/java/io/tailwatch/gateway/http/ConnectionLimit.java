@@ -4,23 +4,16 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.tailwatch.gateway.streams.Allowance;
+import io.netty.channel.EventLoop;
 import io.tailwatch.model.BadInputException;
-import io.tailwatch.runtime.Platform;
 import java.lang.management.ManagementFactory;
-import java.net.InetSocketAddress;
-import java.util.ArrayDeque;
-import java.util.Queue;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 
 /**
  * Sits on the listening socket. It keeps clients from using up the file descriptors that the log and the other servers
- * need, and admits them at a rate that spares the present tick. A crowd of subscribers then waits for its handshakes,
- * but machines that have sent positions or checked its readiness do not wait behind it.
+ * need. It also gives the event loops only a few new connections in each of their turns, so that a crowd's handshakes
+ * go as fast as they can and yet hold up no open connection for long.
  */
 final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     private static final int MOST = 80_000;
@@ -28,22 +21,27 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     /** For libraries, the logs' files and the links to other servers. An idle server of three uses 150. */
     private static final int KEPT_DESCRIPTORS = 512;
 
-    /** A TLS handshake and the opening of a stream take over half a millisecond. */
-    private static final int ACCEPTED_A_CORE_SECOND = 200;
+    /** So many TLS handshakes take an event loop about 5 ms. */
+    private static final int NEW_IN_A_TURN = 16;
 
-    private static final int REST_MILLIS = 5;
-    private static final int MOST_KNOWN = 4096;
+    /** At the limit, idle connections are closed until there is room for so many. */
+    private static final int ROOM = 16;
+
+    private static final int REST_MILLIS = 2;
 
     private final int max;
+    private final IdleConnections idle;
     private final AtomicInteger open = new AtomicInteger();
-    private final Set<String> known = ConcurrentHashMap.newKeySet();
-    private final Queue<Channel> ofKnown = new ArrayDeque<>();
-    private final Queue<Channel> ofOthers = new ArrayDeque<>();
-    private final Allowance admissions;
+    private final AtomicInteger closing = new AtomicInteger();
 
-    ConnectionLimit(int max, Platform platform, BooleanSupplier busy) {
+    // Only the listener's thread uses these.
+    private final Arrivals arrivals = new Arrivals();
+    private int mayAdmit;
+
+    ConnectionLimit(int max, int eventLoops, IdleConnections idle) {
         this.max = max;
-        admissions = new Allowance(platform, ACCEPTED_A_CORE_SECOND, busy);
+        this.idle = idle;
+        mayAdmit = NEW_IN_A_TURN * eventLoops;
     }
 
     /** The most connections that this process can afford. */
@@ -58,50 +56,60 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
         return (int) Math.min(MOST, descriptors - Math.max(KEPT_DESCRIPTORS, descriptors / 5));
     }
 
-    /** That machine's next connections go ahead of the others. On any thread. */
-    void favour(String address) {
-        if (known.add(address) && known.size() > MOST_KNOWN) {
-            known.clear();
-        }
-    }
-
     @Override
     public void channelRead(ChannelHandlerContext listener, Object accepted) {
-        Channel connection = (Channel) accepted;
-        if (open.get() >= max) {
-            connection.unsafe().closeForcibly();
-            return;
+        arrivals.add((Channel) accepted);
+        if (open.incrementAndGet() >= max && listener.channel().config().isAutoRead()) {
+            makeRoom(listener);
         }
-        open.incrementAndGet();
-        boolean favoured = connection.remoteAddress() instanceof InetSocketAddress from
-                && known.contains(from.getAddress().getHostAddress());
-        (favoured ? ofKnown : ofOthers).add(connection);
-        if (waiting() == 1) {
-            admit(listener);
+        admit(listener);
+    }
+
+    /** Further connections wait in the kernel meanwhile, so none is turned away. */
+    private void makeRoom(ChannelHandlerContext listener) {
+        boolean full = open.get() >= max;
+        listener.channel().config().setAutoRead(!full);
+        if (full && listener.channel().isOpen()) {
+            for (Channel connection : idle.takeLongestIdle(open.get() - closing.get() - max + ROOM)) {
+                closing.incrementAndGet();
+                connection.closeFuture().addListener(_ -> closing.decrementAndGet());
+                Connections.breakOff(connection);
+            }
+            var _ = listener.executor().schedule(() -> makeRoom(listener), REST_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 
     private void admit(ChannelHandlerContext listener) {
-        while (waiting() > 0 && admissions.hasLeft()) {
-            Channel connection = (ofKnown.isEmpty() ? ofOthers : ofKnown).remove();
-            admissions.spend(1);
+        while (mayAdmit > 0 && !arrivals.isEmpty()) {
+            mayAdmit--;
+            Channel connection = arrivals.take();
             listener.fireChannelRead(connection);
             // Only now has it the event loop on which a listener runs.
-            connection.closeFuture().addListener(_ -> open.decrementAndGet());
-        }
-        if (waiting() > 0) {
-            var _ = listener.executor().schedule(() -> admit(listener), REST_MILLIS, TimeUnit.MILLISECONDS);
+            idle.add(connection);
+            connection.closeFuture().addListener(_ -> {
+                idle.remove(connection);
+                open.decrementAndGet();
+            });
+            afterNextRead(
+                    connection.eventLoop(),
+                    () -> listener.executor().execute(() -> {
+                        mayAdmit++;
+                        admit(listener);
+                    }));
         }
     }
 
-    private int waiting() {
-        return ofKnown.size() + ofOthers.size();
+    /** A task that a loop schedules for itself waits for the loop's next look at its sockets. */
+    private static void afterNextRead(EventLoop loop, Runnable task) {
+        loop.execute(() -> {
+            var _ = loop.schedule(task, 0, TimeUnit.NANOSECONDS);
+        });
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext listener) {
-        while (waiting() > 0) {
-            (ofKnown.isEmpty() ? ofOthers : ofKnown).remove().unsafe().closeForcibly();
+        while (!arrivals.isEmpty()) {
+            arrivals.take().unsafe().closeForcibly();
         }
         listener.fireChannelInactive();
     }

@@ -42,10 +42,10 @@ final class Connections {
         return new TransportInternal("gateway", true, null, sockets);
     }
 
-    static void prepare(HttpConnection connection, RequestMemory memory) {
+    static void prepare(HttpConnection connection, RequestMemory memory, IdleConnections idle) {
         connection.exceptionHandler(failure -> LOG.debug("A client's connection broke", failure));
         ChannelHandlerContext vertx = ((ConnectionBase) connection).channelHandlerContext();
-        vertx.pipeline().addBefore(vertx.name(), null, new OneAtATime(memory));
+        vertx.pipeline().addBefore(vertx.name(), null, new OneAtATime(memory, idle));
     }
 
     static Channel channelOf(HttpConnection connection) {

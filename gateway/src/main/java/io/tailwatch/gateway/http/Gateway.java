@@ -9,6 +9,7 @@ import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.Priority;
 import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.Keys;
 import io.tailwatch.transport.ListenAddress;
 import io.tailwatch.transport.Liveness;
@@ -16,14 +17,19 @@ import io.tailwatch.transport.Member;
 import io.vertx.core.Context;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
+import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -55,22 +61,35 @@ public final class Gateway implements AutoCloseable {
             PrometheusMeterRegistry registry,
             @Nullable Keys keys,
             @Nullable Supplier<Tokens> tokens,
-            Path auditFolder) {}
+            Path auditFolder) {
+        boolean isStopping() {
+            Drain drain = Drain.of(liveness, self.id());
+            return drain.cause() == Drain.Cause.STOPPING && drain.givesUp(Drain.Work.CLIENTS);
+        }
+    }
 
     private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
 
     /** Thousands of streams reconnect at once when another server dies. */
     private static final int ACCEPT_BACKLOG = 16_384;
 
+    private static final int MOST_EVENT_LOOPS = 8;
     private static final int IDLE_SECONDS = 600;
     private static final int CHUNK_BYTES = 64 << 10;
 
+    private static final Duration LAST_REPLIES = Duration.ofSeconds(2);
+
+    private final Parts parts;
     private final Vertx eventLoops;
     private final AuditLog audit;
+    private final Routes routes;
+    private final List<HttpServer> listeners = new CopyOnWriteArrayList<>();
 
-    private Gateway(Vertx eventLoops, AuditLog audit) {
-        this.audit = audit;
+    private Gateway(Parts parts, Vertx eventLoops, AuditLog audit, Routes routes) {
+        this.parts = parts;
         this.eventLoops = eventLoops;
+        this.audit = audit;
+        this.routes = routes;
     }
 
     /** Listens on the member's host and HTTP port, with event loops of its own, so that no client can delay a heartbeat. */
@@ -81,20 +100,21 @@ public final class Gateway implements AutoCloseable {
     static Gateway start(Parts parts, int maxConnections, RequestMemory memory) {
         ListenAddress.requireLoopbackUnless(
                 parts.keys() != null && parts.tokens() != null, parts.self().host());
-        int loops = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
-        ConnectionLimit limit = new ConnectionLimit(maxConnections, parts.platform(), parts.streams()::isBusy);
+        int loops = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MOST_EVENT_LOOPS);
+        IdleConnections idle = new IdleConnections(parts.platform()::nanos);
         Vertx eventLoops = Vertx.builder()
-                .withTransport(Connections.limitedBy(limit))
+                .withTransport(Connections.limitedBy(new ConnectionLimit(maxConnections, loops, idle)))
                 .with(new VertxOptions()
                         .setEventLoopPoolSize(loops)
                         .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)))
                 .build();
-        Gateway gateway = new Gateway(eventLoops, new AuditLog(parts));
+        AuditLog audit = new AuditLog(parts);
         LoadBoard loads = new LoadBoard(parts);
-        Routes routes = new Routes(parts, limit, memory, loads, gateway.audit);
+        Routes routes = new Routes(parts, memory, loads, audit);
+        Gateway gateway = new Gateway(parts, eventLoops, audit, routes);
         // Streams stop short of the limit, so that there are connections left to refuse them on, and for positions.
         int maxStreams = maxConnections - maxConnections / 5;
-        Supplier<Deployable> listener = () -> context -> listen(context, parts, routes, memory, maxStreams);
+        Supplier<Deployable> listener = () -> context -> gateway.listen(context, memory, idle, maxStreams);
         try {
             eventLoops
                     .deployVerticle(listener, new DeploymentOptions().setInstances(loops))
@@ -120,14 +140,21 @@ public final class Gateway implements AutoCloseable {
         return gateway;
     }
 
+    /** If the server has said that it is stopping, requests that are under way get a moment to be answered. */
     @Override
     public void close() {
+        if (parts.isStopping()) {
+            Future.join(listeners.stream()
+                            .map(listener -> listener.shutdown(LAST_REPLIES))
+                            .toList())
+                    .otherwiseEmpty()
+                    .await();
+        }
         eventLoops.close().await();
         audit.close().completeOnTimeout(null, 2, TimeUnit.SECONDS).join();
     }
 
-    private static io.vertx.core.Future<?> listen(
-            Context eventLoop, Parts parts, Routes routes, RequestMemory memory, int maxStreams) {
+    private Future<?> listen(Context eventLoop, RequestMemory memory, IdleConnections idle, int maxStreams) {
         HttpServerOptions options = new HttpServerOptions()
                 .setHttp2ClearTextEnabled(false)
                 .setPerFrameWebSocketCompressionSupported(false)
@@ -150,7 +177,8 @@ public final class Gateway implements AutoCloseable {
                 .requestHandler(routes.handler(eventLoop, maxStreams))
                 .invalidRequestHandler(routes::refuseMalformed)
                 .exceptionHandler(failure -> LOG.debug("A client's connection failed", failure))
-                .connectionHandler(connection -> Connections.prepare(connection, memory))
-                .listen(parts.self().httpPort(), parts.self().host());
+                .connectionHandler(connection -> Connections.prepare(connection, memory, idle))
+                .listen(parts.self().httpPort(), parts.self().host())
+                .onSuccess(listeners::add);
     }
 }

@@ -14,13 +14,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Starts a connection's next request only once the network has taken the last reply, and charges both the request that
- * waits and the reply that is not taken. A connection that has to give up its share is closed.
+ * waits and the reply that is not taken. A connection that has to give up its share is closed. It also says
+ * when the connection is idle.
  */
 final class OneAtATime extends ChannelDuplexHandler {
     /** What a decoded head or chunk takes besides its content. */
     private static final int MESSAGE_BYTES = 1024;
 
     private final RequestMemory memory;
+    private final IdleConnections idle;
     private final ArrayDeque<Object> pipelined = new ArrayDeque<>(0);
     private RequestMemory.@Nullable Share pipelinedShare;
     private boolean answering;
@@ -29,7 +31,8 @@ final class OneAtATime extends ChannelDuplexHandler {
     private @Nullable ChannelPromise reply;
     private int replyBytes;
 
-    OneAtATime(RequestMemory memory) {
+    OneAtATime(RequestMemory memory, IdleConnections idle) {
+        this.idle = idle;
         this.memory = memory;
     }
 
@@ -56,6 +59,7 @@ final class OneAtATime extends ChannelDuplexHandler {
             taken = promise.unvoid().addListener(_ -> connection.executor().execute(() -> startNext(connection)));
             reply = taken;
             replyBytes = contentBytes(message);
+            idle.add(connection.channel());
         }
         var _ = connection.write(message, taken);
     }
@@ -104,6 +108,11 @@ final class OneAtATime extends ChannelDuplexHandler {
 
     private void pass(ChannelHandlerContext connection, Object message) {
         answering |= message instanceof HttpRequest;
+        if (answering && message instanceof LastHttpContent) {
+            idle.remove(connection.channel());
+        } else {
+            idle.add(connection.channel());
+        }
         connection.fireChannelRead(message);
     }
 

@@ -9,11 +9,11 @@ import io.vertx.core.internal.buffer.BufferInternal;
 
 /** Writes a stream to its HTTP response, on the connection's event loop. */
 final class ResponseSink implements Sink {
-    private final WriteTurns turns;
+    private final StreamTurns turns;
     private final HttpServerRequest request;
     private final HttpServerResponse response;
 
-    ResponseSink(WriteTurns turns, HttpServerRequest request) {
+    ResponseSink(StreamTurns turns, HttpServerRequest request) {
         this.turns = turns;
         this.request = request;
         response = request.response();

@@ -4,6 +4,7 @@ import static io.tailwatch.gateway.http.Replies.json;
 
 import io.micrometer.core.instrument.Gauge;
 import io.tailwatch.gateway.http.Tokens.Right;
+import io.tailwatch.transport.Drain;
 import io.vertx.core.Context;
 import io.vertx.core.Handler;
 import io.vertx.core.http.HttpMethod;
@@ -15,7 +16,6 @@ import java.util.Objects;
 /** The table of routes, with the right that each one needs. */
 final class Routes {
     private final Gateway.Parts parts;
-    private final ConnectionLimit limit;
     private final Access access;
     private final AuditLog audit;
     private final GrantedQuery granted;
@@ -27,9 +27,8 @@ final class Routes {
     private final MapRoutes map;
     private final Pages pages = new Pages();
 
-    Routes(Gateway.Parts parts, ConnectionLimit limit, RequestMemory memory, LoadBoard loads, AuditLog audit) {
+    Routes(Gateway.Parts parts, RequestMemory memory, LoadBoard loads, AuditLog audit) {
         this.parts = parts;
-        this.limit = limit;
         this.audit = audit;
         access = new Access(parts, audit);
         Bodies bodies = new Bodies(parts.platform(), memory);
@@ -53,6 +52,10 @@ final class Routes {
     Handler<HttpServerRequest> handler(Context eventLoop, int maxStreams) {
         Router router = router(eventLoop, maxStreams);
         return request -> {
+            if (Drain.of(parts.liveness(), parts.self().id()).givesUp(Drain.Work.CLIENTS)) {
+                // A pool that connects anew reaches another server, since this one is not ready.
+                request.response().putHeader("Connection", "close").putHeader("Tailwatch-Draining", "1");
+            }
             try {
                 request.params();
             } catch (IllegalArgumentException quotingTheUrl) {
@@ -71,7 +74,7 @@ final class Routes {
         if (parts.tokens() == null) {
             router.route().handler(new LocalOnly(parts.self().host())::check);
         }
-        router.post("/v1/positions").handler(access.with(Right.POSITIONS, favoured(positions::post)));
+        router.post("/v1/positions").handler(access.with(Right.POSITIONS, json(positions::post)));
         router.get("/v1/positions").handler(access.with(Right.EXPORT, audit.ofStream(exports::get)));
         router.post("/v1/queries").handler(access.with(Right.QUERY, json(audit.of(queries::post))));
         router.get("/v1/queries").handler(access.with(Right.QUERY, json(audit.of(listing::standing))));
@@ -81,11 +84,14 @@ final class Routes {
         router.get("/v1/queries/:id").handler(access.with(Right.QUERY, json(audit.of(queries::get))));
         router.delete("/v1/queries/:id").handler(access.with(Right.QUERY, json(audit.of(queries::delete))));
         router.get("/v1/queries/:id/results")
+                .handler(results::inTurn)
                 .handler(access.withQueryTokenOr(Right.QUERY, audit.ofStream(results::ofQuery)));
         router.options("/v1/queries/:id/results").handler(access.withQueryTokenOr(Right.QUERY, access::preflight));
         router.post("/v1/queries/:id/token")
                 .handler(access.with(Right.QUERY, json(audit.of(request -> access.issue(request, queries)))));
-        router.get("/v1/feeds/:feed/results").handler(access.with(Right.QUERY, audit.ofStream(results::ofFeed)));
+        router.get("/v1/feeds/:feed/results")
+                .handler(results::inTurn)
+                .handler(access.with(Right.QUERY, audit.ofStream(results::ofFeed)));
         router.get("/v1/feeds/:feed/queries").handler(access.with(Right.QUERY, json(audit.of(queries::ofFeed))));
         router.delete("/v1/feeds/:feed/queries").handler(access.with(Right.QUERY, json(audit.of(queries::deleteFeed))));
         router.get("/v1/vehicles/:id/path")
@@ -100,7 +106,7 @@ final class Routes {
         router.get("/v1/status").handler(access.withAnyRight(json(_ -> operator.status())));
         router.get("/metrics").handler(access.withAnyRight(operator::metrics));
         router.get("/healthz").method(HttpMethod.HEAD).handler(json(_ -> OperatorRoutes.health()));
-        router.get("/readyz").method(HttpMethod.HEAD).handler(favoured(_ -> operator.readiness()));
+        router.get("/readyz").method(HttpMethod.HEAD).handler(json(_ -> operator.readiness()));
         router.errorHandler(
                 400, request -> refuse(request.request(), new Refusal(400, "the request's path or Host is malformed")));
         pages.addTo(router, members);
@@ -110,13 +116,6 @@ final class Routes {
         router.errorHandler(
                 500, request -> refuse(request.request(), Refusal.of(Objects.requireNonNull(request.failure()))));
         return router;
-    }
-
-    private Handler<RoutingContext> favoured(Replies.Endpoint endpoint) {
-        return json(request -> {
-            limit.favour(request.request().remoteAddress().hostAddress());
-            return endpoint.answer(request);
-        });
     }
 
     /** Answers a request that is not even HTTP, or whose first lines are too long. */

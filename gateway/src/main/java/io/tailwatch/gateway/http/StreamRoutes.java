@@ -1,6 +1,7 @@
 package io.tailwatch.gateway.http;
 
 import io.tailwatch.gateway.streams.Format;
+import io.tailwatch.gateway.streams.Sink;
 import io.tailwatch.gateway.streams.Subject;
 import io.tailwatch.gateway.streams.Subscription;
 import io.tailwatch.model.Schedule;
@@ -24,14 +25,23 @@ final class StreamRoutes {
     private final QueryRoutes queries;
     private final GrantedQuery granted;
     private final int maxStreams;
-    private final WriteTurns turns;
+    private final StreamTurns turns;
 
     StreamRoutes(Gateway.Parts parts, QueryRoutes queries, GrantedQuery granted, int maxStreams, Context eventLoop) {
         this.parts = parts;
         this.queries = queries;
         this.granted = granted;
         this.maxStreams = maxStreams;
-        turns = new WriteTurns(eventLoop);
+        turns = new StreamTurns(eventLoop);
+    }
+
+    /** Opening a stream is dear and can wait, so a crowd of them goes behind positions and events that are due. */
+    void inTurn(RoutingContext request) {
+        turns.execute(Sink.Urgency.LATE, () -> {
+            if (!request.response().closed()) {
+                request.next();
+            }
+        });
     }
 
     void ofQuery(RoutingContext request) {
@@ -100,6 +110,9 @@ final class StreamRoutes {
     private void start(Subscription subscription, RoutingContext context) {
         HttpServerRequest request = context.request();
         HttpServerResponse response = request.response();
+        if (parts.isStopping()) {
+            throw new Refusal(503, "this server is stopping; try another server");
+        }
         if (parts.streams().openCount() >= maxStreams) {
             // Refused subscribers would otherwise hold the connections that are kept for senders.
             response.putHeader("Connection", "close");

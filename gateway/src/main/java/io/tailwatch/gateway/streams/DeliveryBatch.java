@@ -3,11 +3,10 @@ package io.tailwatch.gateway.streams;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.region.results.TickResults;
-import io.tailwatch.runtime.Priority;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -20,30 +19,33 @@ final class DeliveryBatch {
     private final Streams.Parts parts;
     private final Outbox outbox;
     private final long fromTick;
-    private final LongConsumer onEnd;
+    private final Executor workers;
+    private final Runnable onEnd;
     private final List<Order.Share> pending = new ArrayList<>();
     private List<TickResults> ticks = List.of();
 
     /** Steps under way: one for collecting, and one for each group of writes that have not all begun. */
     private int steps = 1;
 
-    private long bytes;
-
-    /** @param onEnd is given the size of the batch's events when all of its writes have begun */
-    DeliveryBatch(Streams.Parts parts, Outbox outbox, long fromTick, LongConsumer onEnd) {
+    /** @param onEnd is run when all of the batch's writes have begun */
+    DeliveryBatch(Streams.Parts parts, Outbox outbox, Executor workers, long fromTick, Runnable onEnd) {
+        this.workers = workers;
         this.parts = parts;
         this.outbox = outbox;
         this.fromTick = fromTick;
         this.onEnd = onEnd;
     }
 
-    void start(List<Subscriber> streams, int mostTicks) {
-        compute(() -> Order.of(parts.book(), streams, fromTick, mostTicks), order -> {
+    /** @param lost whether no server has any result for these ticks, so that none is asked */
+    void start(List<Subscriber> streams, int mostTicks, boolean lost) {
+        compute(() -> Order.of(parts.book(), streams, fromTick, mostTicks, lost), order -> {
             pending.addAll(order.shares());
             ticks = LongStream.range(fromTick, fromTick + order.ticks())
                     .mapToObj(tick -> new TickResults(tick, order.queries()))
                     .toList();
-            if (order.queries().length > 0) {
+            if (lost) {
+                ticks.forEach(TickResults::end);
+            } else if (order.queries().length > 0) {
                 parts.source().collect(ticks, this::release);
             }
             release();
@@ -62,7 +64,10 @@ final class DeliveryBatch {
         for (Order.Share share : ready) {
             group.add(new EncodedEvents(share.lines().stream().map(this::event).toList(), share.streams()));
             for (Order.Line line : share.lines()) {
-                share.streams().forEach(stream -> stream.weight = line.weight());
+                for (Subscriber stream : share.streams()) {
+                    stream.weight = line.weight();
+                    stream.results = line.places().length;
+                }
                 weight += line.weight();
             }
             if (weight >= Order.WRITE_WEIGHT) {
@@ -101,15 +106,12 @@ final class DeliveryBatch {
                         group.forEach(events -> events.at(parts.liveness().nowMillis()));
                         return group;
                     },
-                    encoded -> {
-                        encoded.forEach(events -> bytes += events.size);
-                        outbox.write(encoded, this::stepEnded);
-                    });
+                    encoded -> outbox.write(encoded, this::stepEnded));
         }
     }
 
     private <T> void compute(Supplier<T> job, Consumer<T> next) {
-        parts.platform().workers(Priority.LIVE).execute(() -> {
+        workers.execute(() -> {
             T value = job.get();
             parts.loop().execute(() -> next.accept(value));
         });
@@ -117,7 +119,7 @@ final class DeliveryBatch {
 
     private void stepEnded() {
         if (--steps == 0) {
-            onEnd.accept(bytes);
+            onEnd.run();
         }
     }
 }

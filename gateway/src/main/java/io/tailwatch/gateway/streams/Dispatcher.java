@@ -2,6 +2,7 @@ package io.tailwatch.gateway.streams;
 
 import io.tailwatch.model.Schedule;
 import io.tailwatch.runtime.Loop;
+import io.tailwatch.runtime.Priority;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -10,25 +11,23 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.Executor;
 
 /**
  * Decides which streams are served when. All that wait for a tick before its cutoff go at its close. Those that are
- * behind share small batches at a limited pace, nearest to the present first, so any number of them costs the same. On the loop.
+ * behind share a few small batches at a time, nearest to the present first. On the loop.
  */
 final class Dispatcher {
     private static final int MOST_TICKS = 64;
 
+    /** Of ticks that have no results, which cost little more than their bytes. */
+    private static final int MOST_LOST_TICKS = 512;
+
     /** Between the starts of two batches of past ticks. A stream can ask for billions. */
-    private static final Duration PACE = Duration.ofMillis(10);
+    private static final long SHORTEST_PACE_MILLIS = 10;
 
-    /** That takes about a sixth of the core. */
-    private static final long PAST_BYTES_A_CORE_SECOND = 6 << 20;
-
-    /** Asking one server costs as much as so many bytes of events do, and as much again for every 16 ticks. */
-    private static final long REQUEST_BYTES = 16 << 10;
-
-    private static final int EXPIRY_MARGIN_TICKS = 25;
+    /** A stream that is no further behind has only slipped, and is served as promptly as the present. */
+    private static final int NEAR_TICKS = 3;
 
     /** A batch may wait long for busy servers, and must not keep other streams waiting meanwhile. */
     private static final int MOST_PAST_BATCHES = 8;
@@ -36,13 +35,14 @@ final class Dispatcher {
     private final Streams.Parts parts;
     private final Outbox outbox;
     private final Loop loop;
-    private final Allowance pastBytes;
+    private final Executor liveWorkers;
+    private final Executor pastWorker;
 
     /** By their next tick, in order of arrival. */
     private final NavigableMap<Long, Set<Subscriber>> waiting = new TreeMap<>();
 
     private Loop.Timer nextClose = () -> {};
-    private final AtomicInteger liveBatches = new AtomicInteger();
+    private int liveBatches;
     private boolean dispatchDue;
     private int pastBatches;
     private boolean resting;
@@ -52,7 +52,8 @@ final class Dispatcher {
         this.parts = parts;
         this.outbox = outbox;
         loop = parts.loop();
-        pastBytes = new Allowance(parts.platform(), PAST_BYTES_A_CORE_SECOND, () -> isBusy() && !isAnyNearExpiry());
+        liveWorkers = parts.platform().workers(Priority.LIVE);
+        pastWorker = new PastWorker(parts.platform(), loop);
     }
 
     /** Each batch asks every server, so the more are under way, the longer newcomers gather for the next. */
@@ -62,26 +63,12 @@ final class Dispatcher {
             dispatchDue = true;
             loop.after(
                     Duration.ofMillis(
-                            Math.min(2L * liveBatches.get(), parts.schedule().tickMillis() / 20)),
+                            Math.min(2L * liveBatches, parts.schedule().tickMillis() / 20)),
                     () -> {
                         dispatchDue = false;
                         dispatch();
                     });
         }
-    }
-
-    /** From the last positions before a close until its results have gone out. On any thread. */
-    boolean isBusy() {
-        Schedule schedule = parts.schedule();
-        long now = parts.liveness().nowMillis();
-        boolean closing = schedule.lastClosedAt(now + schedule.tickMillis() / 8) > schedule.lastClosedAt(now);
-        return !schedule.manual() && (closing || liveBatches.get() > 0);
-    }
-
-    /** Whether a stream has waited so long that its next results will soon be dropped. */
-    private boolean isAnyNearExpiry() {
-        long dropped = parts.schedule().lastClosedAt(parts.liveness().nowMillis()) - Schedule.KEPT_TICKS;
-        return !waiting.subMap(dropped, dropped + EXPIRY_MARGIN_TICKS).isEmpty();
     }
 
     /** Says whether it was waiting. */
@@ -103,8 +90,8 @@ final class Dispatcher {
         long closed = schedule.manual() ? fixed : Math.min(fixed, schedule.lastClosedAt(now));
         long past = schedule.manual() ? -1 : now > schedule.cutoffMillis(closed) ? closed : closed - 1;
         for (Long tick = waiting.higherKey(past); tick != null && tick <= closed; tick = waiting.higherKey(tick)) {
-            liveBatches.incrementAndGet();
-            new DeliveryBatch(parts, outbox, tick, _ -> liveBatches.decrementAndGet()).start(take(tick), 1);
+            liveBatches++;
+            new DeliveryBatch(parts, outbox, liveWorkers, tick, () -> liveBatches--).start(take(tick), 1, false);
         }
         catchUp(past);
         nextClose.cancel();
@@ -126,27 +113,35 @@ final class Dispatcher {
 
     private void catchUp(long past) {
         Map.Entry<Long, Set<Subscriber>> nearest = waiting.floorEntry(past);
-        boolean busy = resting || pastBatches == MOST_PAST_BATCHES || outbox.isFull();
-        if (busy || nearest == null || nearest.getKey() == Subscriber.BEFORE_ANY_TICK) {
+        if (resting || outbox.isFull() || nearest == null || nearest.getKey() == Subscriber.BEFORE_ANY_TICK) {
+            return;
+        }
+        boolean near = past - nearest.getKey() < NEAR_TICKS;
+        // A crowd that is far behind leaves room for streams that have only slipped.
+        if (pastBatches >= (near ? 2 : 1) * MOST_PAST_BATCHES) {
             return;
         }
         resting = true;
-        loop.after(PACE, () -> {
+        // Each batch asks every server, so at this pace all gateways together ask one at most 2,000 times a second.
+        long paceMillis =
+                Math.max(SHORTEST_PACE_MILLIS, parts.liveness().members().size() / 2);
+        loop.after(Duration.ofMillis(paceMillis), () -> {
             resting = false;
             dispatch();
         });
-        if (!pastBytes.hasLeft()) {
-            return;
-        }
-        long tick = nearest.getKey();
-        long share = Math.max(
-                Order.WRITE_WEIGHT, Order.BATCH_WEIGHT / nearest.getValue().size());
-        long fitting = share / nearest.getValue().iterator().next().weight;
-        int ticks = Math.clamp(Math.min(fitting, past - tick + 1), 1, MOST_TICKS);
+        startPastBatch(nearest.getKey(), nearest.getValue(), past, near ? liveWorkers : pastWorker);
+    }
+
+    private void startPastBatch(long tick, Set<Subscriber> streams, long past, Executor workers) {
+        long lostThrough = Math.min(past, parts.source().lostThrough(tick));
+        boolean lost = lostThrough >= tick;
+        long wanted = lost ? Math.min(lostThrough - tick + 1, MOST_LOST_TICKS) : Math.min(past - tick + 1, MOST_TICKS);
+        long share = Math.max(Order.WRITE_WEIGHT, Order.BATCH_WEIGHT / streams.size());
+        int ticks = Math.clamp(share / streams.iterator().next().weight(lost), 1, (int) wanted);
         List<Subscriber> chosen = new ArrayList<>();
         long weight = 0;
-        for (Subscriber stream : nearest.getValue()) {
-            weight += (long) stream.weight * ticks;
+        for (Subscriber stream : streams) {
+            weight += (long) stream.weight(lost) * ticks;
             if (weight > Order.BATCH_WEIGHT && !chosen.isEmpty()) {
                 break;
             }
@@ -154,12 +149,10 @@ final class Dispatcher {
         }
         chosen.forEach(this::remove);
         pastBatches++;
-        pastBytes.spend(parts.liveness().members().size() * REQUEST_BYTES * (1 + ticks / 16));
-        new DeliveryBatch(parts, outbox, tick, this::pastBatchEnded).start(chosen, ticks);
+        new DeliveryBatch(parts, outbox, workers, tick, this::pastBatchEnded).start(chosen, ticks, lost);
     }
 
-    private void pastBatchEnded(long bytes) {
-        pastBytes.spend(bytes);
+    private void pastBatchEnded() {
         pastBatches--;
         dispatch();
     }

@@ -23,6 +23,9 @@ record Order(int ticks, long[] queries, List<Share> shares) {
     /** A batch for streams that are behind weighs this much, or is one event. */
     static final int BATCH_WEIGHT = 64 << 10;
 
+    /** Of a result without its matches, which weigh one each. */
+    static final int RESULT_WEIGHT = 2;
+
     private static final int EVENT_WEIGHT = 4;
 
     /**
@@ -40,11 +43,11 @@ record Order(int ticks, long[] queries, List<Share> shares) {
 
     /** About the number of matches. */
     static int weight(Query query) {
-        return query.k() + 2;
+        return query.k() + RESULT_WEIGHT;
     }
 
     /** Takes fewer ticks than are wanted if they prove heavy. It reads nothing of a stream that changes. */
-    static Order of(QueryBook book, List<Subscriber> streams, long fromTick, int mostTicks) {
+    static Order of(QueryBook book, List<Subscriber> streams, long fromTick, int mostTicks, boolean lost) {
         Map<Kind, List<Subscriber>> byKind = LinkedHashMap.newLinkedHashMap(streams.size());
         streams.forEach(stream -> byKind.computeIfAbsent(
                         new Kind(stream.subject, stream.subscription.format()), _ -> new ArrayList<>(1))
@@ -52,7 +55,8 @@ record Order(int ticks, long[] queries, List<Share> shares) {
         List<List<StandingQuery>> events = new ArrayList<>();
         LongArrayList ids = new LongArrayList();
         int ticks = 0;
-        for (; ticks < mostTicks && ids.size() < BATCH_WEIGHT / Query.DEFAULT_K; ticks++) {
+        int mostResults = BATCH_WEIGHT / (lost ? RESULT_WEIGHT : Query.DEFAULT_K);
+        for (; ticks < mostTicks && ids.size() < mostResults; ticks++) {
             for (Kind kind : byKind.keySet()) {
                 List<StandingQuery> queries = kind.subject().queries(book, fromTick + ticks);
                 events.add(queries);

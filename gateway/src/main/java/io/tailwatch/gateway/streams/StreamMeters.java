@@ -22,7 +22,8 @@ final class StreamMeters {
         FINISHED,
         LEFT,
         TOO_SLOW,
-        NO_MAJORITY
+        NO_MAJORITY,
+        MOVED
     }
 
     private final Schedule schedule;

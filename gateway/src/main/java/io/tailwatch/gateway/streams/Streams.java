@@ -10,10 +10,14 @@ import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.transport.Liveness;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** All the result streams of one server, from their opening to their end. Any thread may call. */
@@ -37,6 +41,11 @@ public final class Streams {
 
     /** A server that stood still for so long was without a majority, though it may have one again when it looks. */
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(2);
+
+    /** Subscribers that move come to the other servers as a trickle, which those open at once. */
+    private static final int MOVED_A_SWEEP = 250;
+
+    private static final int MOST_SWEEPS_OF_A_MOVE = 40;
 
     private final Parts parts;
     private final Outbox outbox;
@@ -78,9 +87,35 @@ public final class Streams {
         return Optional.of(() -> parts.loop().execute(() -> end(stream, Ending.LEFT)));
     }
 
-    /** Whether a tick is on its way to the subscribers. */
-    public boolean isBusy() {
-        return dispatcher.isBusy();
+    /**
+     * Ends the streams that are open now, each between two events, so that their subscribers resume on other servers.
+     * The heaviest go first. It completes when all have ended, which takes a few seconds at most.
+     */
+    public CompletableFuture<Void> moveClients() {
+        return parts.loop().call(() -> {
+            var moved = new CompletableFuture<Void>();
+            Queue<Subscriber> left = new ArrayDeque<>(all.stream()
+                    .sorted(Comparator.comparingInt(stream -> -stream.weight))
+                    .toList());
+            move(left, Math.max(MOVED_A_SWEEP, all.size() / MOST_SWEEPS_OF_A_MOVE), 0, moved);
+            return moved;
+        });
+    }
+
+    private void move(Queue<Subscriber> left, int share, int step, CompletableFuture<Void> moved) {
+        for (int i = Math.min(share, left.size()); i > 0; i--) {
+            Subscriber stream = left.remove();
+            if (outbox.isWriting(stream) && step < MOST_SWEEPS_OF_A_MOVE) {
+                left.add(stream);
+            } else {
+                end(stream, Ending.MOVED);
+            }
+        }
+        if (left.isEmpty()) {
+            moved.complete(null);
+        } else {
+            parts.loop().after(SWEEP, () -> move(left, share, step + 1, moved));
+        }
     }
 
     public int openCount() {

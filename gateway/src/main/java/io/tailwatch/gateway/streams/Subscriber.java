@@ -1,5 +1,7 @@
 package io.tailwatch.gateway.streams;
 
+import io.tailwatch.model.Query;
+
 /** One open stream: a cursor that waits, is in a batch or is being written, so no tick can be skipped or repeated. */
 final class Subscriber {
     /** Its next tick, if it was opened before there was any. */
@@ -13,6 +15,9 @@ final class Subscriber {
     /** The size of its last event, as {@link Order#weight} counts it. */
     int weight;
 
+    /** How many results its last event had. */
+    int results;
+
     long lastWriteMillis;
     boolean ended;
 
@@ -22,6 +27,12 @@ final class Subscriber {
         this.nextTick = nextTick;
         subject = subscription.subject();
         weight = subject instanceof Subject.Single single ? Order.weight(single.query()) : Order.WRITE_WEIGHT;
+        results = subject instanceof Subject.Single ? 1 : weight / Query.DEFAULT_K;
         lastWriteMillis = nowMillis;
+    }
+
+    /** The likely weight of its next event, which has no matches if the tick is lost. */
+    int weight(boolean lost) {
+        return lost ? Order.RESULT_WEIGHT * Math.max(1, results) : weight;
     }
 }

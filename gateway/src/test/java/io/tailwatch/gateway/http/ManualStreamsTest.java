@@ -7,9 +7,11 @@ import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.FeedCodec;
+import io.tailwatch.transport.Drain;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -117,7 +119,7 @@ class ManualStreamsTest {
     }
 
     @Test
-    void tooManyStreamsAreRefusedAndTooManyConnectionsClosed() throws IOException {
+    void tooManyStreamsAreRefused() throws IOException {
         int maxStreams = TestGateway.MAX_CONNECTIONS * 4 / 5;
         List<EventStream> streams = IntStream.range(0, maxStreams)
                 .mapToObj(_ -> api.stream("/v1/feeds/a/results"))
@@ -130,27 +132,21 @@ class ManualStreamsTest {
                     .contains("429");
         }
 
-        // This connection stays open for the close below.
-        api.get("/healthz");
-        List<java.net.Socket> idle = new ArrayList<>();
-        while (idle.size() < TestGateway.MAX_CONNECTIONS) {
-            idle.add(new java.net.Socket(
-                    java.net.InetAddress.getLoopbackAddress(), api.parts.self().httpPort()));
-        }
-        idle.getLast().setSoTimeout(30_000);
-        idle.getLast()
-                .getOutputStream()
-                .write("GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n"
-                        .getBytes(java.nio.charset.StandardCharsets.UTF_8));
-        assertThat(org.assertj.core.api.Assertions.catchThrowable(idle.getLast().getInputStream()::readAllBytes))
-                .as("closed or reset, not left open")
-                .matches(failure -> failure == null || failure instanceof java.net.SocketException);
-
         close(0);
         assertThat(streams.getFirst().nextSummary()).isEqualTo("0 []");
-        for (java.net.Socket socket : idle) {
-            socket.close();
-        }
+    }
+
+    @Test
+    void aServerThatIsLeavingEndsItsStreamsTakesNoNewOneAndStillSavesPositions() throws IOException {
+        EventStream stream = api.stream("/v1/feeds/a/results?from=0");
+        close(0);
+        assertThat(stream.nextSummary()).isEqualTo("0 []");
+        new Drain(Drain.Cause.STOPPING, Set.of(Drain.Work.CLIENTS)).announce(api.cluster);
+        api.parts.streams().moveClients().join();
+        assertThat(stream.next()).isNull();
+        api.get("/v1/feeds/a/results").assertRefused(503, "stopping");
+        api.send("POST", "/v1/positions", "{'tick':1,'positions':[{'vehicle':5,'edge':17,'offset_m':1}]}")
+                .assertJson("{'tick':1,'accepted':1,'rejected':[]}");
     }
 
     @Test

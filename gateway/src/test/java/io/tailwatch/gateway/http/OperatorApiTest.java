@@ -70,12 +70,7 @@ class OperatorApiTest {
     void theOpenApiDocumentListsExactlyTheRoutes() {
         Gateway.Parts parts = api.parts(api.parts.self(), api.cluster, TestGateway.TWO_ROADS, null, null);
         Set<String> served = new HashSet<>();
-        for (Route route : new Routes(
-                        parts,
-                        new ConnectionLimit(0, parts.platform(), () -> false),
-                        new RequestMemory(0),
-                        new LoadBoard(parts),
-                        new AuditLog(parts))
+        for (Route route : new Routes(parts, new RequestMemory(0), new LoadBoard(parts), new AuditLog(parts))
                 .router(api.vertx.getOrCreateContext(), 1)
                 .getRoutes()) {
             if (route.getPath() == null) {

@@ -64,13 +64,13 @@ class SecurityTest {
         try (TestGateway api = new TestGateway(Schedule.MANUAL, TestGateway.TWO_ROADS, keys, null, trusting(keys))) {
             api.get("/healthz");
             List<Socket> silent = new ArrayList<>();
-            while (silent.size() < TestGateway.MAX_CONNECTIONS) {
+            while (silent.size() <= TestGateway.MAX_CONNECTIONS) {
                 silent.add(new Socket(
                         InetAddress.getLoopbackAddress(), api.parts.self().httpPort()));
             }
             // Well before the handshake's own time limit.
-            silent.getLast().setSoTimeout(5000);
-            assertThat(silent.getLast().getInputStream().read()).isEqualTo(-1);
+            silent.getFirst().setSoTimeout(5000);
+            assertThat(silent.getFirst().getInputStream().read()).isEqualTo(-1);
             for (Socket socket : silent) {
                 socket.close();
             }

@@ -13,6 +13,7 @@ import io.tailwatch.model.Status;
 import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.Scratch;
 import io.tailwatch.region.results.ResultSpace;
+import io.tailwatch.transport.Drain;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
 import java.util.HashMap;
@@ -20,9 +21,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DeliveryTest {
@@ -424,35 +427,92 @@ class DeliveryTest {
     }
 
     @Test
-    void aCrowdOfResumesGetsAFewMegabytesASecondAndFarLessWhileTicksAreSlow() {
-        long[] served = new long[2];
-        for (int slow = 0; slow < 2; slow++) {
-            var small = new SteppedGateway(WALL, new ResultSpace(1 << 30, Scratch.NONE, 0), 1);
-            small.add("b", 100, LongStream.range(0, 3000));
-            small.begin(40);
-            Client live = small.single(2, START + 1);
-            List<Client> crowd = LongStream.range(0, 3000)
-                    .mapToObj(id -> small.single(id, START - 39))
-                    .toList();
-            small.pass(0);
-            for (long tick = START + 1; tick <= START + 6; tick++) {
-                small.tick(tick, 0, 1);
-                small.pass(700L * slow);
-                small.publish(tick, 2);
-                crowd.forEach(client -> client.events.clear());
-            }
-            small.pass(5 + 700L * (1 - slow));
-            assertThat(live.statuses()).isEqualTo("eeeeee");
-            served[slow] = crowd.stream().filter(client -> client.writes > 0).count();
+    void streamsThatAreFarBehindGetHalfACoreAtMost() {
+        var worker = new PastWorker(gateway.platform, gateway.time.newLoop("streams"));
+        AtomicInteger done = new AtomicInteger();
+        for (int job = 0; job < 100; job++) {
+            worker.execute(() -> {
+                gateway.pausedNanos += Duration.ofMillis(10).toNanos();
+                done.incrementAndGet();
+            });
         }
-        // A stream has 18 kB to catch up on.
-        assertThat(served[0]).isBetween(800L, 2000L);
-        assertThat(served[1]).isBetween(100L, served[0] / 2);
+        gateway.pass(495);
+        assertThat(done).hasValue(50);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"30,20000", "400,1000"})
+    void ticksThatNobodyComputedAreAskedForOnceAndTheStreamIsSoonAtThePresent(int ticks, int queries) {
+        gateway.add("b", 1, LongStream.range(0, queries));
+        gateway.begin(1);
+        gateway.replyMillis = 150;
+        gateway.run(START + ticks, START + ticks);
+        Client feed = gateway.feed("b", START + 1);
+        gateway.pass(850);
+        assertThat(feed.ticks())
+                .isEqualTo(
+                        LongStream.rangeClosed(START + 1, START + ticks).boxed().toList());
+        assertThat(feed.statuses().substring(0, (ticks - 1) * (queries + 1))).doesNotContain("l", "e", "n");
+        assertThat(feed.events.getLast().results()).allMatch(result -> result.status() == Status.EXACT);
+        assertThat(gateway.requests).isLessThanOrEqualTo(3 * REGIONS);
     }
 
     @Test
-    void aFeedWithMoreBytesInATickThanPastTicksGetInASecondStillReachesThePresent() {
-        var small = new SteppedGateway(WALL, new ResultSpace(1 << 30, Scratch.NONE, 0), 1);
+    void resultsBetweenTwoOutagesAreNotPassedOver() {
+        gateway.add("b", 1, LongStream.range(0, 10_000));
+        gateway.begin(1);
+        gateway.tick(START + 4, 1);
+        gateway.run(START + 8, START + 8);
+        Client feed = gateway.feed("b", START + 1);
+        gateway.pass(300);
+        assertThat(feed.events)
+                .map(event -> event.results().get(1).status().label().substring(0, 1))
+                .containsExactly("iiiliiie".split(""));
+    }
+
+    @Test
+    void streamsThatAreMovedEndBetweenEventsAndAFewAtATime() {
+        begin(1);
+        List<Client> clients = LongStream.range(0, 600)
+                .mapToObj(_ -> gateway.single(0, START + 1))
+                .toList();
+        clients.forEach(client -> client.delayMillis = 150);
+        gateway.run(START + 1, START + 1);
+        var moved = gateway.streams.moveClients();
+        Client newcomer = gateway.single(0, START + 1);
+        gateway.pass(250);
+        assertThat(clients.stream().filter(client -> client.ended)).hasSize(250);
+        gateway.pass(250);
+        assertThat(moved).isDone();
+        assertThat(clients).allMatch(client -> client.ended && !client.aborted && client.events.size() == 1);
+        assertThat(newcomer.ended).isFalse();
+    }
+
+    @Test
+    void theResultsOfAServerThatLeavesAreOnTwoOthersBeforeItStops() {
+        begin(40);
+        new Drain(Drain.Cause.STOPPING, Set.of()).announce(gateway.livenessOf(1));
+        gateway.run(START + 1, START + 2);
+        gateway.pass(1000);
+        gateway.restart(0, 1, 2);
+        Client resumed = gateway.feed("a", START - 39);
+        gateway.pass(20);
+        assertThat(resumed.statuses()).startsWith("lll ".repeat(41) + "lll");
+    }
+
+    @Test
+    void aSlowTwinDelaysOneTickALittleAndTheNextNotAtAll() {
+        begin(20);
+        Client client = gateway.single(1, START + 1);
+        gateway.slow.add(2);
+        gateway.run(START + 1, START + 2);
+        assertThat(client.receivedMillis.get(0) - WALL.closeMillis(START + 1)).isBetween(30L, 35L);
+        assertThat(client.receivedMillis.get(1) - WALL.closeMillis(START + 2)).isBetween(20L, 25L);
+    }
+
+    @Test
+    void aVeryLargeFeedReachesThePresent() {
+        var small = new SteppedGateway(new ResultSpace(1 << 30, Scratch.NONE, _ -> 0));
         small.add("b", 100, LongStream.range(0, 20_000));
         small.begin(3);
         Client feed = small.feed("b", START - 2);

@@ -17,9 +17,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each region's results are about 110 kB a tick, and each store holds two regions'. */
 class KeptResultsTest {
@@ -42,7 +45,7 @@ class KeptResultsTest {
     @Test
     void whatTheHeapCannotHoldComesBackFromFilesUntilItExpires() {
         SteppedGateway gateway =
-                begin(new ResultSpace(HEAP, new ScratchFiles(folder.resolve("results"), _ -> {}), 1 << 30));
+                begin(new ResultSpace(HEAP, new ScratchFiles(folder.resolve("results"), _ -> {}), _ -> 1 << 30));
         ResultStore store = gateway.stores.getFirst();
         assertThat(store.heapBytes()).isLessThan(HEAP / 2);
         assertThat(store.fileBytes()).isGreaterThan(5 * HEAP);
@@ -72,7 +75,7 @@ class KeptResultsTest {
 
     @Test
     void whatFitsNowhereIsIncompleteAtOnceAndTheNewestIsKept() {
-        SteppedGateway gateway = begin(new ResultSpace(HEAP, Scratch.NONE, 0));
+        SteppedGateway gateway = begin(new ResultSpace(HEAP, Scratch.NONE, _ -> 0));
         Client client = gateway.single(0, START - 60);
         for (long tick = START + 1; tick <= START + 12; tick++) {
             gateway.run(tick, tick);
@@ -84,10 +87,42 @@ class KeptResultsTest {
 
     @Test
     void filesStayWithinTheirShare() {
-        ResultStore store = begin(new ResultSpace(HEAP, new ScratchFiles(folder.resolve("results"), _ -> {}), HEAP))
+        ResultStore store = begin(
+                        new ResultSpace(HEAP, new ScratchFiles(folder.resolve("results"), _ -> {}), _ -> HEAP))
                 .stores
                 .getFirst();
         assertThat(store.fileBytes()).isBetween(HEAP / 2, HEAP);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,8", "2,8", "0,1000", "2,1000"})
+    void aServerThatIsShortOfRoomCostsNoResultWhenAnotherIsLost(int lost, int ticksShort) {
+        AtomicLong room = new AtomicLong(HEAP);
+        SteppedGateway gateway = new SteppedGateway(
+                Schedule.WALL, server -> new ResultSpace(HEAP, this::copyOf, _ -> server == 1 ? room.get() : 1 << 30));
+        gateway.add("sparse", 20, new SplittableRandom(1).longs(1500, 10, Long.MAX_VALUE));
+        gateway.begin(1);
+        for (int tick = 1; tick <= 50; tick++) {
+            room.set(tick > ticksShort ? 1 << 30 : HEAP);
+            gateway.run(START + tick, START + tick);
+        }
+        assertThat(gateway.stores.get(1).problems()).hasSize(ticksShort > 50 ? 1 : 0);
+        gateway.pass(1000);
+        gateway.restart(0, lost);
+        Client resumed = gateway.feed("sparse", START);
+        gateway.pass(500);
+        assertThat(resumed.events).hasSize(51);
+        assertThat(resumed.statuses()).doesNotContain("i");
+    }
+
+    @Test
+    void aServerThatHasRoomAgainKeepsCopiesAgain() {
+        AtomicLong room = new AtomicLong(0);
+        SteppedGateway gateway = begin(new ResultSpace(HEAP, this::copyOf, _ -> room.get()));
+        assertThat(gateway.stores).noneMatch(store -> store.problems().isEmpty());
+        room.set(1 << 30);
+        gateway.run(START + 1, START + 70);
+        assertThat(gateway.stores).allMatch(store -> store.problems().isEmpty() && store.fileBytes() > 10 * HEAP);
     }
 
     private static void addNothing(ResultStore store, long tick) {
@@ -125,7 +160,7 @@ class KeptResultsTest {
 
     @Test
     void aDamagedFileIsNeverTakenForAnAbsentRider() {
-        SteppedGateway gateway = begin(new ResultSpace(HEAP, this::copyOf, 1 << 30));
+        SteppedGateway gateway = begin(new ResultSpace(HEAP, this::copyOf, _ -> 1 << 30));
         damaged = true;
         Client client = gateway.single(gateway.queries.getFirst().id(), START - 20);
         gateway.pass(50);
@@ -134,7 +169,7 @@ class KeptResultsTest {
 
     @Test
     void roomInAFileIsNotGivenBackBeforeAReadOfItHasEnded() {
-        SteppedGateway gateway = begin(new ResultSpace(HEAP, this::copyOf, 1 << 30));
+        SteppedGateway gateway = begin(new ResultSpace(HEAP, this::copyOf, _ -> 1 << 30));
         gateway.pass(31_000);
         gateway.fileDelayMillis = 100;
         Client client = gateway.single(0, START - 20);
@@ -149,7 +184,7 @@ class KeptResultsTest {
 
     @Test
     void aDiskThatTakesNothingCostsNoMoreHeap() {
-        SteppedGateway gateway = begin(new ResultSpace(HEAP, Scratch.NONE, 1 << 30));
+        SteppedGateway gateway = begin(new ResultSpace(HEAP, Scratch.NONE, _ -> 1 << 30));
         assertThat(gateway.stores.getFirst().heapBytes()).isBetween(HEAP / 2, HEAP);
     }
 }

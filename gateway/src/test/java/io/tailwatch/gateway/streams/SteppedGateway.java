@@ -37,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -67,8 +68,7 @@ final class SteppedGateway {
     int requests;
 
     private final Map<Integer, Object> runs = new HashMap<>();
-    private final ResultSpace space;
-    private int cores;
+    private final IntFunction<ResultSpace> spaces;
     private final Loop network = time.newLoop("network");
 
     /** Stands for a slow disk. */
@@ -83,7 +83,10 @@ final class SteppedGateway {
     /** How long a copy is on its way, and then its acknowledgement. */
     long copyMillis;
 
-    private final Platform platform = (Platform) Proxy.newProxyInstance(
+    /** Servers to which a copy takes 100 ms longer. */
+    final Set<Integer> slow = new HashSet<>();
+
+    final Platform platform = (Platform) Proxy.newProxyInstance(
             Platform.class.getClassLoader(), new Class<?>[] {Platform.class}, (_, method, arguments) -> {
                 Object real = method.invoke(time, arguments);
                 if (real instanceof Loop loop && arguments[0].equals("result-files")) {
@@ -91,7 +94,6 @@ final class SteppedGateway {
                 }
                 return switch (method.getName()) {
                     case "nanos" -> (Long) real + pausedNanos;
-                    case "width" -> this.cores;
                     default -> real;
                 };
             });
@@ -101,14 +103,12 @@ final class SteppedGateway {
         this(WALL, space);
     }
 
-    /** With so many cores that past ticks are not held back for their bytes. */
     SteppedGateway(Schedule schedule, ResultSpace space) {
-        this(schedule, space, 1000);
+        this(schedule, _ -> space);
     }
 
-    SteppedGateway(Schedule schedule, ResultSpace space, int cores) {
-        this.cores = cores;
-        this.space = space;
+    SteppedGateway(Schedule schedule, IntFunction<ResultSpace> spaces) {
+        this.spaces = spaces;
         cluster =
                 new FakeCluster(
                         schedule,
@@ -143,8 +143,8 @@ final class SteppedGateway {
         cluster.book.fix(START - 200);
     }
 
-    private ResultStore newStore(int server) {
-        Liveness own = (Liveness) Proxy.newProxyInstance(
+    Liveness livenessOf(int server) {
+        return (Liveness) Proxy.newProxyInstance(
                 Liveness.class.getClassLoader(),
                 new Class<?>[] {Liveness.class},
                 (_, method, arguments) -> switch (method.getName()) {
@@ -152,7 +152,10 @@ final class SteppedGateway {
                     case "announced" -> method.invoke(cluster, server, arguments[0] + " " + arguments[1]);
                     default -> method.invoke(cluster, arguments);
                 });
-        return new ResultStore(platform, peers(server), own, space);
+    }
+
+    private ResultStore newStore(int server) {
+        return new ResultStore(platform, peers(server), livenessOf(server), spaces.apply(server));
     }
 
     private Loop delayed(Loop loop) {
@@ -324,7 +327,7 @@ final class SteppedGateway {
                             }
                         });
                 network.after(timeout, () -> reply.completeExceptionally(new TimeoutException()));
-                network.after(Duration.ofMillis(isCopy ? copyMillis : 0), () -> {
+                network.after(Duration.ofMillis(isCopy ? copyMillis + (slow.contains(server) ? 100 : 0) : 0), () -> {
                     if (connected.getAsBoolean()) {
                         var _ = handlers.get(List.of(server, topic))
                                 .handle(self, request)

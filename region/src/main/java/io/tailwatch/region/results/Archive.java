@@ -11,9 +11,11 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +44,13 @@ final class Archive {
     private final SequencedSet<Part> unmoved = new LinkedHashSet<>();
 
     private boolean moving;
+    private long mostFileBytes = Long.MAX_VALUE;
+    private long newestTick;
+
+    /** It counts as short of room until it holds a tick after this one. */
+    private long shortThroughTick = -1;
+
+    private volatile boolean shortOfRoom;
     private volatile long heapBytes;
     private volatile long fileBytes;
 
@@ -56,6 +65,11 @@ final class Archive {
         return byTick.getOrDefault(tick, List.of());
     }
 
+    /** {@link Long#MAX_VALUE} if it holds none. */
+    long firstTickFrom(long tick) {
+        return Objects.requireNonNullElse(byTick.ceilingKey(tick), Long.MAX_VALUE);
+    }
+
     /** Those that a reconnect is promised, newest first. */
     List<Part> resumable() {
         long oldest = byTick.isEmpty() ? 0 : byTick.lastKey() - Schedule.RESUMABLE_TICKS;
@@ -66,6 +80,7 @@ final class Archive {
 
     void add(Part part) {
         part.storedNanos = platform.nanos();
+        newestTick = Math.max(newestTick, part.label.tick());
         byTick.computeIfAbsent(part.label.tick(), _ -> new ArrayList<>(2)).add(part);
         enter(part);
         unmoved.add(part);
@@ -76,6 +91,7 @@ final class Archive {
                 drop(parts.getFirst());
             }
         }
+        noteShortage();
         while (heapBytes > space.heapBytes() && searchesIn(onHeap) > ResultSpace.ALWAYS_KEPT) {
             drop(onHeap.getFirst());
         }
@@ -106,8 +122,10 @@ final class Archive {
         byte[] records = part.results.toArray();
         files.execute(() -> {
             Scratch.Copy copy = copyOf(records);
+            long room = space.fileBytes().applyAsLong(fileBytes);
             loop.execute(() -> {
                 moving = false;
+                mostFileBytes = room;
                 if (copy != null) {
                     moved(part, copy);
                 }
@@ -133,9 +151,40 @@ final class Archive {
         leave(part);
         part.results = new PackedResults(copy);
         enter(part);
-        while (fileBytes > space.fileBytes() || inFiles.size() > MOST_IN_FILES) {
+        noteShortage();
+        while (fileBytes > mostFileBytes || inFiles.size() > MOST_IN_FILES) {
             drop(inFiles.getFirst());
         }
+    }
+
+    /** It says so at three quarters of its room, so that others have made their copies before it drops one. */
+    private void noteShortage() {
+        boolean heapFills = heapBytes > space.heapBytes() / 4 * 3 && searchesIn(onHeap) > ResultSpace.ALWAYS_KEPT;
+        boolean filesFill = fileBytes > mostFileBytes / 4 * 3 || inFiles.size() > MOST_IN_FILES / 4 * 3;
+        if ((heapFills && isResumable(onHeap.getFirst())) || (filesFill && isResumable(inFiles.getFirst()))) {
+            shortThroughTick = newestTick + Schedule.RESUMABLE_TICKS;
+        }
+        shortOfRoom = newestTick <= shortThroughTick;
+    }
+
+    /** Whether a part is on its way to a file. */
+    boolean isMoving() {
+        return moving;
+    }
+
+    private boolean isResumable(Part part) {
+        return part.label.tick() >= newestTick - Schedule.RESUMABLE_TICKS;
+    }
+
+    /** Whether it can be trusted with every part that a reconnect is promised. */
+    boolean keepsAll() {
+        return !shortOfRoom && space.scratch().damage().isEmpty();
+    }
+
+    /** On any thread. */
+    Stream<String> problems() {
+        String shortage = "the disk is too full or too slow for a minute of results, so other servers keep this one's";
+        return Stream.concat(space.scratch().problems(), Stream.of(shortage).filter(_ -> shortOfRoom));
     }
 
     private void enter(Part part) {

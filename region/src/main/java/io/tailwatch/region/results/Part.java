@@ -2,6 +2,8 @@ package io.tailwatch.region.results;
 
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Some of the results of one search. A large search has several, so that their copies can travel side by side. */
 final class Part {
@@ -51,7 +53,8 @@ final class Part {
     /** The name of the other store that was last known to hold it. */
     long twin;
 
-    int copiesUnderWay;
+    /** The servers that have been sent a copy and have not answered, in the order of sending. */
+    final List<Integer> sentTo = new ArrayList<>(0);
 
     Part(Label label, PackedResults results, long twin) {
         this.label = label;

@@ -3,6 +3,7 @@ package io.tailwatch.region.results;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.runtime.Loop;
+import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Peers;
@@ -37,7 +38,13 @@ public final class ResultCollector implements ResultSource {
 
         /** It has said all that it has, at a time when nothing more was to come. */
         boolean exhausted;
+
+        /** The first tick after the wanted ones for which it has anything. */
+        long nextHeldTick;
     }
+
+    /** Ticks for which no server had anything. That is trusted only briefly, since a server that was away may return. */
+    private record Gap(long firstTick, long lastTick, long trustedUntilMillis) {}
 
     private final Loop loop;
     private final Schedule schedule;
@@ -45,6 +52,7 @@ public final class ResultCollector implements ResultSource {
     private final Liveness liveness;
     private final LongSupplier published;
     private final LongConsumer rewind;
+    private Gap gap = new Gap(0, -1, 0);
 
     /**
      * @param published manual clock: the newest tick that every region has finished
@@ -63,6 +71,17 @@ public final class ResultCollector implements ResultSource {
     @Override
     public void collect(List<TickResults> ticks, Runnable onNews) {
         new ResultFetch(ticks, onNews).review();
+    }
+
+    @Override
+    public long lostThrough(long tick) {
+        long now = liveness.nowMillis();
+        if (schedule.manual()) {
+            return tick - 1;
+        }
+        return tick >= gap.firstTick && tick <= gap.lastTick && now < gap.trustedUntilMillis
+                ? gap.lastTick
+                : Math.max(tick - 1, schedule.lastClosedAt(now) - Schedule.KEPT_TICKS - 1);
     }
 
     private final class ResultFetch {
@@ -108,7 +127,7 @@ public final class ResultCollector implements ResultSource {
             // Only a recovery adds to a tick that a region has finished.
             boolean asksAgain = waitMillis == 0
                     || schedule.manual()
-                    || !liveness.members().stream().allMatch(this::isUp);
+                    || !liveness.members().stream().allMatch(this::keepsItsRegion);
             byte[] queries = null;
             for (Member member : liveness.members()) {
                 Poll poll = polls.computeIfAbsent(member.id(), _ -> new Poll());
@@ -127,6 +146,10 @@ public final class ResultCollector implements ResultSource {
 
         private boolean isUp(Member member) {
             return liveness.isUp(member.id());
+        }
+
+        private boolean keepsItsRegion(Member member) {
+            return isUp(member) && !Drain.of(liveness, member.id()).isUrgent();
         }
 
         /** All regions finish at about the same time, so the last few are overdue. */
@@ -156,7 +179,9 @@ public final class ResultCollector implements ResultSource {
                 return;
             }
             poll.exhausted = request.waitMillis() == 0;
-            for (ByteReader in = new ByteReader(reply); in.hasMore(); poll.seenParts++) {
+            ByteReader in = new ByteReader(reply);
+            poll.nextHeldTick = in.unsigned();
+            for (; in.hasMore(); poll.seenParts++) {
                 Part.Label part = Part.Label.read(in);
                 ticks.get((int) (part.tick() - first.tick())).accept(part, in);
             }
@@ -192,6 +217,7 @@ public final class ResultCollector implements ResultSource {
                 boolean overdue = now >= schedule.cutoffMillis(first.tick()) && now - startMillis >= patience;
                 // A result that one search gave up may be in another, but a live event has no time to look further.
                 if (nobodyHasMore || overdue || (live && first.isFull())) {
+                    noteGap();
                     end();
                 }
             } else if (nobodyHasMore && first.tick() < published.getAsLong() - Schedule.RECOMPUTABLE_TICKS) {
@@ -200,6 +226,20 @@ public final class ResultCollector implements ResultSource {
                 rewind.accept(first.tick());
                 polls.values().forEach(poll -> poll.exhausted = false);
                 restsUntilMillis = now + REWIND_PAUSE_MILLIS;
+            }
+        }
+
+        /** Those who have said all that they have also said where their next results begin. */
+        private void noteGap() {
+            long nextHeld = polls.values().stream()
+                    .filter(poll -> poll.exhausted)
+                    .mapToLong(poll -> poll.nextHeldTick)
+                    .min()
+                    .orElseThrow();
+            // The newest closed tick may yet get results.
+            long last = Math.min(nextHeld, schedule.lastClosedAt(startMillis)) - 1;
+            if (last > ticks.getLast().tick()) {
+                gap = new Gap(ticks.getLast().tick() + 1, last, liveness.nowMillis() + schedule.tickMillis());
             }
         }
 

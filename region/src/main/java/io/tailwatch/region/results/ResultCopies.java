@@ -5,65 +5,73 @@ import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.HeapBytes;
 import io.tailwatch.paths.Scratch;
+import io.tailwatch.region.results.Twins.Store;
 import io.tailwatch.runtime.Loop;
+import io.tailwatch.runtime.Platform;
+import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.Liveness;
-import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Topic;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 
 /**
- * Keeps every part on a second server: a search's go to the next that are up, in order of id. Whichever of the two outlives the other
- * copies it again, so servers can be restarted one after another. Used on the store's loop.
+ * Keeps every part on a second server, its twin. A holder copies a part again when its twin is lost, is about to stop
+ * or runs short of room, so servers can be restarted one after another. Used on the store's loop.
  */
 final class ResultCopies {
     /** Copying again sends about 30 MB a second. A minute of a city's region on five servers is 85 MB. */
     private static final Duration REPAIR_PAUSE = Duration.ofMillis(100);
 
     private static final int REPAIR_BYTES = 3 << 20;
+    private static final Duration DISK_PAUSE = Duration.ofMillis(1);
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-    /** A new part goes to one more server after each such wait, long before a silent twin is found down. */
-    private static final Duration OVERDUE = Duration.ofMillis(40);
+    /** A new part goes to one more server after three times the usual wait, within these limits. */
+    private static final long SOONEST_OVERDUE_NANOS = Duration.ofMillis(10).toNanos();
 
+    private static final long LATEST_OVERDUE_NANOS = Duration.ofMillis(40).toNanos();
     private static final int MOST_TRIED = 3;
 
     /** About 300 kB. One connection is often slower than its machine: 1.6 MB took 25 ms on one, and 9 ms on four. */
     private static final int PART_MATCHES = 20_000;
 
     private static final int MOST_PARTS = 8;
-    private static final String STORE = "result store";
 
+    private final Platform platform;
     private final Loop loop;
     private final Peers peers;
     private final Liveness liveness;
     private final Archive archive;
+    private final Twins twins;
     private final Runnable onCopied;
+    private volatile Store store;
 
-    /** A server that comes back with an empty store has a new name for it, even if it was never seen down. */
-    private final long name;
+    /** From sending a new part to its acknowledgement, as a moving average. */
+    private long usualWaitNanos = LATEST_OVERDUE_NANOS;
 
     /** @param onCopied is run whenever a part is found to be on two servers */
-    ResultCopies(Loop loop, Peers peers, Liveness liveness, Archive archive, Runnable onCopied) {
+    ResultCopies(Platform platform, Loop loop, Peers peers, Liveness liveness, Archive archive, Runnable onCopied) {
+        this.platform = platform;
         this.loop = loop;
         this.peers = peers;
         this.liveness = liveness;
         this.archive = archive;
         this.onCopied = onCopied;
-        name = loop.random().nextLong(1, Long.MAX_VALUE);
-        byte[] nameBytes = new ByteWriter(Long.BYTES).unsigned(name).toArray();
-        peers.serve(Topic.RESULT_COPY, (_, request) -> {
-            loop.execute(() -> receive(new ByteReader(request)));
-            return CompletableFuture.completedFuture(nameBytes);
-        });
-        liveness.announce(STORE, nameBytes);
+        twins = new Twins(platform, liveness, peers.self());
+        store = new Store(newName(loop), true);
+        peers.serve(Topic.RESULT_COPY, (_, request) -> receive(new ByteReader(request)));
+        liveness.announce(Store.SUBJECT, store.encode());
         var _ = loop.every(REPAIR_PAUSE, this::repair);
+    }
+
+    private static long newName(Loop loop) {
+        return loop.random().nextLong(1, Long.MAX_VALUE);
     }
 
     /** On any thread. */
@@ -71,53 +79,84 @@ final class ResultCopies {
         long matches = results.stream()
                 .mapToLong(result -> result.vehicles().length + 1)
                 .sum();
-        return Math.clamp(Math.min(Math.ceilDiv(matches, PART_MATCHES), othersUp().length), 1, MOST_PARTS);
+        return Math.clamp(
+                Math.min(Math.ceilDiv(matches, PART_MATCHES), twins.best().size()), 1, MOST_PARTS);
     }
 
     void keepNew(Part.Label label, PackedResults results) {
-        Part part = new Part(label, results, liveness.members().size() == 1 ? name : Part.NO_TWIN);
+        Part part = new Part(label, results, liveness.members().size() == 1 ? store.name() : Part.NO_TWIN);
         archive.add(part);
         copyUntilHeld(part, 0);
     }
 
     private void copyUntilHeld(Part part, int tried) {
-        int[] others = othersUp();
-        if (!part.wasCopied() && tried < Math.min(MOST_TRIED, others.length)) {
-            send(part, others[(part.label.index() + tried) % others.length]);
-            loop.after(OVERDUE, () -> copyUntilHeld(part, tried + 1));
+        if (!part.wasCopied() && tried < MOST_TRIED) {
+            sendToNext(part);
+            long overdue = Math.clamp(3 * usualWaitNanos, SOONEST_OVERDUE_NANOS, LATEST_OVERDUE_NANOS);
+            loop.after(Duration.ofNanos(overdue), () -> copyUntilHeld(part, tried + 1));
         }
     }
 
-    /** In order of id, from the next round to the one before. */
-    private int[] othersUp() {
-        return liveness.members().stream()
-                .map(Member::id)
-                .filter(id -> id != peers.self() && liveness.isUp(id))
-                .sorted(Comparator.comparing(id -> id < peers.self()))
-                .mapToInt(id -> id)
-                .toArray();
+    private void sendToNext(Part part) {
+        twins.next(part.label.index(), part.sentTo).ifPresent(server -> send(part, server));
     }
 
     private void send(Part part, int server) {
-        part.copiesUnderWay++;
+        part.sentTo.add(server);
+        long sentNanos = platform.nanos();
+        boolean isRepair = part.wasCopied();
         archive.read(List.of(part), results -> {
             ByteWriter out = new ByteWriter(results.getFirst().bytes().length() + 64);
             try {
-                part.label.write(out).block(results.getFirst().toArray()).unsigned(name);
+                part.label
+                        .write(out)
+                        .block(results.getFirst().toArray())
+                        .unsigned(store.name())
+                        .unsigned(isRepair ? 1 : 0);
             } catch (Scratch.DamagedException lost) {
                 return;
             }
             loop.when(peers.call(server, Topic.RESULT_COPY, out.toArray(), TIMEOUT), (twin, failure) -> {
-                part.copiesUnderWay--;
+                int place = part.sentTo.indexOf(server);
+                if (failure == null && !part.wasCopied()) {
+                    usualWaitNanos += (platform.nanos() - sentNanos - usualWaitNanos) / 4;
+                    part.sentTo.subList(0, place).forEach(twins::overtaken);
+                }
+                part.sentTo.remove(/* index */ place);
                 if (failure == null) {
-                    copied(part, new ByteReader(twin).unsigned());
+                    copied(part, Store.decode(twin).name());
                 }
             });
         });
     }
 
-    private void receive(ByteReader in) {
+    /** On a network thread. A result waits for the acknowledgement of its first copy, so that is given at once. */
+    private CompletableFuture<byte[]> receive(ByteReader in) {
         Part part = new Part(Part.Label.read(in), new PackedResults(new HeapBytes(in.block())), in.unsigned());
+        var acknowledgement = new CompletableFuture<byte[]>();
+        if (in.unsigned() == 1) {
+            long giveUpNanos = platform.nanos() + TIMEOUT.toNanos() / 2;
+            loop.execute(() -> keepAtTheDisksPace(part, giveUpNanos, acknowledgement));
+        } else {
+            loop.execute(() -> keep(part));
+            acknowledgement.complete(store.encode());
+        }
+        return acknowledgement;
+    }
+
+    /** Repairs can come faster than the disk takes them, and would push other parts off the heap. */
+    private void keepAtTheDisksPace(Part part, long giveUpNanos, CompletableFuture<byte[]> acknowledgement) {
+        if (!archive.isMoving()) {
+            keep(part);
+            acknowledgement.complete(store.encode());
+        } else if (platform.nanos() < giveUpNanos) {
+            loop.after(DISK_PAUSE, () -> keepAtTheDisksPace(part, giveUpNanos, acknowledgement));
+        } else {
+            acknowledgement.completeExceptionally(new TimeoutException("the disk takes no results"));
+        }
+    }
+
+    private void keep(Part part) {
         Optional<Part> held = archive.at(part.label.tick()).stream()
                 .filter(one -> one.label.equals(part.label))
                 .findAny();
@@ -132,22 +171,38 @@ final class ResultCopies {
         onCopied.run();
     }
 
-    /** A server that is cut off cannot tell who is away. */
     private void repair() {
-        int[] others = othersUp();
-        if (!liveness.hasMajority() || others.length == 0) {
+        announceChange();
+        List<Integer> others = twins.up();
+        // A server that is cut off cannot tell who is away.
+        if (!liveness.hasMajority() || others.isEmpty()) {
             return;
         }
-        Set<Long> stores = new HashSet<>();
-        for (int server : others) {
-            liveness.announced(server, STORE).ifPresent(bytes -> stores.add(new ByteReader(bytes).unsigned()));
-        }
+        boolean anyKeeps = others.stream().anyMatch(twins::keeps);
+        Set<Long> goodTwins = others.stream()
+                .flatMap(server -> twins.storeOf(server).stream())
+                .filter(other -> other.keeps() || !anyKeeps)
+                .map(Store::name)
+                .collect(Collectors.toSet());
         long bytes = 0;
         for (Part part : archive.resumable()) {
-            if (!stores.contains(part.twin) && part.copiesUnderWay == 0 && bytes < REPAIR_BYTES) {
+            if (!goodTwins.contains(part.twin) && bytes < REPAIR_BYTES) {
                 bytes += part.results.bytes().length();
-                send(part, others[part.label.index() % others.length]);
+                if (part.sentTo.stream().noneMatch(others::contains)) {
+                    sendToNext(part);
+                }
             }
+        }
+    }
+
+    /** A store that was short may have dropped any part, so it comes back under a new name. */
+    private void announceChange() {
+        Drain.Cause cause = Drain.of(liveness, peers.self()).cause();
+        boolean leaving = cause == Drain.Cause.STOPPING || cause == Drain.Cause.RETIRING;
+        boolean keeps = !leaving && archive.keepsAll();
+        if (keeps != store.keeps()) {
+            store = new Store(keeps ? newName(loop) : store.name(), keeps);
+            liveness.announce(Store.SUBJECT, store.encode());
         }
     }
 }

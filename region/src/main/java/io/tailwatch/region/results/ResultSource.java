@@ -9,4 +9,9 @@ public interface ResultSource {
      * only until the tick's cutoff. On the manual clock there is none, and lost results are computed again.
      */
     void collect(List<TickResults> ticks, Runnable onNews);
+
+    /** The last of the ticks from this one on for which no server is known to have any result, or else the tick before. */
+    default long lostThrough(long tick) {
+        return tick - 1;
+    }
 }

@@ -4,18 +4,20 @@ import io.tailwatch.log.ScratchFiles;
 import io.tailwatch.paths.Scratch;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
+import java.util.function.LongUnaryOperator;
 
 /**
  * The room for a region's past results, and for the copies of another's.
  *
  * @param heapBytes exceeded only if the parts that are always kept are larger
+ * @param fileBytes the most that the files may take just now, given what they take. It may wait for the disk.
  */
-public record ResultSpace(long heapBytes, Scratch scratch, long fileBytes) {
+public record ResultSpace(long heapBytes, Scratch scratch, LongUnaryOperator fileBytes) {
     /** The parts of so many searches stay on the heap whatever their size: two ticks of the region's own, and two of copies. */
     public static final int ALWAYS_KEPT = 4;
 
     public static final long HEAP_BYTES = 16L << 20;
-    public static final ResultSpace HEAP_ONLY = new ResultSpace(HEAP_BYTES, Scratch.NONE, 0);
+    public static final ResultSpace HEAP_ONLY = new ResultSpace(HEAP_BYTES, Scratch.NONE, _ -> 0);
 
     private static final long MAX_FILE_BYTES = 2L << 30;
 
@@ -24,6 +26,6 @@ public record ResultSpace(long heapBytes, Scratch scratch, long fileBytes) {
         return new ResultSpace(
                 HEAP_BYTES,
                 new ScratchFiles(data.resolve("scratch").resolve("results"), writeBack),
-                Math.min(MAX_FILE_BYTES, data.toFile().getUsableSpace() / 10));
+                taken -> Math.min(MAX_FILE_BYTES, (data.toFile().getUsableSpace() + taken) / 10));
     }
 }

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -58,7 +59,7 @@ public final class ResultStore {
         self = peers.self();
         loop = platform.newLoop("results");
         archive = new Archive(platform, loop, space);
-        copies = new ResultCopies(loop, peers, liveness, archive, this::answerWaiters);
+        copies = new ResultCopies(platform, loop, peers, liveness, archive, this::answerWaiters);
         peers.serve(Topic.RESULTS, (_, request) -> {
             Waiter waiter = new Waiter(ResultRequest.decode(request));
             loop.execute(() -> serve(waiter));
@@ -106,6 +107,10 @@ public final class ResultStore {
             }
             answerWaiters();
         });
+    }
+
+    public List<String> problems() {
+        return archive.problems().toList();
     }
 
     public long heapBytes() {
@@ -169,11 +174,25 @@ public final class ResultStore {
         return parts;
     }
 
-    /** For each part: its label, the wanted records each behind its length, and a zero. A damaged part is left out. */
+    /** The first tick from this one on for which it has anything, or is about to. */
+    private long nextHeldTick(long tick) {
+        Map.Entry<Long, Long> before = silences.floorEntry(tick);
+        long silent = before != null && tick < before.getValue()
+                ? tick
+                : Objects.requireNonNullElse(silences.ceilingKey(tick), Long.MAX_VALUE);
+        return Math.min(
+                Math.min(silent, archive.firstTickFrom(tick)), expectedTick >= tick ? expectedTick : Long.MAX_VALUE);
+    }
+
+    /**
+     * The next tick that it holds, and for each part: its label, the wanted records each behind its length, and a zero.
+     * A damaged part is left out.
+     */
     private void answer(Waiter waiter, List<Part> parts) {
         waiter.timer.cancel();
+        long nextHeld = nextHeldTick(waiter.request.fromTick() + waiter.request.ticks());
         archive.read(parts, results -> {
-            ByteWriter out = new ByteWriter(4096);
+            ByteWriter out = new ByteWriter(4096).unsigned(nextHeld);
             Map<Integer, int[][]> keys = new HashMap<>();
             for (int i = 0; i < parts.size(); i++) {
                 int start = out.size();

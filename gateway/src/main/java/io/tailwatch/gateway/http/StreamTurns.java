@@ -7,18 +7,22 @@ import io.vertx.core.internal.ContextInternal;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the writes of one event loop's streams, the most urgent first, in turns with its sockets. The loop itself would run all of a
- * tick's thousands before it read another position.
+ * Runs the writes and openings of one event loop's streams, the most urgent first, in turns with its sockets. The loop
+ * itself would run all of a tick's thousands before it read another position.
  */
-final class WriteTurns {
+final class StreamTurns {
     private static final long SHORTEST_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long LONGEST_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** What is late already gets only this part of a turn, since a sender may be among the connections that wait. */
+    private static final int LATE_SHARE = 8;
 
     private final ContextInternal context;
     private final EventLoop loop;
@@ -27,7 +31,7 @@ final class WriteTurns {
             .toList();
     private final AtomicBoolean due = new AtomicBoolean();
 
-    WriteTurns(Context eventLoop) {
+    StreamTurns(Context eventLoop) {
         context = (ContextInternal) eventLoop;
         loop = context.nettyEventLoop();
     }
@@ -36,7 +40,11 @@ final class WriteTurns {
     void execute(Urgency urgency, Runnable write) {
         byUrgency.get(urgency.ordinal()).add(write);
         if (!due.getAndSet(true)) {
-            loop.execute(() -> turn(SHORTEST_TURN_NANOS));
+            try {
+                loop.execute(() -> turn(SHORTEST_TURN_NANOS));
+            } catch (RejectedExecutionException _) {
+                // The gateway has closed, and its connections with it.
+            }
         }
     }
 
@@ -46,7 +54,7 @@ final class WriteTurns {
         for (Runnable write = next(); write != null; write = next()) {
             context.dispatch(write);
             long now = System.nanoTime();
-            if (now - start > nanos) {
+            if (now - start > (isAnyOnTime() ? nanos : nanos / LATE_SHARE)) {
                 // Unlike a plain task, a scheduled one waits for the loop's next look at its sockets.
                 var _ = loop.schedule(
                         () -> turn(Math.clamp(System.nanoTime() - now, SHORTEST_TURN_NANOS, LONGEST_TURN_NANOS)),
@@ -59,6 +67,12 @@ final class WriteTurns {
         if (!byUrgency.stream().allMatch(Queue::isEmpty) && !due.getAndSet(true)) {
             loop.execute(() -> turn(SHORTEST_TURN_NANOS));
         }
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    private boolean isAnyOnTime() {
+        return !byUrgency.get(Urgency.MANY_ON_TIME.ordinal()).isEmpty()
+                || !byUrgency.get(Urgency.ONE_ON_TIME.ordinal()).isEmpty();
     }
 
     private @Nullable Runnable next() {

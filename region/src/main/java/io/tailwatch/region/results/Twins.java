@@ -1,0 +1,129 @@
+package io.tailwatch.region.results;
+
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.runtime.Platform;
+import io.tailwatch.transport.Drain;
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Member;
+import io.tailwatch.transport.Zones;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** Chooses the servers that hold the second copy of this one's results. Thread-safe. */
+final class Twins {
+    /**
+     * What a server announces of its store.
+     *
+     * @param name random. A new one means that the store may have lost what it held.
+     * @param keeps false while it is short of room or about to stop, so that its copies do not count
+     */
+    record Store(long name, boolean keeps) {
+        static final String SUBJECT = "result store";
+
+        byte[] encode() {
+            return new ByteWriter(Long.BYTES)
+                    .unsigned(name)
+                    .unsigned(keeps ? 1 : 0)
+                    .toArray();
+        }
+
+        static Store decode(byte[] bytes) {
+            ByteReader in = new ByteReader(bytes);
+            return new Store(in.unsigned(), in.unsigned() == 1);
+        }
+    }
+
+    private static final long AVOIDED_NANOS = Duration.ofSeconds(10).toNanos();
+
+    private final Platform platform;
+    private final Liveness liveness;
+    private final int self;
+    private final Map<Integer, Long> overtakenNanos = new HashMap<>();
+    private List<Member> members = List.of();
+    private Zones zones = Zones.NONE;
+
+    /** The servers that may be twins, this one's usual twin first. */
+    private List<Integer> ring = List.of();
+
+    Twins(Platform platform, Liveness liveness, int self) {
+        this.platform = platform;
+        this.liveness = liveness;
+        this.self = self;
+    }
+
+    /** Those that may be twins now. */
+    synchronized List<Integer> up() {
+        if (!members.equals(liveness.members())) {
+            members = List.copyOf(liveness.members());
+            arrange();
+        }
+        return ring.stream().filter(liveness::isUp).toList();
+    }
+
+    /**
+     * With the servers in a ring, zone by zone, each takes the one that is as many places on as the largest zone has
+     * servers. So each is the usual twin of just one. It is in another zone, if no zone has over half of them.
+     */
+    private void arrange() {
+        zones = Zones.of(members);
+        List<Integer> all = new ArrayList<>(members.stream()
+                .sorted(Comparator.comparing(Member::zone).thenComparingInt(Member::id))
+                .map(Member::id)
+                .toList());
+        Collections.rotate(all, -(all.indexOf(self) + zones.sizes(all).getFirst()));
+        boolean mustSurviveAZone = zones.leaveAMajority(all);
+        all.removeIf(server -> server == self || (mustSurviveAZone && zones.same(server, self)));
+        ring = all;
+    }
+
+    Optional<Store> storeOf(int server) {
+        return liveness.announced(server, Store.SUBJECT).map(Store::decode);
+    }
+
+    /** Those among which the parts of a search are shared out. */
+    synchronized List<Integer> best() {
+        return best(up());
+    }
+
+    private List<Integer> best(List<Integer> servers) {
+        return prefer(prefer(servers, this::keeps), this::isQuick);
+    }
+
+    /** Where the part goes after these have not answered. A whole zone may have fallen silent, so another comes first. */
+    synchronized Optional<Integer> next(int partIndex, Collection<Integer> tried) {
+        List<Integer> untried =
+                up().stream().filter(server -> !tried.contains(server)).toList();
+        List<Integer> choice =
+                best(prefer(untried, server -> tried.stream().noneMatch(other -> zones.same(server, other))));
+        return choice.isEmpty() ? Optional.empty() : Optional.of(choice.get(partIndex % choice.size()));
+    }
+
+    /** A server that was asked later has acknowledged a copy before this one did. */
+    synchronized void overtaken(int server) {
+        overtakenNanos.put(server, platform.nanos());
+    }
+
+    boolean keeps(int server) {
+        return storeOf(server).map(Store::keeps).orElse(false);
+    }
+
+    private boolean isQuick(int server) {
+        Long overtaken = overtakenNanos.get(server);
+        return (overtaken == null || platform.nanos() - overtaken > AVOIDED_NANOS)
+                && !Drain.of(liveness, server).givesUp(Drain.Work.REGION);
+    }
+
+    private static List<Integer> prefer(List<Integer> servers, Predicate<Integer> test) {
+        List<Integer> passing = servers.stream().filter(test).toList();
+        return passing.isEmpty() ? servers : passing;
+    }
+}

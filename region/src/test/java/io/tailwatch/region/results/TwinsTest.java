@@ -1,0 +1,67 @@
+package io.tailwatch.region.results;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.testkit.SimulatedTime;
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Member;
+import java.lang.reflect.Proxy;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A cluster is written as one letter for each server's zone, or a dash for none. */
+class TwinsTest {
+    private final Set<Integer> down = new HashSet<>();
+
+    @ParameterizedTest
+    @ValueSource(strings = {"abc", "abcab", "aaabbbccc", "abcabcabca", "aaabbcd", "-----", "aa-bb"})
+    void eachServerIsTheUsualTwinOfOneInAnotherZone(String zones) {
+        Set<Integer> chosen = new HashSet<>();
+        for (int self = 0; self < zones.length(); self++) {
+            Twins twins = twinsOf(self, zones);
+            assertThat(chosen.add(twins.next(0, List.of()).orElseThrow())).isTrue();
+            char own = zones.charAt(self);
+            assertThat(twins.up()).doesNotContain(self).allMatch(twin -> own == '-' || zones.charAt(twin) != own);
+        }
+    }
+
+    @Test
+    void afterASilentTwinComesOneInAThirdZone() {
+        assertThat(twinsOf(0, "aaabbbccc").next(0, List.of(3))).contains(6);
+    }
+
+    @Test
+    void aZoneThatIsCutOffMakesNoCopyThatWouldBeLostWithIt() {
+        down.addAll(List.of(2, 3, 4));
+        assertThat(twinsOf(0, "aabbc").next(0, List.of())).isEmpty();
+    }
+
+    @Test
+    void aClusterThatCannotSurviveAZoneStillSurvivesAServer() {
+        down.add(2);
+        assertThat(twinsOf(0, "aab").next(0, List.of())).contains(1);
+    }
+
+    private Twins twinsOf(int self, String zones) {
+        List<Member> members = IntStream.range(0, zones.length())
+                .mapToObj(id ->
+                        new Member(id, "a", 1, 2, zones.substring(id, id + 1).replace("-", "")))
+                .toList();
+        Liveness liveness = (Liveness) Proxy.newProxyInstance(
+                Liveness.class.getClassLoader(),
+                new Class<?>[] {Liveness.class},
+                (_, method, arguments) -> switch (method.getName()) {
+                    case "members" -> members;
+                    case "isUp" -> !down.contains((Integer) arguments[0]);
+                    default -> Optional.empty();
+                });
+        return new Twins(new SimulatedTime(1, Instant.EPOCH), liveness, self);
+    }
+}
