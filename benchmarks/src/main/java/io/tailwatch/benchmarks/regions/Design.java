@@ -34,6 +34,18 @@ interface Design {
             return urgentNanos[server] + leisureNanos[server];
         }
 
+        @Override
+        public String toString() {
+            return "after the close %s | between ticks %s | probes %d | serve %d | migrated %d%s"
+                    .formatted(spread(urgentNanos), spread(leisureNanos), probes.sum(), serveNanos / 1_000_000, migrated, newMap ? " | new map" : "");
+        }
+
+        private static String spread(long[] nanos) {
+            long most = Arrays.stream(nanos).max().orElseThrow();
+            return "mean %3d ms, most %4d on %2d"
+                    .formatted(Arrays.stream(nanos).sum() / nanos.length / 1_000_000, most / 1_000_000, Arrays.stream(nanos).boxed().toList().indexOf(most));
+        }
+
         void result(long query, long[] vehicles, long[] scoresDm) {
             resultDigest.add((2 * query + 1) * (31L * Arrays.hashCode(vehicles) + Arrays.hashCode(scoresDm)));
         }

@@ -1,5 +1,7 @@
 package io.tailwatch.benchmarks.rig;
 
+import io.tailwatch.paths.Scratch;
+import java.util.function.IntFunction;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.paths.PathRoster;
 import io.tailwatch.paths.PathServer;
@@ -26,14 +28,20 @@ public final class ShardSet {
 
     public final LongAdder storeNanos = new LongAdder();
     public final LongAdder serveNanos = new LongAdder();
+    public final LongAdder aheadNanos = new LongAdder();
     public final LongAdder bytes = new LongAdder();
 
+    /** With every tick on the heap. */
     public ShardSet(RoadIndex roads, Window window, int count) {
+        this(roads, window, count, _ -> Scratch.NONE);
+    }
+
+    public ShardSet(RoadIndex roads, Window window, int count, IntFunction<Scratch> scratchOfShard) {
         this.roads = roads;
         this.window = window;
         tables = new PositionTable[count];
         servers = new PathServer[count];
-        Arrays.setAll(tables, _ -> new PositionTable(window));
+        Arrays.setAll(tables, shard -> new PositionTable(window, scratchOfShard.apply(shard)));
         forgetCaches();
     }
 
@@ -60,24 +68,17 @@ public final class ShardSet {
                 .parallel()
                 .mapToObj(i -> split(batch, i * BATCH, Math.min(batch.size(), (i + 1) * BATCH)))
                 .toList();
-        byte[] outcomes = new byte[BATCH];
-        storeNanos.add(Cpu.nanos(() -> {
+        IntStream.range(0, tables.length).parallel().forEach(shard -> storeNanos.add(Cpu.nanos(() -> {
+            PositionTable table = tables[shard];
+            table.offload();
+            byte[] outcomes = new byte[BATCH];
             for (Part[] byShard : parts) {
-                for (int shard = 0; shard < tables.length; shard++) {
-                    Part part = byShard[shard];
-                    tables[shard].store(
-                            batch.tick(),
-                            part.vehicles.elements(),
-                            part.points.elements(),
-                            part.points.size(),
-                            outcomes);
-                }
+                Part part = byShard[shard];
+                table.store(batch.tick(), part.vehicles.elements(), part.points.elements(), part.points.size(), outcomes);
             }
-            for (PositionTable table : tables) {
-                table.seal(batch.tick());
-                table.dropBefore(batch.tick() - 2L * window.size());
-            }
-        }));
+            table.seal(batch.tick());
+            table.dropBefore(batch.tick() - 2L * window.size() - window.period());
+        })));
     }
 
     public byte[] answer(int shard, byte[] request) {
@@ -91,9 +92,14 @@ public final class ShardSet {
     public byte[][][] answerAll(int readers, Requests requests) {
         byte[][][] replies = new byte[readers][tables.length][];
         IntStream.range(0, tables.length).parallel().forEach(shard -> {
+            List<byte[]> asked = IntStream.range(0, readers)
+                    .mapToObj(reader -> requests.of(reader, shard))
+                    .toList();
+            serveNanos.add(Cpu.nanos(() -> servers[shard].expect(asked)));
             for (int reader = 0; reader < readers; reader++) {
-                replies[reader][shard] = answer(shard, requests.of(reader, shard));
+                replies[reader][shard] = answer(shard, asked.get(reader));
             }
+            aheadNanos.add(Cpu.nanos(() -> servers[shard].rest(tables[shard].sealed())));
         });
         return replies;
     }
