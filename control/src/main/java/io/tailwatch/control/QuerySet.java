@@ -1,5 +1,6 @@
 package io.tailwatch.control;
 
+import java.util.function.LongFunction;
 import io.tailwatch.model.Query;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -22,6 +23,14 @@ public final class QuerySet {
                         .map(query -> StoredQuery.of(query, 0, NO_TICK, Query.FOREVER, false))
                         .toList()),
                 NO_TICK);
+    }
+
+    /** For a benchmark: by tick, those of the queries that cover it. One set then follows another as cheaply as in a cluster. */
+    public static LongFunction<QuerySet> byTick(List<Query> queries) {
+        QueryTable table = new QueryTable(queries.stream()
+                .map(query -> StoredQuery.of(query, 0, query.fromTick(), query.untilTick(), false))
+                .toList());
+        return tick -> new QuerySet(table, tick);
     }
 
     QuerySet(QueryTable table, long tick) {

@@ -18,6 +18,10 @@ public record Matches(long[] vehicles, long[] scoresDm, int[] silentTicks) {
         while (count > 0 && scoresDm[count - 1] > limitDm) {
             count--;
         }
+        return first(count);
+    }
+
+    private Matches first(int count) {
         return count == size()
                 ? this
                 : new Matches(
@@ -35,23 +39,25 @@ public record Matches(long[] vehicles, long[] scoresDm, int[] silentTicks) {
         return size() == k ? scoresDm[k - 1] : limitDm;
     }
 
-    /** The best k of both. Regions own disjoint paths, so none repeats. */
+    /** The best k of both. Two regions hold a path that is about to move, and it counts once. */
     public Matches merge(Matches other, int k) {
         if (other.size() == 0) {
             return this;
         }
         Matches best = ofSize(Math.min(k, size() + other.size()));
-        int mine = 0;
-        int theirs = 0;
-        for (int i = 0; i < best.size(); i++) {
+        int count = 0;
+        for (int mine = 0, theirs = 0; count < best.size() && (mine < size() || theirs < other.size()); ) {
             boolean keep = theirs == other.size() || (mine < size() && precedes(mine, other, theirs));
             Matches source = keep ? this : other;
             int at = keep ? mine++ : theirs++;
-            best.vehicles[i] = source.vehicles[at];
-            best.scoresDm[i] = source.scoresDm[at];
-            best.silentTicks[i] = source.silentTicks[at];
+            // Both regions give it the same score, so its two entries are adjacent.
+            if (count == 0 || best.vehicles[count - 1] != source.vehicles[at]) {
+                best.vehicles[count] = source.vehicles[at];
+                best.scoresDm[count] = source.scoresDm[at];
+                best.silentTicks[count++] = source.silentTicks[at];
+            }
         }
-        return best;
+        return best.first(count);
     }
 
     private boolean precedes(int mine, Matches other, int theirs) {

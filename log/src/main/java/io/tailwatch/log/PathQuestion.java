@@ -93,10 +93,7 @@ record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
                 machine,
                 () -> paths.expect(forPaths.stream().map(PathQuestion::request).toList()));
         answer.run();
-        ifReadable(
-                machine,
-                () -> paths.rest(
-                        forPaths.stream().mapToLong(PathQuestion::tick).max().orElseThrow()));
+        paths.rest(forPaths.stream().mapToLong(PathQuestion::tick).max().orElseThrow());
     }
 
     /** For work that only saves time. An answer that needs the same ticks meets the same failure, and tells its reader. */

@@ -2,149 +2,160 @@ package io.tailwatch.paths;
 
 import io.tailwatch.roads.distance.Plane;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.function.LongFunction;
 
-/** Follows all of a shard's paths tick by tick, locating each position once, so that an epoch's curve keys need only be added up. */
+/**
+ * Works out the curve keys of a shard's paths. It keeps each path's mean place in every period of the key ticks, so the
+ * next epoch's keys need only one more period. A period's points lie on one or two edges, and are located together while those are in the cache.
+ */
 final class Centres {
-    private static final int[] NO_SLOTS = {};
+    private static final int SLOTS_PER_TASK = 8 * SealedTicks.BATCH;
 
-    private interface Batch {
-        void run(int from, int count, byte[] buffer);
-    }
-
+    private final Window window;
     private final PathKeys keys;
     private final Workers workers;
     private final int period;
-    private final int periods;
 
-    /** The ticks that have been added. At first there are none. */
-    private long firstTick = Long.MAX_VALUE;
+    /** The last tick that has been added. */
+    private long lastTick = Long.MIN_VALUE;
 
-    private long lastTick = Long.MAX_VALUE;
-
-    // By slot: its latest point, and its places' sums in the period under way. They mean nothing while it is not live.
+    /** By slot, its point in that tick. This and its means mean nothing if it was not live then. */
     private long[] latest = {};
-    private long[] xSums = {};
-    private long[] ySums = {};
 
-    /** A ring of the last whole periods, with each slot's mean place. An epoch's last tick ends one more than its keys need. */
+    /** A ring of the key's periods, with each slot's mean place. */
     private final long[][] means;
 
-    Centres(Window window, PathKeys keys, Workers workers) {
+    Centres(PathKeys keys, Workers workers) {
         this.keys = keys;
         this.workers = workers;
+        window = keys.window();
         period = window.period();
-        periods = window.keyTicks() / period;
-        means = new long[periods + 1][0];
+        means = new long[window.keyTicks() / period][0];
     }
 
     /**
      * By slot, the key of each of the slots that are live at the tick, as an unsigned int.
      *
+     * @param live ascending
+     * @param tick the last key tick
      * @param starting the slots whose trips start in a tick
      */
-    int[] keys(SealedTicks ticks, BitSet live, long tick, long epoch, LongFunction<int[]> starting) {
-        long firstKeyTick = epoch - (long) periods * period;
-        follow(ticks, tick, starting);
-        if (periods > 0 && (lastTick != tick || firstTick > firstKeyTick)) {
-            startOver(ticks, SealedTicks.toArray(live), firstKeyTick, tick);
-        }
-        long[][] keyMeans = new long[periods][];
-        Arrays.setAll(keyMeans, i -> meansOf(firstKeyTick + (long) i * period));
+    int[] keys(SealedTicks ticks, int[] live, long tick, LongFunction<int[]> starting) {
         int[] keyBySlot = new int[ticks.slotLimit()];
-        inBatches(live.length(), (from, count, _) -> {
-            for (int slot = from; slot < from + count; slot++) {
-                long x = 0;
-                long y = 0;
-                for (long[] mean : keyMeans) {
-                    x += Plane.x(mean[slot]);
-                    y += Plane.y(mean[slot]);
+        if (means.length == 0) {
+            return keyBySlot;
+        }
+        makeRoom(ticks.slotLimit());
+        // A slot is sure to keep its vehicle only while its positions are open.
+        boolean leadsOn = lastTick == tick - period && ticks.reachesBackTo(lastTick - window.size() + 1);
+        for (long next = tick - period + 1; leadsOn && next <= tick; next++) {
+            startTrips(ticks.column(next), starting.apply(next));
+        }
+        lastTick = Long.MIN_VALUE;
+        long firstTick = tick + 1 - (leadsOn ? period : window.keyTicks());
+        workers.inBatches(live.length, SLOTS_PER_TASK, (from, to) -> {
+            Batch batch = new Batch(ticks, live, Math.min(SealedTicks.BATCH, to - from));
+            for (int first = from; first < to; first += SealedTicks.BATCH) {
+                batch.begin(first, Math.min(SealedTicks.BATCH, to - first), leadsOn, firstTick, tick);
+                for (long start = firstTick; start <= tick; start += period) {
+                    batch.addPeriod(start);
                 }
-                keyBySlot[slot] = (int) keys.key(keys.centreOfSums(x, y));
+                batch.end(keyBySlot);
             }
         });
+        lastTick = tick;
         return keyBySlot;
     }
 
-    /** Adds the ticks up to this one, if they lead on from the last. A slot is sure to keep its vehicle only while its positions are open. */
-    void follow(SealedTicks ticks, long tick, LongFunction<int[]> starting) {
-        while (lastTick < tick && ticks.reachesBackTo(lastTick - keys.window().size() + 1)) {
-            add(ticks, lastTick + 1, starting.apply(lastTick + 1));
-        }
-    }
-
-    /** Within its window a live path is on one trip, so no trip starts in the ticks that are added here. */
-    private void startOver(SealedTicks ticks, int[] live, long from, long tick) {
-        makeRoom(ticks);
-        Arrays.fill(xSums, 0);
-        Arrays.fill(ySums, 0);
-        inBatches(live.length, (first, count, buffer) -> {
-            long[] points = new long[count];
-            ticks.pointsAt(live, first, count, from, tick, points, buffer);
-            for (int i = 0; i < count; i++) {
-                latest[live[first + i]] = points[i];
-            }
-        });
-        firstTick = from;
-        for (long next = from; next <= tick; next++) {
-            add(ticks, next, NO_SLOTS);
-        }
-    }
-
-    private void add(SealedTicks ticks, long tick, int[] starting) {
-        makeRoom(ticks);
-        Column column = ticks.column(tick);
-        long passed = Math.floorMod(tick, period);
-        // A trip's first position fills all of the window before it.
-        for (int slot : starting) {
-            long place = keys.plane().locate(column.point(slot));
-            xSums[slot] = passed * Plane.x(place);
-            ySums[slot] = passed * Plane.y(place);
+    /** A trip's first position fills all of the window before it. */
+    private void startTrips(Column column, int[] slots) {
+        for (int slot : slots) {
+            latest[slot] = column.point(slot);
+            long place = keys.plane().locate(latest[slot]);
             for (long[] mean : means) {
                 mean[slot] = place;
             }
         }
-        long[] mean = meansOf(tick);
-        inBatches(ticks.slotLimit(), (from, count, buffer) -> {
-            long[] points = Arrays.copyOfRange(latest, from, from + Math.ceilDiv(count, Long.SIZE) * Long.SIZE);
-            long[] places = new long[count];
-            column.overwrite(from / Long.SIZE, points, buffer);
-            System.arraycopy(points, 0, latest, from, count);
-            keys.plane().locate(points, count, places);
-            for (int i = 0; i < count; i++) {
-                xSums[from + i] += Plane.x(places[i]);
-                ySums[from + i] += Plane.y(places[i]);
-            }
-            for (int slot = from; passed == period - 1 && slot < from + count; slot++) {
-                mean[slot] = PathKeys.mean(xSums[slot], ySums[slot], period);
-                xSums[slot] = 0;
-                ySums[slot] = 0;
-            }
-        });
-        lastTick = tick;
     }
 
-    private long[] meansOf(long tick) {
-        return means[Math.floorMod(Math.floorDiv(tick, period), means.length)];
-    }
-
-    private void makeRoom(SealedTicks ticks) {
-        if (latest.length < ticks.slotLimit()) {
-            int room = Math.ceilDiv(ticks.slotLimit() + ticks.slotLimit() / 16, Long.SIZE) * Long.SIZE;
+    private void makeRoom(int slots) {
+        if (latest.length < slots) {
+            int room = slots + slots / 16;
             latest = Arrays.copyOf(latest, room);
-            xSums = Arrays.copyOf(xSums, room);
-            ySums = Arrays.copyOf(ySums, room);
             Arrays.setAll(means, i -> Arrays.copyOf(means[i], room));
         }
     }
 
-    private void inBatches(int slots, Batch batch) {
-        workers.inBatches(slots, 64 * SealedTicks.BATCH, (first, end) -> {
-            byte[] buffer = SealedTicks.bufferFor(Math.clamp(slots, Long.SIZE, SealedTicks.BATCH));
-            for (int from = first; from < end; from += SealedTicks.BATCH) {
-                batch.run(from, Math.min(SealedTicks.BATCH, end - from), buffer);
+    /** One thread's run of neighbouring slots, taken through the ticks together. */
+    private final class Batch {
+        private final SealedTicks ticks;
+        private final int[] slots;
+        private final long[] points;
+        private final long[] reported;
+        private final long[] places;
+        private final long[] xSums;
+        private final long[] ySums;
+        private final byte[] buffer;
+        private int from;
+        private int count;
+
+        Batch(SealedTicks ticks, int[] slots, int size) {
+            this.ticks = ticks;
+            this.slots = slots;
+            points = new long[size];
+            reported = new long[size];
+            places = new long[size];
+            xSums = new long[size];
+            ySums = new long[size];
+            buffer = SealedTicks.bufferFor(size);
+        }
+
+        void begin(int first, int size, boolean leadsOn, long firstTick, long tick) {
+            from = first;
+            count = size;
+            if (leadsOn) {
+                for (int i = 0; i < count; i++) {
+                    points[i] = latest[slots[from + i]];
+                }
+            } else {
+                ticks.pointsAt(slots, from, count, firstTick, tick, points, buffer);
             }
-        });
+        }
+
+        void addPeriod(long start) {
+            Arrays.fill(xSums, 0);
+            Arrays.fill(ySums, 0);
+            for (long tick = start; tick < start + period; tick++) {
+                ticks.column(tick).points(slots, from, count, reported, buffer);
+                SealedTicks.fillGaps(reported, points, count, points);
+                keys.plane().locate(points, count, places);
+                addPlaces();
+            }
+            long[] mean = means[Math.floorMod(Math.floorDiv(start, period), means.length)];
+            for (int i = 0; i < count; i++) {
+                mean[slots[from + i]] = PathKeys.mean(xSums[i], ySums[i], period);
+            }
+        }
+
+        private void addPlaces() {
+            for (int i = 0; i < count; i++) {
+                xSums[i] += places[i] >>> Integer.SIZE;
+                ySums[i] += places[i] & 0xFFFF_FFFFL;
+            }
+        }
+
+        void end(int[] keyBySlot) {
+            for (int i = 0; i < count; i++) {
+                int slot = slots[from + i];
+                long x = 0;
+                long y = 0;
+                for (long[] mean : means) {
+                    x += Plane.x(mean[slot]);
+                    y += Plane.y(mean[slot]);
+                }
+                latest[slot] = points[i];
+                keyBySlot[slot] = (int) keys.key(keys.centreOfSums(x, y));
+            }
+        }
     }
 }

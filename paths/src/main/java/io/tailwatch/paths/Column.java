@@ -102,18 +102,18 @@ final class Column {
     }
 
     /**
-     * The same for {@code slots[from..from + count)}, which ascend, into {@code points} from index {@code to}.
+     * The same for {@code slots[from..from + count)}, which ascend, into the start of {@code points}.
      *
      * @param buffer for slots that are close enough together to be worth copying their part of the column at once
      */
-    void points(int[] slots, int from, int count, long[] points, int to, byte[] buffer) {
+    void points(int[] slots, int from, int count, long[] points, byte[] buffer) {
         int firstWord = Math.min(slots[from] >>> 6, words);
         int lastWord = Math.min(slots[from + count - 1] >>> 6, words);
         int indexBytes = (lastWord - firstWord + 1) * ENTRY_BYTES;
         int width = code.bytes();
         if (indexBytes + (lastWord - firstWord + 1L) * Long.SIZE * width + PointCode.SLACK > buffer.length) {
             for (int i = 0; i < count; i++) {
-                points[to + i] = point(slots[from + i]);
+                points[i] = point(slots[from + i]);
             }
             return;
         }
@@ -126,26 +126,7 @@ final class Column {
         for (int i = 0; i < count; i++) {
             int slot = slots[from + i];
             int entry = (Math.min(slot >>> 6, lastWord) - firstWord) * ENTRY_BYTES;
-            points[to + i] = code.decode(codeAt(buffer, entry, slot, start, width) & mask);
-        }
-    }
-
-    /**
-     * Overwrites the point of each slot that has one, among as many as {@code points} holds from {@code 64 * firstWord} on.
-     *
-     * @param buffer with room for eight bytes a slot, and eight more
-     */
-    void overwrite(int firstWord, long[] points, byte[] buffer) {
-        int endWord = firstWord + points.length / Long.SIZE;
-        int width = code.bytes();
-        int first = positionsBefore(firstWord);
-        long mask = code.mask();
-        bytes.read(codesStart() + first * width, buffer, 0, (positionsBefore(endWord) - first) * width);
-        for (int word = firstWord, at = 0; word < endWord; word++) {
-            int base = (word - firstWord) * Long.SIZE;
-            for (long present = word(word); present != 0; present &= present - 1, at += width) {
-                points[base + Long.numberOfTrailingZeros(present)] = code.decode((long) LONGS.get(buffer, at) & mask);
-            }
+            points[i] = code.decode(codeAt(buffer, entry, slot, start, width) & mask);
         }
     }
 

@@ -36,13 +36,19 @@ public final class Cover {
     private final int keyTicks;
     private final int side;
     private final int sideBits;
+    private final RegionMap map;
     private final Square root;
 
     public Cover(Window window, Plane plane, RegionMap map) {
         keyTicks = window.keyTicks();
         side = plane.side();
         sideBits = Integer.numberOfTrailingZeros(side);
+        this.map = map;
         root = square(map, 0, 0, 1 << Curve.BITS);
+    }
+
+    public RegionMap map() {
+        return map;
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.tailwatch.paths;
 
+import io.tailwatch.paths.Share.Ranges;
 import io.tailwatch.roads.distance.Plane;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -16,17 +17,7 @@ final class Ownership {
     private record Keyed(long tick, KeyIndex index) {}
 
     /** The trips that start in a tick, in order of vehicle id, and those that have ended by it. */
-    private record Turnover(int[] slots, long[] vehicles, long[] keys, BitSet ended) {
-        int[] stillLive(int[] members) {
-            int[] staying = new int[members.length];
-            int count = 0;
-            for (int slot : members) {
-                staying[count] = slot;
-                count += ended.get(slot) ? 0 : 1;
-            }
-            return count == members.length ? members : Arrays.copyOf(staying, count);
-        }
-    }
+    private record Turnover(int[] slots, long[] vehicles, long[] keys, BitSet ended) {}
 
     /** The present epoch, the next, and that of a reader that is behind. */
     private static final int RECENT_EPOCHS = 3;
@@ -40,8 +31,8 @@ final class Ownership {
 
     Ownership(Window window, Plane plane, Workers workers) {
         keys = new PathKeys(window, plane);
-        centres = new Centres(window, keys, workers);
-        int recentTicks = Math.max(window.period(), PathRoster.MOST_STEPS) + 2;
+        centres = new Centres(keys, workers);
+        int recentTicks = Math.max(window.period() + window.lag(), PathRoster.MOST_STEPS) + 2;
         live = new Memo<>(recentTicks);
         turnovers = new Memo<>(recentTicks);
     }
@@ -52,63 +43,78 @@ final class Ownership {
 
     /** The share's slots, in order of vehicle id. Paths are keyed once an epoch, whatever ticks and maps are asked for. */
     int[] slots(SealedTicks ticks, Share share) {
-        if (share.bounds().isEmpty()) {
-            return new int[0];
-        }
-        Keyed keyed = keyed(ticks, share.tick(), share.epoch());
-        return follow(ticks, keyed.index.slotsWithin(ticks, share.bounds()), keyed.tick, share);
+        int[] own = slots(ticks, share.tick(), share.own());
+        Ranges coming = share.coming();
+        return coming == null ? own : new RosterChange(ticks, own, slots(ticks, share.tick(), coming)).union();
     }
 
-    /** The same, given the slots for an earlier tick under the same ranges and epoch. */
-    int[] follow(SealedTicks ticks, int[] before, long beforeTick, Share share) {
-        int[] slots = before;
-        for (long tick = beforeTick + 1; tick <= share.tick(); tick++) {
-            slots = next(ticks, slots, tick, share);
+    private int[] slots(SealedTicks ticks, long tick, Ranges ranges) {
+        if (ranges.bounds().isEmpty()) {
+            return new int[0];
         }
-        return slots;
+        Keyed keyed = keyed(ticks, tick, ranges.epoch());
+        return follow(ticks, keyed.index.slotsWithin(ticks, ranges.bounds()), keyed.tick, new Share(tick, ranges, null));
+    }
+
+    /**
+     * The same, given the slots for an earlier tick under the same ranges. A vehicle that is live in a tick and the one
+     * before is on one trip, since a trip ends only after W ticks without a position, so its key has not changed.
+     */
+    int[] follow(SealedTicks ticks, int[] before, long beforeTick, Share share) {
+        IntArrayList joining = new IntArrayList();
+        for (long tick = beforeTick + 1; tick <= share.tick(); tick++) {
+            Turnover turnover = turnover(ticks, tick);
+            joining.removeIf(turnover.ended::get);
+            for (int i = 0; i < turnover.slots.length; i++) {
+                if (share.holdsNewTrip(turnover.keys[i], turnover.vehicles[i])) {
+                    joining.add(turnover.slots[i]);
+                }
+            }
+        }
+        int[] staying = unbroken(ticks, before, beforeTick, share.tick() + 1);
+        if (joining.isEmpty()) {
+            return staying;
+        }
+        int[] joiners = joining.toIntArray();
+        if (share.tick() > beforeTick + 1) {
+            ticks.sortByVehicle(joiners);
+        }
+        return ticks.mergeByVehicle(staying, staying.length, joiners);
     }
 
     /** The slots less those whose trip ended between two ticks. A slot that is left and live at both is on one trip. */
     int[] unbroken(SealedTicks ticks, int[] slots, long first, long last) {
-        int[] kept = slots;
-        for (long tick = first + 1; tick < last; tick++) {
-            kept = turnover(ticks, tick).stillLive(kept);
+        if (last <= first + 1) {
+            return slots;
         }
-        return kept;
-    }
-
-    /**
-     * A vehicle that is live in a tick and the one before is on one trip, since a trip ends only after W ticks without a position, so its key has not changed.
-     */
-    private int[] next(SealedTicks ticks, int[] before, long tick, Share share) {
-        Turnover turnover = turnover(ticks, tick);
-        int[] staying = turnover.stillLive(before);
-        IntArrayList joining = new IntArrayList();
-        for (int i = 0; i < turnover.slots.length; i++) {
-            if (share.owns(turnover.keys[i], turnover.vehicles[i])) {
-                joining.add(turnover.slots[i]);
-            }
+        BitSet ended = turnover(ticks, first + 1).ended;
+        for (long tick = first + 2; tick < last; tick++) {
+            ended = tick == first + 2 ? BitSet.valueOf(ended.toLongArray()) : ended;
+            ended.or(turnover(ticks, tick).ended);
         }
-        return joining.isEmpty() ? staying : ticks.mergeByVehicle(staying, staying.length, joining.toIntArray());
+        int[] kept = new int[slots.length];
+        int count = 0;
+        for (int slot : slots) {
+            kept[count] = slot;
+            count += ended.get(slot) ? 0 : 1;
+        }
+        return count == slots.length ? slots : Arrays.copyOf(kept, count);
     }
 
-    void workAhead(SealedTicks ticks, long tick) {
-        centres.follow(ticks, tick, each -> turnover(ticks, each).slots);
+    /** Ranges of at most so many paths, which stay few even if a fleet is only just arriving. */
+    Ranges first(SealedTicks ticks, long tick, long epoch, int paths) {
+        return new Ranges(
+                epoch, List.of(Cut.FIRST, keyed(ticks, tick, epoch).index.cutAfter(ticks, paths)));
     }
 
-    /** A share of at most so many paths, which stays small even if a fleet is only just arriving. */
-    Share first(SealedTicks ticks, long tick, long epoch, int paths) {
-        return new Share(
-                tick, epoch, List.of(Cut.FIRST, keyed(ticks, tick, epoch).index.cutAfter(ticks, paths)));
-    }
-
-    /** An epoch is keyed at the tick before it, which serves its readers in whatever order they come. A window of one tick does not reach that. */
+    /** An epoch is keyed at its last key tick, which serves its readers in whatever order they come. A window of one tick has none. */
     private Keyed keyed(SealedTicks ticks, long asked, long epoch) {
-        long tick = ticks.reachesBackTo(epoch - keys.window().size()) ? epoch - 1 : asked;
+        long tick = keys.window().keyTicks() > 0 ? keys.window().lastKeyTick(epoch) : asked;
         return epochs.get(epoch, known -> known.tick <= asked && isOpen(ticks, known), () -> {
             BitSet slots = live(ticks, tick);
             KeyIndex earlier = latest != null && isOpen(ticks, latest) ? latest.index : null;
-            int[] keyBySlot = centres.keys(ticks, slots, tick, epoch, each -> turnover(ticks, each).slots);
+            int[] keyBySlot =
+                    centres.keys(ticks, SealedTicks.toArray(slots), tick, each -> turnover(ticks, each).slots);
             latest = new Keyed(tick, new KeyIndex(ticks, slots, keyBySlot, earlier));
             return latest;
         });

@@ -31,11 +31,11 @@ public final class PathKeys {
      * The centre of a path, packed as {@link Plane#locate} packs a place.
      *
      * @param points its window at {@code tick}, oldest first
-     * @param epoch the epoch of {@code tick} or of the tick after it
+     * @param epoch one whose key ticks lie in that window
      */
     public long centre(long[] points, long tick, long epoch) {
         window.checkEpoch(tick, epoch);
-        int first = window.size() - 1 - (int) (tick - epoch) - periods * period;
+        int first = window.size() - 1 - (int) (tick - window.lastKeyTick(epoch)) - periods * period + 1;
         long x = 0;
         long y = 0;
         for (int i = 0; i < periods; i++) {
@@ -44,14 +44,6 @@ public final class PathKeys {
             y += Plane.y(mean);
         }
         return centreOfSums(x, y);
-    }
-
-    /** The same for an epoch whose last key ticks may be still to come, if the vehicle were to stay where it is. */
-    public long expectedCentre(long[] points, long tick, long epoch) {
-        int ahead = (int) Math.max(0, epoch - 1 - tick);
-        long[] later = new long[points.length];
-        Arrays.setAll(later, i -> points[Math.min(i + ahead, points.length - 1)]);
-        return centre(later, tick + ahead, epoch);
     }
 
     public Window window() {

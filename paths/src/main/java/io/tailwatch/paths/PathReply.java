@@ -1,5 +1,6 @@
 package io.tailwatch.paths;
 
+import java.util.Arrays;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -16,7 +17,7 @@ import java.util.stream.IntStream;
  * @param arrivals vehicle ids, ascending
  * @param migrated how many arrivals were live at the held tick
  * @param steps for each tick after the held one, a new point for each path that stays
- * @param windows each arrival's path, by {@link WindowCodec}
+ * @param windows each arrival's path, by {@link WindowCodec}. Decoding adds its slack.
  */
 record PathReply(
         long tick,
@@ -38,7 +39,7 @@ record PathReply(
     }
 
     boolean isFor(PathRequest asked) {
-        return tick == asked.want().tick() && epoch == asked.want().epoch() && mapNumber == asked.mapNumber();
+        return tick == asked.want().tick() && epoch == asked.want().own().epoch() && mapNumber == asked.mapNumber();
     }
 
     byte[] encode() {
@@ -84,7 +85,9 @@ record PathReply(
         }
         int migrated = in.unsignedInt();
         int ticks = in.unsignedInt();
-        byte[] windows = in.block();
+        int windowBytes = in.unsignedInt();
+        int windowsAt = in.skip(windowBytes);
+        byte[] windows = Arrays.copyOfRange(bytes, windowsAt, windowsAt + windowBytes + WindowCodec.SLACK);
         List<Steps> steps =
                 IntStream.range(0, ticks).mapToObj(_ -> Steps.read(in)).toList();
         return new PathReply(tick, epoch, mapNumber, count, digest, departures, arrivals, migrated, steps, windows);

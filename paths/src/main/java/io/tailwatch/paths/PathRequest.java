@@ -29,7 +29,7 @@ record PathRequest(int server, long mapNumber, @Nullable Share held, Share want)
 
     /** Throws unless one load can lead from the held share to the wanted one. */
     void check(Window window) {
-        window.checkEpoch(want.tick(), want.epoch());
+        want.all().forEach(ranges -> window.checkEpoch(want.tick(), ranges.epoch()));
         if (held != null && (steps() < 0 || steps() > PathRoster.MOST_STEPS)) {
             throw new IllegalArgumentException("a reader at tick " + held.tick() + " cannot load tick " + want.tick());
         }
@@ -42,7 +42,7 @@ record PathRequest(int server, long mapNumber, @Nullable Share held, Share want)
 
     /** Whether every path that arrives must have started in the wanted tick. */
     boolean bringsOnlyNewTrips() {
-        return held != null && steps() == 1 && want.sameOwnership(held);
+        return held != null && steps() == 1 && held.all().containsAll(want.all());
     }
 
     /** How many new points each path that stays needs. */

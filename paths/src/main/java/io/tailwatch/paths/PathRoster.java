@@ -1,13 +1,20 @@
 package io.tailwatch.paths;
 
+import io.tailwatch.paths.Share.Ranges;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A region's side of the handoff: it asks every shard for the difference between what the region holds and what it
  * wants, and loads the replies. Asking changes nothing, so a request may be repeated, sent to another replica or
  * abandoned. Requests may be made from any threads, but not while a reply is being applied.
+ *
+ * <p>It can also fetch the paths of a coming view between ticks, and holds those beside its own until that view's tick.
+ * That only saves time: a load brings whatever has not been fetched.
  */
 public final class PathRoster {
     /** One load goes at most this many ticks on. Their points take as many bytes as whole windows of 60. */
@@ -30,8 +37,11 @@ public final class PathRoster {
     private final int server;
     private final ShardRoster[] shards;
 
-    /** The last request that was loaded. */
-    private @Nullable PathRequest answered;
+    /** By shard. None before the first load, and then all are of one tick. */
+    private final @Nullable Share[] held;
+
+    /** By shard, the tick of the view that it was last asked for ahead of time. */
+    private final long[] fetchedFor;
 
     private long migrated;
 
@@ -40,12 +50,47 @@ public final class PathRoster {
         this.server = server;
         this.shards = new ShardRoster[shards];
         Arrays.setAll(this.shards, _ -> new ShardRoster(window.size()));
+        held = new Share[shards];
+        fetchedFor = new long[shards];
     }
 
     /** The request for a shard. The wanted tick is the held one or one {@link #MOST_STEPS} later at most; any tick, for a new roster. */
     public byte[] request(int shard, RegionView want) {
-        Objects.checkIndex(shard, shards.length);
-        return asking(want).encode();
+        return loading(shard, want).encode();
+    }
+
+    /**
+     * By shard, the requests for the paths of a later tick's view that are due to be fetched now. Shards take turns, and
+     * each gives all of its paths at once, as reading a few costs it nearly as much. The last pause is left for warming queries.
+     */
+    public Map<Integer, byte[]> fetchRequests(RegionView coming) {
+        int turns = Math.max(1, window.fetchTicks() - 1);
+        Map<Integer, byte[]> requests = new TreeMap<>();
+        for (int shard = 0; shard < shards.length; shard++) {
+            Share share = held[shard];
+            if (share != null
+                    && share.tick() < coming.tick()
+                    && share.tick() >= coming.tick() - window.fetchTicks() + shard % turns
+                    && !hasFetched(shard, coming)) {
+                requests.put(shard, fetching(shard, coming).encode());
+            }
+        }
+        return requests;
+    }
+
+    /** Whether it holds every path that it would own now under that view. */
+    public boolean hasFetched(RegionView coming) {
+        for (int shard = 0; shard < shards.length; shard++) {
+            if (!hasFetched(shard, coming)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean hasFetched(int shard, RegionView coming) {
+        Share share = held[shard];
+        return share != null && share.all().contains(Ranges.of(coming, server));
     }
 
     /**
@@ -55,28 +100,12 @@ public final class PathRoster {
      *     roster nor the sink has changed
      */
     public void apply(RegionView want, byte[][] replies, PathSink sink, TickLoader loader, Workers workers) {
-        PathRequest asked = asking(want);
         if (replies.length != shards.length) {
             throw new IllegalArgumentException(replies.length + " replies for " + shards.length + " shards");
         }
-        PathReply[] decoded = new PathReply[shards.length];
-        boolean[] fits = new boolean[shards.length];
-        workers.run(shards.length, shard -> {
-            decoded[shard] = PathReply.decode(replies[shard]);
-            fits[shard] = decoded[shard].isFor(asked) && shards[shard].fits(decoded[shard], asked.steps());
-        });
-        for (int shard = 0; shard < shards.length; shard++) {
-            if (!fits[shard]) {
-                throw misfit(shard, decoded[shard], asked);
-            }
-        }
-        int loads = (int) Math.max(1, asked.steps());
-        for (int load = 0; load < loads; load++) {
-            int step = load;
-            loader.load(
-                    want.tick() - (loads - 1 - step), () -> change(decoded, step, step == loads - 1, sink, workers));
-        }
-        answered = asked;
+        int[] all = new int[shards.length];
+        Arrays.setAll(all, shard -> shard);
+        apply(all, shard -> loading(shard, want), shard -> replies[shard], sink, loader, workers);
     }
 
     /** The same for a sink that need not be told where one tick ends and the next begins. */
@@ -84,18 +113,59 @@ public final class PathRoster {
         apply(want, replies, sink, (_, changes) -> changes.run(), workers);
     }
 
-    /** Paths leave with the first step and arrive with the last, so no work is spent on them in between. */
-    private void change(PathReply[] replies, int step, boolean last, PathSink sink, Workers workers) {
-        for (int shard = 0; step == 0 && shard < shards.length; shard++) {
-            shards[shard].removeDepartures(replies[shard], sink);
-            migrated += replies[shard].migrated();
+    /** The same for the replies to some {@link #fetchRequests}, by shard. */
+    public void applyFetched(
+            RegionView coming, Map<Integer, byte[]> replies, PathSink sink, TickLoader loader, Workers workers) {
+        if (!replies.isEmpty()) {
+            int[] asked = replies.keySet().stream().mapToInt(Integer::intValue).sorted().toArray();
+            apply(asked, shard -> fetching(shard, coming), shard -> Objects.requireNonNull(replies.get(shard)), sink, loader, workers);
+            Arrays.stream(asked).forEach(shard -> fetchedFor[shard] = coming.tick());
         }
-        workers.run(shards.length, shard -> {
-            if (step < replies[shard].steps().size()) {
-                shards[shard].append(replies[shard].steps().get(step), sink);
+    }
+
+    private void apply(
+            int[] asked,
+            IntFunction<PathRequest> requestOf,
+            IntFunction<byte[]> replyOf,
+            PathSink sink,
+            TickLoader loader,
+            Workers workers) {
+        PathRequest[] requests = Arrays.stream(asked).mapToObj(requestOf).toArray(PathRequest[]::new);
+        PathReply[] replies = new PathReply[asked.length];
+        boolean[] fits = new boolean[asked.length];
+        workers.run(asked.length, i -> {
+            replies[i] = PathReply.decode(replyOf.apply(asked[i]));
+            fits[i] = replies[i].isFor(requests[i]) && shards[asked[i]].fits(replies[i], requests[i].steps());
+        });
+        for (int i = 0; i < asked.length; i++) {
+            if (!fits[i]) {
+                throw misfit(asked[i], replies[i], requests[i]);
+            }
+        }
+        int loads = (int) Math.max(1, requests[0].steps());
+        for (int load = 0; load < loads; load++) {
+            int step = load;
+            loader.load(
+                    requests[0].want().tick() - (loads - 1 - step),
+                    () -> change(asked, replies, step, step == loads - 1, sink, workers));
+        }
+        for (int i = 0; i < asked.length; i++) {
+            held[asked[i]] = requests[i].want();
+        }
+    }
+
+    /** Paths leave with the first step and arrive with the last, so no work is spent on them in between. */
+    private void change(int[] asked, PathReply[] replies, int step, boolean last, PathSink sink, Workers workers) {
+        for (int i = 0; step == 0 && i < asked.length; i++) {
+            shards[asked[i]].removeDepartures(replies[i], sink);
+            migrated += replies[i].migrated();
+        }
+        workers.run(asked.length, i -> {
+            if (step < replies[i].steps().size()) {
+                shards[asked[i]].append(replies[i].steps().get(step), sink);
             }
             if (last) {
-                shards[shard].addArrivals(replies[shard], sink);
+                shards[asked[i]].addArrivals(replies[i], sink);
             }
         });
     }
@@ -109,9 +179,19 @@ public final class PathRoster {
         return Arrays.stream(shards).mapToInt(ShardRoster::count).sum();
     }
 
-    private PathRequest asking(RegionView want) {
-        Share held = answered == null ? null : answered.want();
-        PathRequest request = new PathRequest(server, want.map().number(), held, Share.of(want, server));
+    private PathRequest loading(int shard, RegionView want) {
+        Share share = held[shard];
+        Ranges fetched = share != null && want.tick() < fetchedFor[shard] ? share.coming() : null;
+        return checked(want, share, new Share(want.tick(), Ranges.of(want, server), fetched));
+    }
+
+    private PathRequest fetching(int shard, RegionView coming) {
+        Share share = Objects.requireNonNull(held[shard]);
+        return checked(coming, share, new Share(share.tick(), share.own(), Ranges.of(coming, server)));
+    }
+
+    private PathRequest checked(RegionView view, @Nullable Share share, Share want) {
+        PathRequest request = new PathRequest(server, view.map().number(), share, want);
         request.check(window);
         return request;
     }

@@ -77,16 +77,14 @@ public final class PathServer {
     public synchronized void standBy(long tick) {
         long epoch = window.epochOf(tick);
         // Each epoch starts from nothing, so that whole windows are written too.
-        Share held = standbyShare != null && standbyShare.tick() == tick - 1 && standbyShare.epoch() == epoch
+        Share held = standbyShare != null && standbyShare.tick() == tick - 1 && standbyShare.own().epoch() == epoch
                 ? standbyShare
                 : null;
         try (SealedTicks ticks = table.read(tick, tick)) {
-            standbyShare = held != null
-                    ? new Share(tick, epoch, held.bounds())
-                    : ownership.first(ticks, tick, epoch, STANDBY_PATHS);
+            standbyShare =
+                    new Share(tick, held != null ? held.own() : ownership.first(ticks, tick, epoch, STANDBY_PATHS), null);
         }
         answer(new PathRequest(-1, 0, held, standbyShare));
-        rest(tick);
     }
 
     /**
@@ -114,17 +112,10 @@ public final class PathServer {
         }
     }
 
-    /**
-     * For when a tick's readers have their answers: lets go of what {@link #expect} read, and does that tick's part of the next epoch's keys.
-     *
-     * @throws PositionTable.ExpiredException as {@link #answer} does
-     */
+    /** For when a tick's readers have their answers: lets go of what {@link #expect} read, and forgets readers that have gone. */
     public synchronized void rest(long tick) {
         expected = null;
         lastAsked.values().removeIf(ends -> ends.getLast().share.tick() < tick - REMEMBERED_TICKS);
-        try (SealedTicks ticks = table.read(tick, tick)) {
-            ownership.workAhead(ticks, tick);
-        }
     }
 
     private synchronized byte[] answer(PathRequest asked) {
@@ -140,7 +131,7 @@ public final class PathServer {
         List<Members> known = lastAsked.getOrDefault(asked.server(), List.of());
         Members held = heldShare == null ? Members.none(want) : members(ticks, heldShare, known);
         Members now = find(want, known).orElseGet(() -> {
-            int[] slots = heldShare != null && want.sameOwnership(heldShare)
+            int[] slots = heldShare != null && want.sameRanges(heldShare)
                     ? ownership.follow(ticks, held.slots, heldShare.tick(), want)
                     : ownership.slots(ticks, want);
             return after(held, ticks, want, slots);
@@ -149,8 +140,9 @@ public final class PathServer {
         RosterChange leaving = new RosterChange(
                 ticks, held.slots, ownership.unbroken(ticks, now.slots, asked.heldTick(), want.tick()));
         int[] staying = leaving.staying();
-        return new Change(
-                asked, now, leaving.departures(), staying, new RosterChange(ticks, staying, now.slots).arrivals());
+        // Only a load of several ticks can span the end of one trip and the start of the vehicle's next.
+        RosterChange joining = asked.steps() > 1 ? new RosterChange(ticks, staying, now.slots) : leaving;
+        return new Change(asked, now, leaving.departures(), staying, joining.arrivals());
     }
 
     private PathReply reply(SealedTicks ticks, Change change) {
@@ -159,7 +151,7 @@ public final class PathServer {
         BitSet liveBefore = asked.held() == null ? new BitSet() : ownership.live(ticks, asked.heldTick());
         return new PathReply(
                 tick,
-                asked.want().epoch(),
+                asked.want().own().epoch(),
                 asked.mapNumber(),
                 change.now.slots.length,
                 change.now.digest,

@@ -10,6 +10,9 @@ final class RosterChange {
     private final int[] departures;
     private final int[] arrivals;
 
+    /** For each arrival, how many of the list before have a lower id. */
+    private final IntArrayList arrivalPlaces = new IntArrayList();
+
     RosterChange(SealedTicks ticks, int[] before, int[] after) {
         this.ticks = ticks;
         this.before = before;
@@ -24,6 +27,7 @@ final class RosterChange {
                 leaving.add(i++);
             } else {
                 joining.add(after[j++]);
+                arrivalPlaces.add(i);
             }
         }
         departures = leaving.toIntArray();
@@ -38,6 +42,20 @@ final class RosterChange {
         int[] staying = new int[before.length - departures.length];
         copyWithout(departures, before, before.length, staying);
         return staying;
+    }
+
+    /** The slots in either list, in order of vehicle id. */
+    int[] union() {
+        int[] union = new int[before.length + arrivals.length];
+        int taken = 0;
+        for (int i = 0; i < arrivals.length; i++) {
+            int end = arrivalPlaces.getInt(i);
+            System.arraycopy(before, taken, union, taken + i, end - taken);
+            union[end + i] = arrivals[i];
+            taken = end;
+        }
+        System.arraycopy(before, taken, union, taken + arrivals.length, before.length - taken);
+        return union;
     }
 
     /** Copies an array's first {@code count} entries, but for those at some ascending indexes. It may be in place. */

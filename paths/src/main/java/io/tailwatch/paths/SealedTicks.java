@@ -9,7 +9,7 @@ import java.util.BitSet;
  */
 final class SealedTicks implements AutoCloseable {
     /** Paths are gathered this many at a time: enough to overlap cache misses, few enough to stay in cache. */
-    static final int BATCH = 256;
+    static final int BATCH = 1024;
 
     private final int size;
     private final long firstTick;
@@ -27,9 +27,21 @@ final class SealedTicks implements AutoCloseable {
         this.release = release;
     }
 
-    /** For {@link Column#points}. Past two cache lines a slot, fetching each one costs less than copying them all. */
+    /** For {@link Column#points}. Past about this much a slot, fetching and checking each one costs less than copying them all. */
     static byte[] bufferFor(int slots) {
-        return new byte[128 * slots];
+        return new byte[512 * slots];
+    }
+
+    /** The path rule within a trip: a tick with no position repeats the earlier point. It has no branch, as gaps come at random. */
+    static long orEarlier(long reported, long earlier) {
+        return reported & (earlier | ~(reported >> 63));
+    }
+
+    /** The same for many paths at once. The result may take the place of either input. */
+    static void fillGaps(long[] reported, long[] earlier, int count, long[] points) {
+        for (int i = 0; i < count; i++) {
+            points[i] = orEarlier(reported[i], earlier[i]);
+        }
     }
 
     boolean reachesBackTo(long tick) {
@@ -130,7 +142,7 @@ final class SealedTicks implements AutoCloseable {
      * @param slots ascending from index {@code from}, and live at {@code tick}
      */
     void pointsAt(int[] slots, int from, int count, long at, long tick, long[] points, byte[] buffer) {
-        column(at).points(slots, from, count, points, 0, buffer);
+        column(at).points(slots, from, count, points, buffer);
         long[] sources = new long[Long.SIZE];
         for (int start = 0, end = 0; start < count; start = end) {
             int word = slots[from + start] >>> 6;

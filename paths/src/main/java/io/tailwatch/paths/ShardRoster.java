@@ -90,7 +90,9 @@ final class ShardRoster {
         int[] places = new int[arrivals.length];
         int end = count;
         for (int i = arrivals.length - 1; i >= 0; i--) {
-            int from = ~Arrays.binarySearch(vehicles, 0, end, arrivals[i]);
+            // The search starts a few gaps back, since many arrivals lie close together.
+            int near = (int) Math.max(0, end - 8L * (end / (i + 1) + 1));
+            int from = ~Arrays.binarySearch(vehicles, near < end && vehicles[near] < arrivals[i] ? near : 0, end, arrivals[i]);
             System.arraycopy(vehicles, from, vehicles, from + i + 1, end - from);
             System.arraycopy(sinkSlots, from, sinkSlots, from + i + 1, end - from);
             places[i] = from + i;

@@ -4,41 +4,64 @@ import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One region's part of a {@link RegionView}. It names the region's own ranges and nothing else of the map, so it is small
+ * The paths that a region holds of one shard. It names the region's own ranges and nothing else of the map, so it is small
  * enough to send with every request and needs nothing remembered at the other end.
  *
- * @param bounds each range's start and then its end, in order
+ * @param coming ranges that the region is about to own, whose paths it holds as well
  */
-record Share(long tick, long epoch, List<Cut> bounds) {
-    static Share of(RegionView holding, int server) {
-        return new Share(holding.tick(), holding.epoch(), holding.map().boundsOf(server));
+record Share(long tick, Ranges own, @Nullable Ranges coming) {
+    /** @param bounds each range's start and then its end, in order, for the keys of that epoch */
+    record Ranges(long epoch, List<Cut> bounds) {
+        static Ranges of(RegionView view, int server) {
+            return new Ranges(view.epoch(), view.map().boundsOf(server));
+        }
+
+        boolean owns(long key, long vehicle) {
+            int passed = 0;
+            while (passed < bounds.size() && bounds.get(passed).compareTo(key, vehicle) <= 0) {
+                passed++;
+            }
+            return passed % 2 == 1;
+        }
+
+        private void write(ByteWriter out, long tick) {
+            out.signed(epoch - tick).unsigned(bounds.size());
+            bounds.forEach(cut -> out.unsigned(cut.key()).unsigned(cut.vehicle()));
+        }
+
+        private static Ranges read(ByteReader in, long tick) {
+            long epoch = tick + in.signed();
+            Cut[] bounds = new Cut[in.unsignedInt()];
+            Arrays.setAll(bounds, _ -> new Cut(in.unsigned(), in.unsigned()));
+            return new Ranges(epoch, List.of(bounds));
+        }
+    }
+
+    List<Ranges> all() {
+        return coming == null ? List.of(own) : List.of(own, coming);
     }
 
     void write(ByteWriter out) {
-        out.signed(tick).signed(epoch - tick).unsigned(bounds.size());
-        bounds.forEach(cut -> out.unsigned(cut.key()).unsigned(cut.vehicle()));
+        out.signed(tick).unsigned(all().size());
+        all().forEach(ranges -> ranges.write(out, tick));
     }
 
     static Share read(ByteReader in) {
         long tick = in.signed();
-        long epoch = tick + in.signed();
-        Cut[] bounds = new Cut[in.unsignedInt()];
-        Arrays.setAll(bounds, _ -> new Cut(in.unsigned(), in.unsigned()));
-        return new Share(tick, epoch, List.of(bounds));
+        boolean hasComing = in.unsignedInt() == 2;
+        return new Share(tick, Ranges.read(in, tick), hasComing ? Ranges.read(in, tick) : null);
     }
 
-    boolean owns(long key, long vehicle) {
-        int passed = 0;
-        while (passed < bounds.size() && bounds.get(passed).compareTo(key, vehicle) <= 0) {
-            passed++;
-        }
-        return passed % 2 == 1;
+    /** For a trip that started after all key ticks, and so has one key in both epochs. */
+    boolean holdsNewTrip(long key, long vehicle) {
+        return own.owns(key, vehicle) || (coming != null && coming.owns(key, vehicle));
     }
 
     /** Whether a trip that is live in both is in both shares or in neither. */
-    boolean sameOwnership(Share other) {
-        return epoch == other.epoch && bounds.equals(other.bounds);
+    boolean sameRanges(Share other) {
+        return all().equals(other.all());
     }
 }

@@ -1,20 +1,32 @@
 package io.tailwatch.paths;
 
 /**
- * The window of {@code size} ticks, and the epochs in which a path keeps its owner.
+ * The window of {@code size} ticks, and the epochs in which a path keeps its owner. With 60 ticks:
  *
- * <p>An epoch is {@code period()} ticks and starts at a multiple of that. Its key ticks are the {@code keyTicks()}
- * ticks just before it. As {@code keyTicks() + period() <= size}, they lie in the window of every tick of the epoch,
- * and also of the tick before it, so owners can be settled before the epoch's first tick closes.
+ * <pre>
+ * |------ 48 key ticks ------|-- 4 of lag --|-- the epoch's 8 --|
+ * </pre>
+ *
+ * <p>An epoch starts at a multiple of its period. As the three parts together are at most {@code size}, the key ticks lie in
+ * the window of every tick from the last of them to the epoch's end. So owners are known during the lag, and paths can move then.
  */
 public record Window(int size) {
+    /** A longer lag would leave fewer key ticks, and so make queries visit more regions. */
+    private static final int MOST_LAG = 4;
+
+    /** A power of two, so that maps can start in step with epochs of any length. */
     public int period() {
-        return Math.max(1, size / 6);
+        return Integer.highestOneBit(Math.max(1, size / 6));
+    }
+
+    /** The ticks between an epoch's key ticks and its start. */
+    public int lag() {
+        return Math.min(MOST_LAG, period() / 2);
     }
 
     /** A multiple of the period; 0 when the window is one tick. */
     public int keyTicks() {
-        return (size / period() - 1) * period();
+        return ((size - lag()) / period() - 1) * period();
     }
 
     /** The first tick of the epoch that holds this tick. */
@@ -22,10 +34,24 @@ public record Window(int size) {
         return tick - Math.floorMod(tick, period());
     }
 
+    /** The newest epoch whose key ticks have all passed by the end of this tick. */
+    public long newestKeyedEpoch(long tick) {
+        return epochOf(tick + lag() + 1);
+    }
+
+    /** A region may fetch the paths that a tick will bring it in the pauses after this many earlier ticks. */
+    public int fetchTicks() {
+        return Math.max(1, lag());
+    }
+
+    long lastKeyTick(long epoch) {
+        return epoch - lag() - 1;
+    }
+
     /** Throws unless the window at the tick holds the epoch's key ticks. */
     void checkEpoch(long tick, long epoch) {
-        if (epoch != epochOf(tick) && epoch != epochOf(tick + 1)) {
-            throw new IllegalArgumentException("epoch " + epoch + " is not that of tick " + tick + " or of the next");
+        if (epoch != epochOf(tick) && epoch != newestKeyedEpoch(tick)) {
+            throw new IllegalArgumentException("the window at tick " + tick + " lacks the key ticks of epoch " + epoch);
         }
     }
 }

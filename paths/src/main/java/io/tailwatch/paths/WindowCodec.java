@@ -3,60 +3,107 @@ package io.tailwatch.paths;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.roads.Point;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * A whole path in a little over a byte a slot. After its silent ticks, each slot is a signed number. An even one is
- * twice the change of speed along the same edge; an odd one holds the change of edge, and the offset follows.
+ * A whole path in about a byte and a half a slot.
+ *
+ * <pre>
+ * the silent ticks | the bits of the widest offset | a byte for each slot | the escapes
+ * </pre>
+ *
+ * <p>A slot's byte is its change of speed, if that is small. Otherwise it is the length of an escape, from 1 to 8, which holds the
+ * change of edge and the offset. Which of the two comes cannot be predicted, so both loops choose with masks and never branch.
  */
 public final class WindowCodec {
+    /** Escapes are read eight bytes at a time, so the array must go on this far past a path. */
+    public static final int SLACK = Long.BYTES;
+
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    /** The byte for no change of speed. Those below {@link Long#BYTES} are escapes. */
+    private static final int STEADY = 132;
+
+    /** A longer step is a leap or another edge, and says nothing of the speed. */
+    private static final int LONGEST_STEP_BITS = 15;
 
     private WindowCodec() {}
 
     /** The paths of trips that start in the tick, whose windows repeat one point. */
     static byte[] writeNewTrips(Column now, int[] slots, int size) {
-        ByteWriter out = new ByteWriter(slots.length * (size + Long.BYTES));
+        ByteWriter out = new ByteWriter(slots.length * (size + 2 * Long.BYTES));
         long[] path = new long[size];
         for (int slot : slots) {
             Arrays.fill(path, now.point(slot));
             write(path, 0, size, 0, out);
         }
-        return out.toArray();
+        return Arrays.copyOf(out.array(), out.size());
     }
 
     /** Writes the {@code size} points from {@code start} on. */
     public static void write(long[] points, int start, int size, int silentTicks, ByteWriter out) {
-        out.unsigned(silentTicks);
+        long offsets = 0;
+        for (int i = start; i < start + size; i++) {
+            offsets |= points[i];
+        }
+        int offsetBits = Integer.SIZE - Integer.numberOfLeadingZeros(Point.offset(offsets));
+        int first = out.unsigned(silentTicks).unsigned(offsetBits).extend(size * (1 + Long.BYTES));
+        byte[] bytes = out.array();
+        int end = first + size;
         long previous = 0;
         long speed = 0;
-        for (int i = start; i < start + size; i++) {
-            long point = points[i];
+        for (int i = 0; i < size; i++) {
+            long point = points[start + i];
+            long step = point - previous;
+            long token = step - speed + STEADY;
+            long escapes = ((token - Long.BYTES) | (0xFF - token)) >> 63;
             long turn = (long) Point.edge(point) - Point.edge(previous);
-            if (turn == 0) {
-                out.signed(2 * (point - previous - speed));
-                speed = point - previous;
-            } else {
-                out.signed(2 * turn + 1).unsigned(Point.offset(point));
-            }
+            long escape = ((turn << 1) ^ (turn >> 63)) << offsetBits | Point.offset(point);
+            int extraBytes = (63 - Long.numberOfLeadingZeros(escape | 1)) >> 3;
+            bytes[first + i] = (byte) choose(escapes, extraBytes, token);
+            LONG.set(bytes, end, escape);
+            end += (extraBytes + 1) & (int) escapes;
+            speed = nextSpeed(speed, step);
             previous = point;
         }
+        out.truncate(end);
     }
 
     /** Fills the points, and returns the silent ticks. */
     public static int read(ByteReader in, long[] points) {
         int silentTicks = in.unsignedInt();
+        int offsetBits = in.unsignedInt();
+        int first = in.skip(points.length);
+        byte[] bytes = in.array();
+        int end = first + points.length;
         long point = 0;
+        long edge = 0;
         long speed = 0;
         for (int i = 0; i < points.length; i++) {
-            long token = in.signed();
-            if ((token & 1) == 0) {
-                speed += token >> 1;
-                point += speed;
-            } else {
-                point = Point.of((int) (Point.edge(point) + (token >> 1)), (int) in.unsigned());
-            }
-            points[i] = point;
+            int token = bytes[first + i] & 0xFF;
+            long escapes = (token - Long.BYTES) >> 31;
+            long escape = (long) LONG.get(bytes, end) & (-1L >>> (56 - Byte.SIZE * token));
+            end += (token + 1) & (int) escapes;
+            long turn = escape >>> offsetBits;
+            long escaped = (edge + ((turn >>> 1) ^ -(turn & 1))) << Integer.SIZE | (escape & ~(-1L << offsetBits));
+            long next = choose(escapes, escaped, point + speed + token - STEADY);
+            speed = nextSpeed(speed, next - point);
+            point = next;
+            edge = Point.edge(next);
+            points[i] = next;
         }
+        in.skip(end - first - points.length);
         return silentTicks;
+    }
+
+    private static long nextSpeed(long speed, long step) {
+        return choose(((Math.abs(step) >>> LONGEST_STEP_BITS) - 1) >> 63, step, speed);
+    }
+
+    private static long choose(long mask, long ifSet, long ifClear) {
+        return ifClear ^ ((ifSet ^ ifClear) & mask);
     }
 }

@@ -26,7 +26,7 @@ class CoverTest {
             Plane plane = new Samples.Grid(1 << random.nextInt(2, 31));
             PathKeys keys = new PathKeys(window, plane);
             long tick = random.nextInt(100);
-            long epoch = window.epochOf(tick + random.nextInt(2));
+            long epoch = random.nextBoolean() ? window.epochOf(tick) : window.newestKeyedEpoch(tick);
             long home = plane.locate(random.nextLong() & Long.MAX_VALUE);
             long[] rider = new long[window.size()];
             Arrays.setAll(rider, _ -> shift(plane, home, random.nextInt(9), random.nextInt(9)));
@@ -38,7 +38,7 @@ class CoverTest {
                 long[] path = rider.clone();
                 for (int i = 0; i < path.length; i++) {
                     long slotTick = tick - window.size() + 1 + i;
-                    if (slotTick < epoch && slotTick >= epoch - window.keyTicks()) {
+                    if (slotTick < epoch - window.lag() && slotTick >= epoch - window.lag() - window.keyTicks()) {
                         path[i] = shift(plane, rider[i], dx + random.nextInt(2), dy - random.nextInt(2));
                     }
                     scores[vehicle] += Math.max(
@@ -64,8 +64,8 @@ class CoverTest {
     void reachesNoFurtherThanTheFloorAllows() {
         Cover cover = new Cover(new Window(60), new Samples.Grid(1024), RegionMap.even(0, new int[] {0, 1, 2, 3}));
         long centre = Point.of(412, 100);
-        assertThat(cover.reached(centre, 50 * 97)).containsExactly(0);
-        assertThat(cover.reached(centre, 50 * 100)).containsExactly(0, 3);
+        assertThat(cover.reached(centre, 48 * 97)).containsExactly(0);
+        assertThat(cover.reached(centre, 48 * 100)).containsExactly(0, 3);
     }
 
     @Test

@@ -29,7 +29,7 @@ class HandoffTest {
 
     @Test
     void regionsHoldExactlyTheirPaths() {
-        int[] sizes = {1, 2, 3, 5, 11, 12, 17, 60};
+        int[] sizes = {1, 2, 3, 5, 11, 14, 30, 60};
         for (int seed = 0; seed < 48; seed++) {
             World world = new World(new Window(sizes[seed % sizes.length]), seed);
             List<Region> regions = IntStream.of(SERVERS)
@@ -52,6 +52,12 @@ class HandoffTest {
                                 .toList());
                     }
                     regions.forEach(region -> region.loadAndCheck(want));
+                }
+                if (world.random.nextInt(3) > 0) {
+                    long later = tick + world.random.nextInt(1, world.window.fetchTicks() + 1);
+                    RegionMap coming = world.random.nextBoolean() ? map : world.newMap(map, tick);
+                    regions.forEach(region -> region.fetchAndCheck(new RegionView(later, world.window.epochOf(later), coming)));
+                    map = world.random.nextBoolean() ? map : coming;
                 }
                 for (int shard = 0; shard < SHARDS; shard++) {
                     if (world.random.nextInt(4) > 0) {
@@ -93,12 +99,12 @@ class HandoffTest {
         // Every map gives this server the same paths, by other bounds.
         LongFunction<RegionView> view = tick -> new RegionView(
                 tick,
-                90,
+                88,
                 new RegionMap(tick, new int[] {0, 1}, new long[] {0, Curve.END - tick}, new long[2], new int[] {0, 1}));
-        assertThat(loadUnlessExpired(server, roster, view.apply(90), new ListSink()))
+        assertThat(loadUnlessExpired(server, roster, view.apply(88), new ListSink()))
                 .isTrue();
         keyings.set(0);
-        for (long tick : new long[] {91, 94, 99}) {
+        for (long tick : new long[] {89, 92, 95}) {
             roster.apply(
                     view.apply(tick),
                     new byte[][] {server.answer(roster.request(0, view.apply(tick)))},
@@ -260,6 +266,10 @@ class HandoffTest {
             return tick;
         }
 
+        int shardOf(long vehicle) {
+            return IntStream.range(0, ids.length).filter(i -> ids[i] == vehicle).findFirst().orElseThrow() % SHARDS;
+        }
+
         Map<Long, VehiclePath> paths(long at) {
             return pathsByTick.computeIfAbsent(at, naive::paths);
         }
@@ -301,6 +311,9 @@ class HandoffTest {
         private final ListSink sink = new ListSink();
         private @Nullable RegionView held;
 
+        /** By shard, the view whose paths it holds beside its own. */
+        private final Map<Integer, RegionView> fetched = new HashMap<>();
+
         Region(World world, int server) {
             this.world = world;
             this.server = server;
@@ -338,6 +351,7 @@ class HandoffTest {
                 before.retainAll(world.paths(tick).keySet());
             }
 
+            fetched.values().removeIf(view -> view.tick() <= want.tick());
             List<Long> expected = check(want);
             expected.removeAll(before);
             assertThat(added).as("windows sent").isEqualTo(expected.size());
@@ -347,17 +361,27 @@ class HandoffTest {
             held = want;
         }
 
+        /** Some replies are lost. */
+        void fetchAndCheck(RegionView later) {
+            Map<Integer, byte[]> replies = roster.fetchRequests(later);
+            replies.keySet().removeIf(_ -> world.random.nextInt(6) == 0);
+            replies.replaceAll((shard, request) -> world.servers[shard][world.random.nextInt(2)].answer(request));
+            roster.applyFetched(later, replies, sink, (_, changes) -> sink.load(changes), Workers.INLINE);
+            replies.keySet().forEach(shard -> fetched.put(shard, later));
+            check(Objects.requireNonNull(held));
+        }
+
+        private boolean owns(RegionView view, VehiclePath path, long tick) {
+            return view.map().owner(world.place(path, tick, view.epoch()).key(), path.vehicle()) == server;
+        }
+
         /** Gives the vehicles that it must hold, and does. */
         private List<Long> check(RegionView want) {
             Map<Long, VehiclePath> actual = sink.paths();
             List<Long> expected = new ArrayList<>();
             for (VehiclePath path : world.paths(want.tick()).values()) {
-                if (want.map()
-                                .owner(
-                                        world.place(path, want.tick(), want.epoch())
-                                                .key(),
-                                        path.vehicle())
-                        == server) {
+                RegionView later = fetched.get(world.shardOf(path.vehicle()));
+                if (owns(want, path, want.tick()) || (later != null && owns(later, path, want.tick()))) {
                     expected.add(path.vehicle());
                     VehiclePath got = Objects.requireNonNull(actual.get(path.vehicle()), () -> "missing in " + want);
                     assertThat(got.points()).isEqualTo(path.points());

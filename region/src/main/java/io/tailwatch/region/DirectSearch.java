@@ -1,5 +1,6 @@
 package io.tailwatch.region;
 
+import java.util.Objects;
 import io.tailwatch.control.QuerySet;
 import io.tailwatch.model.Result;
 import io.tailwatch.paths.Workers;
@@ -11,9 +12,9 @@ public final class DirectSearch {
     private DirectSearch() {}
 
     /** The results of one region's queries. The regions, by server, must all hold the same view. */
-    public static List<Result> of(Region home, IntFunction<Region> regions, QuerySet queries, Workers workers) {
+    public static List<Result> of(Region owner, IntFunction<Region> regions, QuerySet queries, Workers workers) {
         Agenda agenda = new Agenda();
-        TickSearch search = home.search(queries, List.of(), agenda, workers);
+        TickSearch search = owner.search(queries, List.of(), agenda, workers);
         do {
             for (ProbeBatch batch : search.takeProbes()) {
                 var _ = regions.apply(batch.server())
@@ -23,6 +24,8 @@ public final class DirectSearch {
             }
             agenda.finish(workers);
         } while (search.hasWork());
+        long tick = Objects.requireNonNull(owner.held()).tick();
+        search.takeNotices().forEach((server, probes) -> regions.apply(server).notice(tick, probes));
         return search.results();
     }
 }

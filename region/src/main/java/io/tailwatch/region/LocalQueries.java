@@ -17,12 +17,15 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
-/** Follows which queries are at home here, as riders come and go and the set of queries changes. */
+/**
+ * Follows the queries whose riders' paths are held here, as riders come and go and the set of queries changes. Before a move two regions
+ * hold a path, and only the one that {@link #ownedUnder owns} it answers its queries.
+ */
 final class LocalQueries implements PathSink {
     private final Engine engine;
     private final PathKeys keys;
+    private final int server;
     private final Long2ObjectMap<LocalQuery> byQuery = new Long2ObjectOpenHashMap<>();
     private final List<LocalQuery> inCurveOrder = new ArrayList<>();
     private final ConcurrentLinkedQueue<Long> arrivedRiders = new ConcurrentLinkedQueue<>();
@@ -31,11 +34,12 @@ final class LocalQueries implements PathSink {
     private final BitSet removedSlots = new BitSet();
 
     private QuerySet queries = QuerySet.EMPTY;
-    private @Nullable RegionView last;
+    private boolean ridersMoved;
 
-    LocalQueries(Engine engine, PathKeys keys) {
+    LocalQueries(Engine engine, PathKeys keys, int server) {
         this.engine = engine;
         this.keys = keys;
+        this.server = server;
     }
 
     @Override
@@ -57,35 +61,63 @@ final class LocalQueries implements PathSink {
         engine.append(slots, points, count);
     }
 
-    /** The queries at home now, with their riders' slots and centres. Neighbours are adjacent, to share caches. */
-    List<LocalQuery> update(QuerySet wanted, RegionView held, Workers workers) {
+    /** The riders that arrive before the next update come from other regions, and are no sign that rides start here. */
+    void expectMovedRiders() {
+        ridersMoved = true;
+    }
+
+    /** Takes in the loads since the last call, which end at this tick, and another set of queries. */
+    void update(QuerySet wanted, long tick) {
         LongSet changed = wanted.ridersChangedSince(queries);
         queries = wanted;
-        inCurveOrder.removeIf(home -> {
-            if (removedSlots.get(home.slot)) {
-                home.slot = engine.slotOf(home.query.rider());
+        inCurveOrder.removeIf(local -> {
+            if (removedSlots.get(local.slot)) {
+                local.slot = engine.slotOf(local.query.rider());
             }
-            boolean left = home.slot == Engine.ABSENT
-                    || (changed.contains(home.query.rider())
-                            && !wanted.ofRider(home.query.rider()).contains(home.query));
+            boolean left = local.slot == Engine.ABSENT
+                    || (changed.contains(local.query.rider())
+                            && !wanted.ofRider(local.query.rider()).contains(local.query));
             if (left) {
-                byQuery.remove(home.query.id());
+                byQuery.remove(local.query.id());
             }
             return left;
         });
         removedSlots.clear();
-        boolean handedOver = last == null
-                || last.epoch() != held.epoch()
-                || last.map().number() != held.map().number();
-        long startedTick = handedOver ? Long.MIN_VALUE : held.tick();
-        last = held;
+        long movedOrStarted = ridersMoved ? Long.MIN_VALUE : tick;
         for (Long rider = arrivedRiders.poll(); rider != null; rider = arrivedRiders.poll()) {
             // It may be on a new trip, with a new centre.
-            adopt(rider, startedTick, home -> home.centreEpoch = Long.MIN_VALUE);
+            adopt(rider, movedOrStarted, local -> local.centres.forget());
         }
-        changed.forEach(rider -> adopt(rider, startedTick, _ -> {}));
-        locate(held, workers);
-        return inCurveOrder;
+        long started = byQuery.isEmpty() ? Long.MIN_VALUE : tick;
+        changed.forEach(rider -> adopt(rider, started, _ -> {}));
+        ridersMoved = false;
+    }
+
+    boolean has(long query) {
+        return byQuery.containsKey(query);
+    }
+
+    /** Those that this region owns under the view, which may be a later tick's. Neighbours are adjacent, to share caches. */
+    List<LocalQuery> ownedUnder(RegionView view, long heldTick, Workers workers) {
+        locate(view.epoch(), heldTick, workers);
+        return inCurveOrder.stream()
+                .filter(local -> view.map().owner(local.centres.key(view.epoch()), local.query.rider()) == server)
+                .toList();
+    }
+
+    /** Gives every rider its centre for the epoch. */
+    void locate(long epoch, long heldTick, Workers workers) {
+        List<LocalQuery> unplaced =
+                inCurveOrder.stream().filter(local -> !local.centres.has(epoch)).toList();
+        workers.forEach(unplaced, local -> {
+            long[] points = engine.path(local.slot).points();
+            local.inspect(points, keys.plane());
+            long centre = keys.centre(points, heldTick, epoch);
+            local.centres.put(epoch, centre, keys.key(centre));
+        });
+        if (unplaced.size() > inCurveOrder.size() / 8) {
+            inCurveOrder.sort(Comparator.comparingLong(local -> local.centres.key(epoch)));
+        }
     }
 
     /** Adds to their riders' costs what the engine cannot foresee. */
@@ -104,30 +136,14 @@ final class LocalQueries implements PathSink {
             return;
         }
         for (Query query : queries.ofRider(rider)) {
-            LocalQuery home = byQuery.get(query.id());
-            if (home == null) {
-                home = new LocalQuery(query, slot, startedTick, keys.window().size());
-                byQuery.put(query.id(), home);
-                inCurveOrder.add(home);
+            LocalQuery local = byQuery.get(query.id());
+            if (local == null) {
+                local = new LocalQuery(query, slot, startedTick, keys.window().size());
+                byQuery.put(query.id(), local);
+                inCurveOrder.add(local);
             } else {
-                ifKnown.accept(home);
+                ifKnown.accept(local);
             }
-        }
-    }
-
-    private void locate(RegionView held, Workers workers) {
-        List<LocalQuery> moved = inCurveOrder.stream()
-                .filter(home -> home.centreEpoch != held.epoch())
-                .toList();
-        workers.forEach(moved, home -> {
-            long[] points = engine.path(home.slot).points();
-            home.inspect(points, keys.plane());
-            home.centre = keys.centre(points, held.tick(), held.epoch());
-            home.key = keys.key(home.centre);
-            home.centreEpoch = held.epoch();
-        });
-        if (moved.size() > inCurveOrder.size() / 8) {
-            inCurveOrder.sort(Comparator.comparingLong(home -> home.key));
         }
     }
 }

@@ -11,7 +11,7 @@ import java.util.function.LongBinaryOperator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** A query whose rider's path is in this region, and what its last search learnt. */
+/** A query whose rider's path is held in this region, and what its last search learnt. */
 final class LocalQuery {
     /** CPU nanoseconds for each match of a cold query. */
     private static final int COLD_NANOS = 5500;
@@ -40,11 +40,8 @@ final class LocalQuery {
 
     /** When it started here, if it did not come with a handover. */
     private final long startedTick;
-    /** The rider's mean position in {@code centreEpoch}, and its place on the curve. */
-    long centre;
 
-    long key;
-    long centreEpoch = Long.MIN_VALUE;
+    final RiderCentres centres = new RiderCentres();
 
     /** What its last search took beyond an ordinary one's, in all regions. */
     long extraNanos;
@@ -106,7 +103,9 @@ final class LocalQuery {
     long guess(Watches watches, long tick) {
         failedGuesses = 0;
         if (coldAt(tick)) {
-            long probedDm = entry(watches, tick).probedDm;
+            Watches.Entry known = entry(watches, tick);
+            long probedDm = known.probedDm;
+            extraNanos = Math.max(extraNanos, known.probedNanos);
             expectedDm = probedDm == Watch.NO_LIMIT ? firstLimitDm : probedDm;
             return expectedDm;
         }
@@ -146,6 +145,11 @@ final class LocalQuery {
     /** One that is known to be costly, and has gone cold for lack of time, would only keep the region from the next tick. */
     boolean needsWarmUp(long tick) {
         return entry == null || (coldAt(tick) && extraNanos == 0);
+    }
+
+    /** It becomes this region's in the next tick. The last owner's probe or notice has a better limit than a search here alone gave. */
+    void arrive() {
+        entry = null;
     }
 
     /** Searches here between two ticks, to have state and a limit for the next. */

@@ -20,7 +20,7 @@ record Probe(long query, long extraNanos, int k, long[] leftOut, long limitDm, l
         out.unsigned(leftOut.length);
         Arrays.stream(leftOut).forEach(out::unsigned);
         WindowCodec.write(riderPoints, 0, riderPoints.length, 0, out.unsigned(riderPoints.length));
-        return out.toArray();
+        return Arrays.copyOf(out.array(), out.size() + WindowCodec.SLACK);
     }
 
     /** An encoded probe's rank on the {@link Agenda} of the region with these watches. */

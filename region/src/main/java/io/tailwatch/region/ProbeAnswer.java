@@ -44,7 +44,7 @@ public final class ProbeAnswer {
             Probe probe = Probe.decode(probes.get(place));
             Watches.Entry entry = watches.of(probe.query(), probe.k(), probe.leftOut(), tick);
             synchronized (entry) {
-                entry.probedDm = probe.limitDm();
+                entry.probedBy(probe);
                 Matches matches = entry.at(tick).search(probe.riderPoints(), probe.limitDm());
                 matches.write(out.unsigned(place).unsigned(entry.watch.extraNanos()));
             }

@@ -1,5 +1,11 @@
 package io.tailwatch.region;
 
+import io.tailwatch.engine.Watch;
+import io.tailwatch.region.TickSearch.Owners;
+import java.util.stream.Stream;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.Map;
 import io.tailwatch.control.QuerySet;
 import io.tailwatch.engine.Engine;
 import io.tailwatch.engine.PredictingEngine;
@@ -26,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One server's share of the paths, and the matching on them. Each tick its driver calls {@link #load}, then {@link
- * #search} while {@link #answer} serves other regions, and once all regions have finished, {@link #prepare}, after
- * another load if paths are to change owner. Loading and preparing must overlap nothing else.
+ * #search} while {@link #answer} serves other regions, and once all regions have finished, {@link #prepare}. In the few
+ * ticks before paths change owner, {@link #fetch} comes before that. Loading and preparing must overlap nothing else.
  */
 public final class Region {
     private final Window window;
@@ -37,10 +43,16 @@ public final class Region {
     private final Engine engine;
     private final PathKeys keys;
     private final PathRoster roster;
-    private final LocalQueries homes;
+    private final LocalQueries queries;
     private final Watches watches;
+    private final Notices notices = new Notices();
     private @Nullable RegionView held;
-    private @Nullable Cover cover;
+    private @Nullable Owners owners;
+
+    /** A later tick's view, from the first fetch for it until that tick. */
+    private @Nullable RegionView coming;
+
+    private @Nullable Owners comingOwners;
 
     public Region(RoadIndex roads, Window window, int shards, int server) {
         this.window = window;
@@ -50,7 +62,7 @@ public final class Region {
         engine = new PredictingEngine(roads, window);
         keys = new PathKeys(window, plane);
         roster = new PathRoster(window, shards, server);
-        homes = new LocalQueries(engine, keys);
+        queries = new LocalQueries(engine, keys, server);
         watches = new Watches(engine);
     }
 
@@ -78,28 +90,68 @@ public final class Region {
     }
 
     public void load(RegionView want, byte[][] replies, Workers workers) {
-        roster.apply(
-                want,
-                replies,
-                homes,
-                (tick, changes) -> {
-                    engine.beginLoad(tick);
-                    changes.run();
-                    engine.endLoad(workers);
-                },
-                workers);
-        if (held == null || held.map().number() != want.map().number()) {
-            cover = new Cover(window, plane, want.map());
+        boolean unfetched = !roster.hasFetched(want);
+        roster.apply(want, replies, queries, loader(workers), workers);
+        if (unfetched) {
+            queries.expectMovedRiders();
         }
         held = want;
+        owners = ownersUnder(want);
+        if (coming != null && coming.tick() <= want.tick()) {
+            coming = null;
+            comingOwners = null;
+        }
     }
 
-    /** Puts the queries at home on the agenda, but for those whose results for this tick are known from an earlier search. */
-    public TickSearch search(QuerySet queries, List<Result> known, Agenda agenda, Workers workers) {
+    /** By shard, what to ask for now, so as to have a later tick's paths before it closes. There may be nothing. */
+    public Map<Integer, byte[]> fetchRequests(RegionView later) {
+        return roster.fetchRequests(later);
+    }
+
+    /** Takes the replies to any of those requests, and prepares for that view from now on. */
+    public void fetch(RegionView later, Map<Integer, byte[]> replies, Workers workers) {
+        roster.applyFetched(later, replies, queries, loader(workers), workers);
+        queries.expectMovedRiders();
+        comingOwners = ownersUnder(later);
+        coming = later;
+    }
+
+    private PathRoster.TickLoader loader(Workers workers) {
+        return (tick, changes) -> {
+            engine.beginLoad(tick);
+            changes.run();
+            engine.endLoad(workers);
+        };
+    }
+
+    private Owners ownersUnder(RegionView view) {
+        Cover cover = Stream.of(owners, comingOwners)
+                .filter(Objects::nonNull)
+                .map(Owners::cover)
+                .filter(known -> known.map().equals(view.map()))
+                .findFirst()
+                .orElseGet(() -> new Cover(window, plane, view.map()));
+        return new Owners(cover, view.epoch());
+    }
+
+    /** Puts its own queries on the agenda, but for those whose results for this tick are known from an earlier search. */
+    public TickSearch search(QuerySet wanted, List<Result> known, Agenda agenda, Workers workers) {
         RegionView now = Objects.requireNonNull(held);
+        queries.update(wanted, now.tick());
+        RegionView next = coming != null && coming.tick() == now.tick() + 1 ? coming : null;
+        if (next != null) {
+            // Notices need the centres of the riders that are new in this tick too.
+            queries.locate(next.epoch(), now.tick(), workers);
+        }
         TickSearch.Scope here = new TickSearch.Scope(
-                engine, watches, this::distance, Objects.requireNonNull(cover), server, now.tick());
-        TickSearch search = new TickSearch(here, agenda, homes.update(queries, now, workers));
+                engine,
+                watches,
+                this::distance,
+                Objects.requireNonNull(owners),
+                next == null ? null : comingOwners,
+                server,
+                now.tick());
+        TickSearch search = new TickSearch(here, agenda, queries.ownedUnder(now, now.tick(), workers));
         search.begin(known, workers);
         return search;
     }
@@ -115,37 +167,83 @@ public final class Region {
         return new ProbeAnswer(watches, Objects.requireNonNull(held).tick(), request, agenda);
     }
 
+    /** Keeps some of {@link TickSearch#takeNotices}, of that tick, for the next {@link #prepare}. For any thread. */
+    public void notice(long tick, byte[] probes) {
+        notices.add(tick, probes);
+    }
+
     /** Plans the next tick, and starts the queries that will be new here, so that neither happens after it closes. */
     public void prepare(QuerySet nextQueries, Workers workers, BooleanSupplier hurry) {
         RegionView now = Objects.requireNonNull(held);
         watches.sweep(now.tick());
-        List<LocalQuery> atHome = homes.update(nextQueries, now, workers);
-        engine.plan(workers, hurry);
-        List<LocalQuery> cold = atHome.stream()
-                .filter(home -> home.needsWarmUp(now.tick()))
-                .sorted(Comparator.comparingLong(home -> home.extraNanos))
+        queries.update(nextQueries, now.tick());
+        notices.take(now.tick(), workers, hurry, this::heed);
+        List<LocalQuery> cold = dueHere(now, workers).stream()
+                .filter(local -> local.needsWarmUp(now.tick()))
+                .sorted(Comparator.comparingLong(local -> local.extraNanos))
                 .toList();
-        workers.forEach(cold, home -> {
+        engine.plan(workers, hurry);
+        workers.forEach(cold, local -> {
             if (!hurry.getAsBoolean()) {
-                home.warmUp(watches, now.tick());
+                local.warmUp(watches, now.tick());
             }
         });
+        // The last region to finish may have sent its own since.
+        notices.take(now.tick(), workers, hurry, this::heed);
+    }
+
+    /** The queries of the next tick. Ordinary ones that come later count too once their neighbours are here, as a large move brings many. */
+    private List<LocalQuery> dueHere(RegionView now, Workers workers) {
+        List<LocalQuery> own = queries.ownedUnder(now, now.tick(), workers);
+        if (coming == null) {
+            return own;
+        }
+        List<LocalQuery> later = queries.ownedUnder(coming, now.tick(), workers);
+        Set<LocalQuery> staying = new HashSet<>(own);
+        Stream<LocalQuery> arriving = later.stream().filter(local -> !staying.contains(local));
+        if (coming.tick() == now.tick() + 1) {
+            arriving.forEach(LocalQuery::arrive);
+            return later;
+        }
+        return roster.hasFetched(coming)
+                ? Stream.concat(own.stream(), arriving.filter(local -> local.extraNanos == 0))
+                        .toList()
+                : own;
+    }
+
+    /** A query whose rider is about to be this region's is warmed with the others, by its slot. */
+    private void heed(Probe notice) {
+        long tick = Objects.requireNonNull(held).tick();
+        Watches.Entry entry = watches.of(notice.query(), notice.k(), notice.leftOut(), tick);
+        synchronized (entry) {
+            entry.probedBy(notice);
+            Watch watch = entry.at(tick);
+            if (!queries.has(notice.query())) {
+                watch.search(notice.riderPoints(), notice.limitDm());
+            }
+        }
     }
 
     /** With {@code byCount} every path costs the same and every server is as fast, so regions get equal counts. */
     public CostProfile profile(long measuredNanos, boolean byCount) {
         RegionView now = Objects.requireNonNull(held);
         float[] costs = engine.predictedCosts();
-        homes.chargeUnforeseen(now.tick(), window.period(), costs);
+        queries.chargeUnforeseen(now.tick(), window.period(), costs);
         for (int slot = 0; byCount && slot < costs.length; slot++) {
             costs[slot] = Math.signum(costs[slot]);
         }
-        long epoch = Cadence.epochOfNextMap(window, now);
-        IntFunction<Cut> place = slot -> {
+        long epoch = Cadence.epochOfNextMap(window, now.tick());
+        IntFunction<@Nullable Cut> place = slot -> {
             VehiclePath path = engine.path(slot);
-            return new Cut(keys.key(keys.expectedCentre(path.points(), now.tick(), epoch)), path.vehicle());
+            // The region that still owns a fetched path reports it.
+            boolean fetched = coming != null && now.map().owner(key(path, now.epoch()), path.vehicle()) != server;
+            return fetched ? null : new Cut(key(path, epoch), path.vehicle());
         };
         return CostProfile.of(now.tick(), now.map(), costs, place, byCount ? pathCount() : measuredNanos);
+    }
+
+    private long key(VehiclePath path, long epoch) {
+        return keys.key(keys.centre(path.points(), Objects.requireNonNull(held).tick(), epoch));
     }
 
     /** See {@link Engine#keepAtMost}. */
@@ -153,6 +251,7 @@ public final class Region {
         engine.keepAtMost(bytes);
     }
 
+    /** With those that it has fetched and does not yet own. */
     public int pathCount() {
         return engine.pathCount();
     }

@@ -1,5 +1,7 @@
 package io.tailwatch.region;
 
+import io.tailwatch.model.wire.ByteWriter;
+import java.util.TreeMap;
 import io.tailwatch.engine.Engine;
 import io.tailwatch.engine.Matches;
 import io.tailwatch.engine.Watch;
@@ -32,8 +34,26 @@ public final class TickSearch {
     /** A small region's searches are spread over at least this many steps. */
     private static final int LEAST_STEPS = 32;
 
-    /** The region's parts, which hold one tick. */
-    record Scope(Engine engine, Watches watches, LongBinaryOperator distance, Cover cover, int server, long tick) {}
+    /** Which regions own which paths in an epoch. */
+    record Owners(Cover cover, long epoch) {
+        int[] reached(LocalQuery local, long limitDm) {
+            return cover.reached(local.centres.centre(epoch), limitDm);
+        }
+    }
+
+    /**
+     * The region's parts, which hold one tick.
+     *
+     * @param next the next tick's owners, if they are others
+     */
+    record Scope(
+            Engine engine,
+            Watches watches,
+            LongBinaryOperator distance,
+            Owners owners,
+            @Nullable Owners next,
+            int server,
+            long tick) {}
 
     /** A message costs as much as twenty probes, so a region gets few. But ordinary queries never wait for costly ones. */
     private record Destination(int server, boolean costly) {}
@@ -44,6 +64,7 @@ public final class TickSearch {
     private final int[] ranks;
     private final AtomicReferenceArray<Result> results;
     private final Queue<PendingMerge> unsent = new ConcurrentLinkedQueue<>();
+    private final Map<Integer, ByteWriter> notices = new TreeMap<>();
     private final AtomicInteger openSteps = new AtomicInteger();
 
     TickSearch(Scope here, Agenda agenda, List<LocalQuery> inCurveOrder) {
@@ -95,6 +116,16 @@ public final class TickSearch {
             }
         }
         return List.copyOf(batches.values());
+    }
+
+    /** By server, what to give {@link Region#notice}. */
+    public Map<Integer, byte[]> takeNotices() {
+        Map<Integer, byte[]> taken = new TreeMap<>();
+        synchronized (notices) {
+            notices.forEach((server, probes) -> taken.put(server, probes.toArray()));
+            notices.clear();
+        }
+        return taken;
     }
 
     /** The queries that the reply leaves out get no result. */
@@ -193,23 +224,43 @@ public final class TickSearch {
     /** Null if the limit reaches no other region. */
     private @Nullable PendingMerge probe(int index, long limitDm) {
         LocalQuery local = queries.get(index);
-        int[] reached = here.cover.reached(local.centre, limitDm);
+        int[] reached = here.owners.reached(local, limitDm);
         if (reached.length == 0 || (reached.length == 1 && reached[0] == here.server)) {
             return null;
         }
-        Probe probe = new Probe(
-                local.query.id(),
-                local.extraNanos,
-                local.query.k(),
-                local.leftOut,
-                limitDm,
-                here.engine.path(local.slot).points());
+        Probe probe = probeOf(local, limitDm);
         PendingMerge pending = new PendingMerge(
                 index,
                 probe,
                 Arrays.stream(reached).filter(other -> other != here.server).toArray());
         unsent.add(pending);
         return pending;
+    }
+
+    private Probe probeOf(LocalQuery local, long limitDm) {
+        return new Probe(
+                local.query.id(),
+                local.extraNanos,
+                local.query.k(),
+                local.leftOut,
+                limitDm,
+                here.engine.path(local.slot).points());
+    }
+
+    /** The regions that will be new to a costly query get a notice, and so does its next owner, which needs its limit. */
+    private void giveNotice(LocalQuery local, Owners next, long scoreDm) {
+        int[] known = here.owners.reached(local, scoreDm);
+        int owner = next.cover.map().owner(local.centres.key(next.epoch), local.query.rider());
+        int[] servers = Arrays.stream(next.reached(local, scoreDm))
+                .filter(server -> server != here.server && (server == owner || Arrays.binarySearch(known, server) < 0))
+                .toArray();
+        if (servers.length > 0) {
+            byte[] notice = probeOf(local, scoreDm).encode();
+            synchronized (notices) {
+                Arrays.stream(servers).forEach(server -> notices.computeIfAbsent(server, _ -> new ByteWriter(1024))
+                        .block(notice));
+            }
+        }
     }
 
     private void merge(PendingMerge pending, Matches matches, long extraNanos) {
@@ -229,6 +280,9 @@ public final class TickSearch {
 
     private void finish(int index, Matches best) {
         LocalQuery local = queries.get(index);
+        if (here.next != null && local.extraNanos > 0) {
+            giveNotice(local, here.next, best.bar(local.query.k(), Watch.NO_LIMIT));
+        }
         int silentTicks = here.engine.silentTicks(local.slot);
         results.setRelease(
                 index,

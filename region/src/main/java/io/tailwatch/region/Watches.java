@@ -31,6 +31,9 @@ final class Watches {
         /** The limit of the last probe. */
         long probedDm = Watch.NO_LIMIT;
 
+        /** What that probe's query had taken in all regions, beyond an ordinary one. */
+        long probedNanos;
+
         private Entry(Watch watch, int k, long[] leftOut, long tick) {
             this.watch = watch;
             this.k = k;
@@ -41,6 +44,11 @@ final class Watches {
         Watch at(long tick) {
             usedTick = tick;
             return watch;
+        }
+
+        void probedBy(Probe probe) {
+            probedDm = probe.limitDm();
+            probedNanos = probe.extraNanos();
         }
 
         boolean idleAt(long tick) {

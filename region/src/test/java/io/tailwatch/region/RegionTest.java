@@ -41,7 +41,7 @@ class RegionTest {
     private static final int RIDERS = 12;
 
     static Stream<Arguments> cases() {
-        int[] windows = {1, 2, 7, 12, 20, 60};
+        int[] windows = {1, 2, 7, 14, 30, 60};
         int[] regions = {1, 2, 5, 9};
         return IntStream.range(0, 4 * Scenario.values().length)
                 .mapToObj(seed -> Arguments.of(
@@ -65,6 +65,7 @@ class RegionTest {
         RegionMap map = RegionMap.even(1, servers);
         List<Query> queries = List.of();
         QuerySet set = QuerySet.EMPTY;
+        RegionView planned = null;
         long start = seed % 2 == 0 ? 0 : 1_800_000_003L;
         for (long tick = start; tick < start + 2L * windowSize + 25; tick++) {
             PositionBatch batch = withSilences(traffic.next(tick), windowSize);
@@ -74,22 +75,26 @@ class RegionTest {
                 // The regions fall behind, and take several ticks in their next load.
                 continue;
             }
-            if (tick % 7 == 3) {
-                // As in a recovery, which goes straight to the next tick's epoch.
-                cluster.load(new RegionView(tick, window.epochOf(tick + 1), map));
-                assertExact(cluster.search(set), queries, oracle, tick);
+            if (planned != null && planned.tick() <= tick) {
+                map = planned.map();
+                planned = null;
             }
             cluster.load(new RegionView(tick, window.epochOf(tick), map));
             assertExact(cluster.search(set), queries, oracle, tick);
-            if (random.nextInt(3) == 0) {
-                map = cutAtVehicles(map.number() + 1, servers, batch, roads, window, random);
+            if (planned == null || random.nextInt(8) == 0) {
+                long later = tick + random.nextInt(1, window.fetchTicks() + 1);
+                RegionMap next = random.nextBoolean() ? map : cutAtVehicles(2 * tick + 2, servers, batch, roads, window, random);
+                planned = new RegionView(later, window.epochOf(later), next);
             }
-            cluster.load(new RegionView(tick, window.epochOf(tick + 1), map));
+            if (random.nextInt(6) > 0) {
+                cluster.fetch(planned);
+            }
             if (regionCount > 1 && random.nextInt(8) == 0) {
                 int dead = random.nextInt(regionCount);
                 cluster.kill(dead);
+                planned = null;
                 map = cutAtVehicles(
-                        map.number() + 1,
+                        2 * tick + 3,
                         Arrays.stream(servers).filter(server -> server != dead).toArray(),
                         batch,
                         roads,

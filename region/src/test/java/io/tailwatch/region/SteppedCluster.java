@@ -1,5 +1,6 @@
 package io.tailwatch.region;
 
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.control.QuerySet;
@@ -71,6 +72,15 @@ final class SteppedCluster {
         }
     }
 
+    /** The regions that hold a tick fetch what is due of a later view. */
+    void fetch(RegionView later) {
+        regions.values().forEach(region -> {
+            Map<Integer, byte[]> replies = region.fetchRequests(later);
+            replies.replaceAll((shard, request) -> shards.get(shard).answer(request));
+            region.fetch(later, replies, Workers.INLINE);
+        });
+    }
+
     /** Every region's results, by query. */
     Map<Long, Result> search(QuerySet queries) {
         return search(queries, () -> true);
@@ -97,9 +107,15 @@ final class SteppedCluster {
                 }
             }
             assertThat(search.complete()).isEqualTo(inTime);
+            long tick = Objects.requireNonNull(regions.get(server).held()).tick();
+            search.takeNotices().forEach((other, notices) -> {
+                if (regions.containsKey(other)) {
+                    regions.get(other).notice(tick, notices);
+                }
+            });
             search.giveUp()
                     .forEach(result -> assertThat(results.put(result.query(), result))
-                            .as("a second home")
+                            .as("a second owner")
                             .isNull());
         }
         return results;

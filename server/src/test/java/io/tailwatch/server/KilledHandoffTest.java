@@ -127,7 +127,7 @@ class KilledHandoffTest {
         return ask(
                 server,
                 "await-handoff %d %d"
-                        .formatted(SCHEDULE.closeMillis(lastMapTick - 1), SCHEDULE.closeMillis(lastMapTick)));
+                        .formatted(SCHEDULE.closeMillis(lastMapTick - TICKS_PER_MAP), SCHEDULE.closeMillis(lastMapTick)));
     }
 
     private boolean ask(int server, String order) throws IOException {

@@ -15,6 +15,7 @@ public enum Topic {
     REPLICA_SEEDS(true),
     READ_PATHS(true),
     PROBE(true),
+    PROBE_NOTICE(true),
     RESULTS(true),
 
     ECHO(false),

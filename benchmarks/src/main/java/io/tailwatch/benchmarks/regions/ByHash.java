@@ -1,5 +1,6 @@
 package io.tailwatch.benchmarks.regions;
 
+import io.tailwatch.benchmarks.rig.Demand;
 import io.tailwatch.benchmarks.rig.Cpu;
 import io.tailwatch.benchmarks.rig.ShardSet;
 import io.tailwatch.engine.Engine;
@@ -37,7 +38,7 @@ final class ByHash implements Design {
 
     private static final int MATCH_BYTES = 6;
 
-    private static final class Standing {
+    private static final class SpreadQuery {
         final Query query;
         final Watch[] watches;
         final Matches[] found;
@@ -45,7 +46,7 @@ final class ByHash implements Design {
         long limitDm = Watch.NO_LIMIT;
         long key;
 
-        Standing(Query query, Engine[] engines) {
+        SpreadQuery(Query query, Engine[] engines) {
             this.query = query;
             watches = Stream.of(engines)
                     .map(engine -> engine.watch(query.k(), new long[] {query.rider()}))
@@ -59,12 +60,14 @@ final class ByHash implements Design {
     private final Window window;
     private final PathKeys keys;
     private final ShardSet shards;
+    private final Demand demand;
     private final Engine[] engines;
     private final PathRoster[] rosters;
-    private final Map<Long, Standing> byQuery = new HashMap<>();
+    private final Map<Long, SpreadQuery> byQuery = new HashMap<>();
 
     /** There is one server for each shard. */
-    ByHash(RoadIndex roads, Window window, ShardSet shards) {
+    ByHash(RoadIndex roads, Window window, ShardSet shards, Demand demand) {
+        this.demand = demand;
         this.window = window;
         this.shards = shards;
         keys = new PathKeys(window, roads.plane());
@@ -75,7 +78,7 @@ final class ByHash implements Design {
     }
 
     @Override
-    public void step(long tick, List<Query> queries, List<Query> nextQueries, Tally tally) {
+    public void step(long tick, Tally tally) {
         RegionView want = new RegionView(tick, window.epochOf(tick), EVERYTHING);
         byte[][] replies = IntStream.range(0, engines.length)
                 .parallel()
@@ -86,59 +89,59 @@ final class ByHash implements Design {
             rosters[server].apply(want, new byte[][] {replies[server]}, engines[server], Workers.INLINE);
             engines[server].endLoad(Workers.INLINE);
         });
-        List<Standing> unsettled = inCurveOrder(queries, want);
+        List<SpreadQuery> unsettled = inCurveOrder(demand.at(tick), want);
         while (!unsettled.isEmpty()) {
-            List<Standing> asked = unsettled;
+            List<SpreadQuery> asked = unsettled;
             Cpu.charge(tally.urgentNanos, server -> {
-                for (Standing standing : asked) {
-                    standing.found[server] = standing.watches[server].search(standing.rider, standing.limitDm);
+                for (SpreadQuery spread : asked) {
+                    spread.found[server] = spread.watches[server].search(spread.rider, spread.limitDm);
                 }
             });
             unsettled = asked.parallelStream()
-                    .filter(standing -> !merge(standing, tally))
+                    .filter(spread -> !merge(spread, tally))
                     .toList();
         }
         Cpu.charge(tally.leisureNanos, server -> engines[server].plan(Workers.INLINE, () -> false));
     }
 
-    private List<Standing> inCurveOrder(List<Query> queries, RegionView held) {
-        List<Standing> live = new ArrayList<>();
+    private List<SpreadQuery> inCurveOrder(List<Query> queries, RegionView held) {
+        List<SpreadQuery> live = new ArrayList<>();
         for (Query query : queries) {
-            Engine home = engines[shards.shardOf(query.rider())];
-            int slot = home.slotOf(query.rider());
+            Engine holder = engines[shards.shardOf(query.rider())];
+            int slot = holder.slotOf(query.rider());
             if (slot != Engine.ABSENT) {
-                Standing standing = byQuery.computeIfAbsent(query.id(), _ -> new Standing(query, engines));
-                standing.rider = home.path(slot).points();
-                standing.key = keys.key(keys.centre(standing.rider, held.tick(), held.epoch()));
-                live.add(standing);
+                SpreadQuery spread = byQuery.computeIfAbsent(query.id(), _ -> new SpreadQuery(query, engines));
+                spread.rider = holder.path(slot).points();
+                spread.key = keys.key(keys.centre(spread.rider, held.tick(), held.epoch()));
+                live.add(spread);
             }
         }
-        live.sort(Comparator.comparingLong(standing -> standing.key));
+        live.sort(Comparator.comparingLong(spread -> spread.key));
         return live;
     }
 
     /** Says whether the limit was high enough. If not, it is doubled for another try. */
-    private static boolean merge(Standing standing, Tally tally) {
+    private static boolean merge(SpreadQuery spread, Tally tally) {
         List<Match> all = new ArrayList<>();
-        for (Matches matches : standing.found) {
+        for (Matches matches : spread.found) {
             for (int i = 0; i < matches.size(); i++) {
                 all.add(new Match(matches.scoresDm()[i], matches.vehicles()[i]));
             }
         }
-        tally.queryBytes.add((long) PROBE_BYTES * standing.found.length + (long) MATCH_BYTES * all.size());
-        int k = standing.query.k();
-        if (all.size() < k && standing.limitDm != Watch.NO_LIMIT) {
-            standing.limitDm = standing.limitDm > Watch.NO_LIMIT / 2 ? Watch.NO_LIMIT : 2 * standing.limitDm;
+        tally.queryBytes.add((long) PROBE_BYTES * spread.found.length + (long) MATCH_BYTES * all.size());
+        int k = spread.query.k();
+        if (all.size() < k && spread.limitDm != Watch.NO_LIMIT) {
+            spread.limitDm = spread.limitDm > Watch.NO_LIMIT / 2 ? Watch.NO_LIMIT : 2 * spread.limitDm;
             return false;
         }
         all.sort(Comparator.comparingLong(Match::scoreDm).thenComparingLong(Match::vehicle));
         List<Match> best = all.subList(0, Math.min(k, all.size()));
         tally.result(
-                standing.query.id(),
+                spread.query.id(),
                 best.stream().mapToLong(Match::vehicle).toArray(),
                 best.stream().mapToLong(Match::scoreDm).toArray());
         if (best.size() == k) {
-            standing.limitDm = best.getLast().scoreDm + best.getLast().scoreDm / 8 + RISE_DM;
+            spread.limitDm = best.getLast().scoreDm + best.getLast().scoreDm / 8 + RISE_DM;
         }
         return true;
     }

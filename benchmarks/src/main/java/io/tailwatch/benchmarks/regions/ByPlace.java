@@ -1,5 +1,8 @@
 package io.tailwatch.benchmarks.regions;
 
+import java.util.function.LongFunction;
+import io.tailwatch.benchmarks.rig.Demand;
+import java.util.stream.LongStream;
 import io.tailwatch.benchmarks.rig.Cpu;
 import io.tailwatch.benchmarks.rig.ShardSet;
 import io.tailwatch.control.QuerySet;
@@ -32,8 +35,6 @@ final class ByPlace implements Design {
     /** A region's predicted cost at a tick, and that times the slowness learnt for its server. */
     record Prediction(long tick, int server, long rawNanos, double calibratedNanos, int paths) {}
 
-    private static final int LEAD_TICKS = 2;
-
     private final Window window;
     private final ShardSet shards;
     private final boolean byCount;
@@ -42,10 +43,10 @@ final class ByPlace implements Design {
     private final ArrayDeque<Tally> recent = new ArrayDeque<>();
     private final List<Prediction> predictions = new ArrayList<>();
     private final TreeMap<Long, RegionMap> mapFrom = new TreeMap<>();
-    private List<Query> listed = List.of();
-    private QuerySet querySet = QuerySet.EMPTY;
+    private final LongFunction<QuerySet> queriesAt;
 
-    ByPlace(RoadIndex roads, Window window, ShardSet shards, int servers, boolean byCount) {
+    ByPlace(RoadIndex roads, Window window, ShardSet shards, Demand demand, int servers, boolean byCount) {
+        queriesAt = QuerySet.byTick(demand.queries());
         this.window = window;
         this.shards = shards;
         this.byCount = byCount;
@@ -63,22 +64,23 @@ final class ByPlace implements Design {
     }
 
     @Override
-    public void step(long tick, List<Query> queries, List<Query> nextQueries, Tally tally) {
+    public void step(long tick, Tally tally) {
         tally.migrated = -migrated();
         load(new RegionView(tick, window.epochOf(tick), mapAt(tick)), tally.urgentNanos);
-        search(setOf(queries), tally);
+        search(tick, queriesAt.apply(tick), tally);
         tally.newMap = mapFrom.containsKey(tick + 1);
-        if (tally.newMap || window.epochOf(tick + 1) > tick) {
-            load(new RegionView(tick, window.epochOf(tick + 1), mapAt(tick + 1)), tally.leisureNanos);
-        }
-        QuerySet next = setOf(nextQueries);
+        LongStream.rangeClosed(tick + 1, tick + window.fetchTicks())
+                .filter(later -> mapFrom.containsKey(later) || window.epochOf(later) == later)
+                .findFirst()
+                .ifPresent(later -> fetch(new RegionView(later, window.epochOf(later), mapAt(later)), tally.leisureNanos));
+        QuerySet next = queriesAt.apply(tick + 1);
         Cpu.charge(tally.leisureNanos, server -> regions[server].prepare(next, Workers.INLINE, () -> false));
         tally.migrated += migrated();
         recent.add(tally);
         if (recent.size() > window.period()) {
             recent.remove();
         }
-        if (Cadence.reportsAfter(tick)) {
+        if (Cadence.reportsAfter(tick) && mapFrom.lastKey() <= tick) {
             balance(tick, tally);
         }
     }
@@ -88,7 +90,13 @@ final class ByPlace implements Design {
         Cpu.charge(nanos, server -> regions[server].load(want, replies[server], Workers.INLINE));
     }
 
-    private void search(QuerySet queries, Tally tally) {
+    private void fetch(RegionView later, long[] nanos) {
+        List<Map<Integer, byte[]>> replies =
+                shards.answerSome(Stream.of(regions).map(region -> region.fetchRequests(later)).toList());
+        Cpu.charge(nanos, server -> regions[server].fetch(later, replies.get(server), Workers.INLINE));
+    }
+
+    private void search(long tick, QuerySet queries, Tally tally) {
         TickSearch[] searches = new TickSearch[regions.length];
         Agenda[] agendas = Stream.generate(Agenda::new).limit(regions.length).toArray(Agenda[]::new);
         Agenda[] answers = Stream.generate(Agenda::new).limit(regions.length).toArray(Agenda[]::new);
@@ -117,6 +125,7 @@ final class ByPlace implements Design {
         }
         for (TickSearch search : searches) {
             search.results().forEach(result -> tally.result(result.query(), result.vehicles(), result.scoresDm()));
+            search.takeNotices().forEach((server, probes) -> regions[server].notice(tick, probes));
         }
     }
 
@@ -128,7 +137,7 @@ final class ByPlace implements Design {
             profiles.put(server, regions[server].profile(measured, byCount));
         });
         RegionMap map = mapAt(tick + 1);
-        long from = Cadence.firstTick(window, tick + LEAD_TICKS, false);
+        long from = Cadence.firstTick(tick);
         balancer.next(map, profiles, map.servers(), Cadence.toleratedStrain(window, from))
                 .ifPresent(next -> mapFrom.put(from, next));
         profiles.forEach((server, profile) -> predictions.add(new Prediction(
@@ -141,13 +150,5 @@ final class ByPlace implements Design {
 
     private long migrated() {
         return Stream.of(regions).mapToLong(Region::migrated).sum();
-    }
-
-    private QuerySet setOf(List<Query> queries) {
-        if (!queries.equals(listed)) {
-            listed = queries;
-            querySet = new QuerySet(queries);
-        }
-        return querySet;
     }
 }

@@ -51,6 +51,6 @@ interface Design {
         }
     }
 
-    /** Matches a sealed tick and prepares the next.  */
-    void step(long tick, List<Query> queries, List<Query> nextQueries, Tally tally);
+    /** Matches a sealed tick and prepares the next. */
+    void step(long tick, Tally tally);
 }

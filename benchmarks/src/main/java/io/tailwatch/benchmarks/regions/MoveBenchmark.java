@@ -1,5 +1,8 @@
 package io.tailwatch.benchmarks.regions;
 
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import java.util.List;
 import java.util.function.IntConsumer;
 import io.tailwatch.benchmarks.rig.Cpu;
 import io.tailwatch.benchmarks.rig.Demand;
@@ -79,7 +82,7 @@ public final class MoveBenchmark {
     }
 
     private void run(Traffic traffic, int vehicles) {
-        Demand demand = Demand.of(traffic, LAST_TICK + 1, Query.DEFAULT_K);
+        LongFunction<QuerySet> queriesAt = QuerySet.byTick(Demand.of(traffic, LAST_TICK + 1, Query.DEFAULT_K).queries());
         PositionBatch batch = traffic.next(0);
         RegionMap map = equalCounts(batch);
         QuerySet queries = QuerySet.EMPTY;
@@ -91,17 +94,20 @@ public final class MoveBenchmark {
                 totals.clear();
             }
             if (tick >= FIRST_LOADED_TICK) {
-                queries = new QuerySet(demand.at(tick));
+                queries = queriesAt.apply(tick);
                 load("tick", new RegionView(tick, WINDOW.epochOf(tick), map));
                 search(map, queries);
-                if (WINDOW.epochOf(next) == next) {
-                    load("handover", new RegionView(tick, next, map));
+                long handover = WINDOW.epochOf(tick) + WINDOW.period();
+                if (handover - tick <= WINDOW.fetchTicks()) {
+                    fetch(new RegionView(handover, handover, map));
                 }
-                QuerySet upcoming = new QuerySet(demand.at(next));
+                QuerySet upcoming = queriesAt.apply(next);
                 forEach(map, "plan", server -> regions[server].prepare(upcoming, Workers.INLINE, () -> false));
             }
             batch = coming.join();
         }
+        shards.close(batch);
+        load("tick", lastTick(map));
         report("vehicle and tick", (double) vehicles * (LAST_TICK - FIRST_TIMED_TICK));
         for (int loss = 0; loss < LOSSES; loss++) {
             map = loseAndRegain(map, loss, queries, vehicles);
@@ -111,7 +117,7 @@ public final class MoveBenchmark {
     /** Every shard gets a new leader, which is far more than one server's loss brings. */
     private RegionMap loseAndRegain(RegionMap map, int lost, QuerySet queries, int vehicles) {
         shards.forgetCaches();
-        load("new leaders", new RegionView(LAST_TICK - 1, LAST_TICK, map));
+        load("new leaders", lastTick(map));
         report("vehicle", vehicles);
         Map<Integer, CostProfile> profiles = new TreeMap<>();
         IntStream.of(map.servers()).forEach(server -> profiles.put(server, regions[server].profile(0, true)));
@@ -121,26 +127,42 @@ public final class MoveBenchmark {
                 new Balancer().next(map, profiles, survivors, Double.MAX_VALUE).orElseThrow();
         int moved = regions[lost].pathCount();
         RegionMap whole = map.renumbered(recovery.number() + 1);
-        load("loss", new RegionView(LAST_TICK - 1, LAST_TICK, recovery));
+        load("loss", lastTick(recovery));
         search(recovery, queries);
         restart(lost);
-        load("return", new RegionView(LAST_TICK - 1, LAST_TICK, whole));
+        load("return", lastTick(whole));
         report("moved path", moved);
         search(whole, queries);
         totals.clear();
         return whole;
     }
 
+    private static RegionView lastTick(RegionMap map) {
+        return new RegionView(LAST_TICK, WINDOW.epochOf(LAST_TICK), map);
+    }
+
     private void load(String what, RegionView want) {
         int[] servers = want.map().servers();
         byte[][][] replies = shards.answerAll(servers.length, (i, shard) -> regions[servers[i]].request(shard, want));
-        total(what + ": serve, ns").add(shards.serveNanos.sumThenReset());
-        total(what + ": work ahead, ns").add(shards.aheadNanos.sumThenReset());
-        total(what + ": bytes").add(shards.bytes.sumThenReset());
+        countServing(what);
         forEach(want.map(), what + ": decode alone", server -> decoders[server].apply(
                 want, replies[Arrays.binarySearch(servers, server)], PathSink.DISCARD, Workers.INLINE));
         forEach(want.map(), what + ": load", server -> regions[server].load(
                 want, replies[Arrays.binarySearch(servers, server)], Workers.INLINE));
+    }
+
+    private void fetch(RegionView later) {
+        List<Map<Integer, byte[]>> replies =
+                shards.answerSome(Stream.of(regions).map(region -> region.fetchRequests(later)).toList());
+        countServing("handover");
+        forEach(later.map(), "handover: decode alone", server -> decoders[server].applyFetched(
+                later, replies.get(server), PathSink.DISCARD, (_, changes) -> changes.run(), Workers.INLINE));
+        forEach(later.map(), "handover: load", server -> regions[server].fetch(later, replies.get(server), Workers.INLINE));
+    }
+
+    private void countServing(String what) {
+        total(what + ": serve, ns").add(shards.serveNanos.sumThenReset());
+        total(what + ": bytes").add(shards.bytes.sumThenReset());
     }
 
     private void search(RegionMap map, QuerySet queries) {

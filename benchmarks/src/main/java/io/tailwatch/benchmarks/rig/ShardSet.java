@@ -1,5 +1,7 @@
 package io.tailwatch.benchmarks.rig;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import io.tailwatch.paths.Scratch;
 import java.util.function.IntFunction;
 import io.tailwatch.model.PositionBatch;
@@ -28,7 +30,6 @@ public final class ShardSet {
 
     public final LongAdder storeNanos = new LongAdder();
     public final LongAdder serveNanos = new LongAdder();
-    public final LongAdder aheadNanos = new LongAdder();
     public final LongAdder bytes = new LongAdder();
 
     /** With every tick on the heap. */
@@ -92,16 +93,34 @@ public final class ShardSet {
     public byte[][][] answerAll(int readers, Requests requests) {
         byte[][][] replies = new byte[readers][tables.length][];
         IntStream.range(0, tables.length).parallel().forEach(shard -> {
-            List<byte[]> asked = IntStream.range(0, readers)
-                    .mapToObj(reader -> requests.of(reader, shard))
-                    .toList();
-            serveNanos.add(Cpu.nanos(() -> servers[shard].expect(asked)));
-            for (int reader = 0; reader < readers; reader++) {
-                replies[reader][shard] = answer(shard, asked.get(reader));
-            }
-            aheadNanos.add(Cpu.nanos(() -> servers[shard].rest(tables[shard].sealed())));
+            List<byte[]> answers = answerTogether(
+                    shard,
+                    IntStream.range(0, readers).mapToObj(reader -> requests.of(reader, shard)).toList());
+            IntStream.range(0, readers).forEach(reader -> replies[reader][shard] = answers.get(reader));
         });
         return replies;
+    }
+
+    /** The same for readers that each ask only some shards. */
+    public List<Map<Integer, byte[]>> answerSome(List<Map<Integer, byte[]>> requests) {
+        List<Map<Integer, byte[]>> replies = requests.stream()
+                .<Map<Integer, byte[]>>map(ConcurrentHashMap::new)
+                .toList();
+        IntStream.range(0, tables.length).parallel().forEach(shard -> {
+            List<Map<Integer, byte[]>> askers =
+                    replies.stream().filter(each -> each.containsKey(shard)).toList();
+            List<byte[]> answers =
+                    answerTogether(shard, askers.stream().map(each -> each.get(shard)).toList());
+            IntStream.range(0, askers.size()).forEach(i -> askers.get(i).put(shard, answers.get(i)));
+        });
+        return replies;
+    }
+
+    private List<byte[]> answerTogether(int shard, List<byte[]> requests) {
+        serveNanos.add(Cpu.nanos(() -> servers[shard].expect(requests)));
+        List<byte[]> answers = requests.stream().map(request -> answer(shard, request)).toList();
+        servers[shard].rest(tables[shard].sealed());
+        return answers;
     }
 
     /** One reader's replies. */

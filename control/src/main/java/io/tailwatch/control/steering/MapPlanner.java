@@ -35,9 +35,6 @@ final class MapPlanner {
     /** While results are at stake, a server has this long to replay its log and compile its code before it gets a region. */
     static final Duration SETTLING = Duration.ofSeconds(10);
 
-    /** Ticks from the last closed one to a planned map's first: enough for every region to hear of it and prepare. */
-    private static final int LEAD_TICKS = 2;
-
     private final Liveness liveness;
     private final MapMaker maker;
     private final Window window;
@@ -105,7 +102,7 @@ final class MapPlanner {
                 || (same && !(takeFreshReports(settled) && hasSpareTime(settled.map())))) {
             return Optional.empty();
         }
-        long fromTick = Cadence.firstTick(window, tick + LEAD_TICKS, !same && settling.equals(SETTLING));
+        long fromTick = Cadence.firstTick(tick);
         Map<Integer, CostProfile> known = new TreeMap<>(reports);
         return Optional.of(() -> maker.balance(settled.map(), known, wanted, Cadence.toleratedStrain(window, fromTick))
                 .flatMap(map -> plan(layout, fromTick, map, false)));

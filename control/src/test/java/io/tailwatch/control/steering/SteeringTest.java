@@ -112,8 +112,8 @@ class SteeringTest {
         assertThat(latest().includes(2)).isFalse();
         cluster.advance(200);
         assertThat(latest().includes(2)).isTrue();
-        assertThat(latest().fromTick()).isBetween(cluster.closedTick() + 2, cluster.closedTick() + 11);
-        assertThat(latest().fromTick() % 10).as("its place in the epoch").isZero();
+        assertThat(latest().fromTick()).isBetween(cluster.closedTick() + 2, cluster.closedTick() + 6);
+        assertThat(latest().fromTick() % 4).as("its place in the epoch").isZero();
     }
 
     @Test

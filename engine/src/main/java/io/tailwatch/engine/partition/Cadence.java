@@ -1,24 +1,23 @@
 package io.tailwatch.engine.partition;
 
-import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.Window;
 
 /**
- * When regions report their cost, and when a new map starts. Paths change owner and watches plan afresh at the start of
- * each epoch anyway, so a map that starts then costs little more. One that starts in mid-epoch makes the shards key every
- * path again and the watches look at every newcomer, which only a large imbalance repays.
+ * When regions report their cost, and when a new map starts. With a window of 60, a report follows the last key tick of an epoch, so it places
+ * every path exactly. The map that is drawn from it starts with that epoch, and its paths are fetched in the pauses in between.
+ * Halfway through the epoch there is another chance, for a large imbalance.
  */
 public final class Cadence {
-    public static final int TICKS_PER_REPORT = 5;
+    public static final int TICKS_PER_REPORT = 4;
 
-    /** Reports come this long before a multiple of the above: time for them to be gathered and a map announced. */
-    private static final int REPORT_LEAD_TICKS = 4;
+    /** From a report's tick to the first tick of its map. */
+    private static final int REPORT_LEAD_TICKS = 5;
 
-    private static final int MAX_WAIT_TICKS = 2;
-    private static final int MAX_PATIENT_WAIT_TICKS = 10;
+    /** From the last closed tick to the first of a planned map, at least: a pause to fetch its paths and one to warm its queries. */
+    private static final int LEAST_LEAD_TICKS = 3;
 
-    /** A map that starts in mid-epoch costs the servers that it fills about this many ticks' matching, all at once. */
-    private static final double MID_EPOCH_MOVE_TICKS = 7;
+    /** A map that starts in mid-epoch costs the servers that it fills about this many ticks' matching. */
+    private static final double MID_EPOCH_MOVE_TICKS = 1.6;
 
     private Cadence() {}
 
@@ -27,18 +26,17 @@ public final class Cadence {
         return Math.floorMod(tick + REPORT_LEAD_TICKS, TICKS_PER_REPORT) == 0;
     }
 
-    /** The first tick for a map that cannot start before the given one. A change of servers is patient, as no report would be fresher. */
-    public static long firstTick(Window window, long earliest, boolean patient) {
-        long epoch = window.epochOf(earliest + window.period() - 1);
-        return epoch - earliest <= (patient ? MAX_PATIENT_WAIT_TICKS : MAX_WAIT_TICKS) ? epoch : earliest;
+    /** The first tick for a map that is planned when this one has closed. */
+    public static long firstTick(long closed) {
+        return Math.ceilDiv(closed + LEAST_LEAD_TICKS, TICKS_PER_REPORT) * TICKS_PER_REPORT;
     }
 
-    /** The epoch in which a map made from this holding's profile will start, or the next if it is later still. */
-    public static long epochOfNextMap(Window window, RegionView held) {
-        return Math.min(window.epochOf(held.tick() + REPORT_LEAD_TICKS), window.epochOf(held.tick()) + window.period());
+    /** The epoch in which a map from this tick's report will start, or the nearest whose keys are known. */
+    public static long epochOfNextMap(Window window, long reportTick) {
+        return Math.min(window.epochOf(reportTick + REPORT_LEAD_TICKS), window.newestKeyedEpoch(reportTick));
     }
 
-    /** The strain above which it pays to start a map at this tick. */
+    /** The strain above which it pays to start a map at this tick. Paths change owner as an epoch starts anyway. */
     public static double toleratedStrain(Window window, long firstTick) {
         long epoch = window.epochOf(firstTick);
         long ticksGained = epoch + window.period() - firstTick;

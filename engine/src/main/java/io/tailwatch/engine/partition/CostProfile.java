@@ -1,5 +1,6 @@
 package io.tailwatch.engine.partition;
 
+import org.jspecify.annotations.Nullable;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.Cut;
@@ -27,9 +28,9 @@ public record CostProfile(long tick, List<Piece> pieces, long measuredNanos) {
         }
     }
 
-    /** Profiles a region of that map from its costs by slot. */
+    /** Profiles a region of that map from its costs by slot. A slot without a place is left out. */
     public static CostProfile of(
-            long tick, RegionMap map, float[] costs, IntFunction<Cut> placeOfSlot, long measuredNanos) {
+            long tick, RegionMap map, float[] costs, IntFunction<@Nullable Cut> placeOfSlot, long measuredNanos) {
         List<Piece> samples = sample(costs, placeOfSlot);
         double pieceCost = samples.stream().mapToDouble(Piece::cost).sum() / PIECES;
         List<Piece> pieces = new ArrayList<>();
@@ -56,7 +57,7 @@ public record CostProfile(long tick, List<Piece> pieces, long measuredNanos) {
      * Locating every path would cost more than matching it, so slots are sampled at equal steps of cumulative cost. The
      * total is kept, and a path that costs more than a step is never missed.
      */
-    private static List<Piece> sample(float[] costs, IntFunction<Cut> placeOfSlot) {
+    private static List<Piece> sample(float[] costs, IntFunction<@Nullable Cut> placeOfSlot) {
         double total = 0;
         for (float cost : costs) {
             total += cost;
@@ -65,11 +66,13 @@ public record CostProfile(long tick, List<Piece> pieces, long measuredNanos) {
         List<Piece> samples = new ArrayList<>();
         double owed = step / 2;
         for (int slot = 0; total > 0 && slot < costs.length; slot++) {
-            if (costs[slot] >= step) {
-                samples.add(new Piece(placeOfSlot.apply(slot), costs[slot], 1));
-            } else if ((owed += costs[slot]) >= step) {
-                owed -= step;
-                samples.add(new Piece(placeOfSlot.apply(slot), step, step / costs[slot]));
+            boolean heavy = costs[slot] >= step;
+            if (heavy || (owed += costs[slot]) >= step) {
+                owed -= heavy ? 0 : step;
+                Cut place = placeOfSlot.apply(slot);
+                if (place != null) {
+                    samples.add(heavy ? new Piece(place, costs[slot], 1) : new Piece(place, step, step / costs[slot]));
+                }
             }
         }
         samples.sort(Comparator.comparing(Piece::start));

@@ -98,27 +98,27 @@ class BalancerTest {
     @Test
     void aSmallImbalanceWaitsForTheNextEpochAndALargeOneDoesNot() {
         Window window = new Window(60);
-        assertThat(LongStream.range(20, 30)
+        assertThat(LongStream.range(16, 24)
                         .filter(Cadence::reportsAfter)
-                        .map(tick -> Cadence.firstTick(window, tick + 2, false)))
-                .containsExactly(23L, 30L);
+                        .map(tick -> Cadence.firstTick(tick)))
+                .containsExactly(24L, 28L);
         City city = new City(5, 10).settled();
         city.heat(20_000, 200, 1.7);
         assertThat(city.busiest()).isBetween(1.06, 1.14);
         int[] servers = city.map.servers();
-        assertThat(city.balancer.next(city.map, city.profiles(city.map), servers, Cadence.toleratedStrain(window, 23)))
+        assertThat(city.balancer.next(city.map, city.profiles(city.map), servers, Cadence.toleratedStrain(window, 28)))
                 .isEmpty();
-        assertThat(city.balancer.next(city.map, city.profiles(city.map), servers, Cadence.toleratedStrain(window, 30)))
+        assertThat(city.balancer.next(city.map, city.profiles(city.map), servers, Cadence.toleratedStrain(window, 32)))
                 .isPresent();
-        city.heat(20_000, 200, 3);
-        assertThat(city.busiest()).isBetween(1.2, 1.9);
-        assertThat(city.balancer.next(city.map, city.profiles(city.map), servers, Cadence.toleratedStrain(window, 33)))
+        city.heat(20_000, 200, 2.2);
+        assertThat(city.busiest()).isBetween(1.2, 1.4);
+        assertThat(city.balancer.next(city.map, city.profiles(city.map), servers, Cadence.toleratedStrain(window, 36)))
                 .isEmpty();
-        double inLongEpoch = Cadence.toleratedStrain(new Window(600), 33);
+        double inLongEpoch = Cadence.toleratedStrain(new Window(600), 36);
         assertThat(city.balancer.next(city.map, city.profiles(city.map), servers, inLongEpoch))
                 .isPresent();
         city.heat(20_000, 200, 5);
-        assertThat(city.balancer.next(city.map, city.profiles(city.map), servers, Cadence.toleratedStrain(window, 33)))
+        assertThat(city.balancer.next(city.map, city.profiles(city.map), servers, Cadence.toleratedStrain(window, 36)))
                 .isPresent();
     }
 

@@ -1,5 +1,7 @@
 package io.tailwatch.region.tick;
 
+import java.util.stream.LongStream;
+import java.util.Optional;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.MapPlan;
 import io.tailwatch.paths.RegionView;
@@ -26,15 +28,10 @@ final class Itinerary {
         return skipFrom(held == null || startsOver ? Long.MIN_VALUE : held.tick() + (isReplanned(held, state) ? 0 : 1));
     }
 
-    /**
-     * A server that the map leaves out follows the ticks with an empty region, so it joins by an ordinary handover.
-     *
-     * <p>A map's first tick is searched under the next tick's epoch, whose key ticks its window also holds. After a loss,
-     * regions may have moved on to that epoch already, and would otherwise hand paths back only to take them again.
-     */
+    /** A server that the map leaves out follows the ticks with an empty region, so it joins by an ordinary handover. */
     RegionView taskAt(long tick) {
         MapPlan plan = parts.control().layout().planFor(tick).orElseThrow();
-        return new RegionView(tick, parts.window().epochOf(plan.fromTick() == tick ? tick + 1 : tick), plan.map());
+        return new RegionView(tick, parts.window().epochOf(tick), plan.map());
     }
 
     /** Whether the map of a task that is under way is still the one for its tick. */
@@ -47,11 +44,13 @@ final class Itinerary {
         return parts.clock().manual() && skipFrom(task.tick()) != task.tick();
     }
 
-    /** What to hold for the tick after the task's, before that closes. */
-    RegionView handoverAfter(RegionView task) {
-        long next = task.tick() + 1;
-        return new RegionView(
-                task.tick(), parts.window().epochOf(next), taskAt(next).map());
+    /** The first tick after the task's that has another epoch or map, if it is near enough to fetch its paths. */
+    Optional<RegionView> handoverAfter(RegionView task) {
+        return LongStream.rangeClosed(1, parts.window().fetchTicks())
+                .mapToObj(ticks -> taskAt(task.tick() + ticks))
+                .filter(later -> later.epoch() != task.epoch()
+                        || later.map().number() != task.map().number())
+                .findFirst();
     }
 
     private long skipFrom(long tick) {

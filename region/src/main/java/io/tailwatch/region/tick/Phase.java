@@ -15,7 +15,7 @@ public enum Phase {
     FINISHED,
     /** Lets the results go out before a handover, whose reads would share their threads. */
     DELIVERING,
-    /** Waits for the paths that change owner for the next tick. */
+    /** Waits for some of the paths that are about to change owner. */
     HANDING_OVER,
     /** Makes the next tick cheaper, until that tick is waiting. */
     PLANNING;
@@ -28,7 +28,7 @@ public enum Phase {
             case LOADING -> Set.of(SEARCHING, FINISHED, DELIVERING, PLANNING);
             case SEARCHING -> Set.of(FINISHED);
             case FINISHED -> Set.of(DELIVERING, PLANNING);
-            case DELIVERING -> Set.of(HANDING_OVER);
+            case DELIVERING -> Set.of(HANDING_OVER, PLANNING);
             case HANDING_OVER -> Set.of(PLANNING);
             case PLANNING -> Set.of();
         };

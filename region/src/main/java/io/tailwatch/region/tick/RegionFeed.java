@@ -1,5 +1,9 @@
 package io.tailwatch.region.tick;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.function.BiConsumer;
+import java.util.Map;
 import io.tailwatch.paths.PathRoster;
 import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.Workers;
@@ -21,7 +25,7 @@ import org.slf4j.LoggerFactory;
 final class RegionFeed {
     private static final Logger LOG = LoggerFactory.getLogger(RegionFeed.class);
 
-    private record Read(RegionView want, CompletableFuture<List<byte[]>> replies) {}
+    private record Read(CompletableFuture<List<byte[]>> replies, BiConsumer<List<byte[]>, Workers> loader) {}
 
     private final TickParts parts;
     private final Loop loop;
@@ -73,13 +77,34 @@ final class RegionFeed {
     /** Asks for what the region lacks of that view, if anything. */
     void read(RegionView want) {
         Region holder = region();
-        read = new Read(
-                want,
-                holder.holds(want)
-                        ? CompletableFuture.completedFuture(List.of())
-                        : parts.askShards(
-                                shard -> parts.log().readPaths(shard, want.tick(), holder.request(shard, want))));
-        loop.when(read.replies, (_, _) -> onReplies.run());
+        if (holder.holds(want)) {
+            start(CompletableFuture.completedFuture(List.of()), (_, _) -> {});
+        } else {
+            start(
+                    parts.askShards(shard -> parts.log().readPaths(shard, want.tick(), holder.request(shard, want))),
+                    (replies, workers) -> holder.load(want, replies.toArray(byte[][]::new), workers));
+        }
+    }
+
+    /** Asks for those paths of a later view that are due to be fetched, if any. */
+    void fetch(RegionView later, long heldTick) {
+        Region holder = region();
+        List<Map.Entry<Integer, byte[]>> requests =
+                List.copyOf(holder.fetchRequests(later).entrySet());
+        start(
+                parts.askShards(IntStream.range(0, requests.size()), i -> parts.log()
+                        .readPaths(requests.get(i).getKey(), heldTick, requests.get(i).getValue())),
+                (replies, workers) -> holder.fetch(
+                        later,
+                        IntStream.range(0, requests.size())
+                                .boxed()
+                                .collect(Collectors.toMap(i -> requests.get(i).getKey(), replies::get)),
+                        workers));
+    }
+
+    private void start(CompletableFuture<List<byte[]>> replies, BiConsumer<List<byte[]>, Workers> loader) {
+        read = new Read(replies, loader);
+        loop.when(replies, (_, _) -> onReplies.run());
     }
 
     boolean hasReplies() {
@@ -93,20 +118,16 @@ final class RegionFeed {
 
     /** What applies the replies, for a job that has the region to itself. */
     Consumer<Workers> takeLoad() {
-        RegionView want = Objects.requireNonNull(read).want;
-        byte[][] replies = read.replies.resultNow().toArray(byte[][]::new);
+        Read done = Objects.requireNonNull(read);
         read = null;
-        Region holder = region();
-        return holder.holds(want)
-                ? _ -> {}
-                : workers -> {
-                    try {
-                        holder.load(want, replies, workers);
-                    } catch (PathRoster.MisfitException e) {
-                        LOG.warn("Reading this server's region again: {}", e.getMessage());
-                        misfit = true;
-                    }
-                };
+        return workers -> {
+            try {
+                done.loader.accept(done.replies.resultNow(), workers);
+            } catch (PathRoster.MisfitException e) {
+                LOG.warn("Reading this server's region again: {}", e.getMessage());
+                misfit = true;
+            }
+        };
     }
 
     void cancel() {

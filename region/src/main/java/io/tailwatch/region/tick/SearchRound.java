@@ -90,6 +90,9 @@ final class SearchRound {
                         return exact;
                     },
                     then);
+            found.takeNotices().forEach((server, probes) -> {
+                var _ = parts.peers().call(server, Topic.PROBE_NOTICE, message(probes), Timing.NOTICE);
+            });
         }
         concluded = true;
     }
@@ -124,15 +127,18 @@ final class SearchRound {
         }
     }
 
+    private byte[] message(byte[] probes) {
+        return RegionVersion.of(task)
+                .write(new ByteWriter(probes.length + 32))
+                .block(probes)
+                .toArray();
+    }
+
     private void send(ProbeBatch batch) {
         if (concluded) {
             return;
         }
-        byte[] probes = batch.request();
-        byte[] request = RegionVersion.of(task)
-                .write(new ByteWriter(probes.length + 32))
-                .block(probes)
-                .toArray();
+        byte[] request = message(batch.request());
         loop.when(
                 parts.peers().callRepeatable(batch.server(), Topic.PROBE, request, Timing.PROBE), (reply, failure) -> {
                     if (failure != null) {

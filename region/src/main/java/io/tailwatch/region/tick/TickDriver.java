@@ -1,5 +1,6 @@
 package io.tailwatch.region.tick;
 
+import java.util.Map;
 import io.tailwatch.control.QuerySet;
 import io.tailwatch.engine.partition.CostProfile;
 import io.tailwatch.model.Result;
@@ -31,7 +32,7 @@ public final class TickDriver {
     private final TickParts parts;
     private final Loop loop;
     private final Itinerary itinerary;
-    private final Standing standing;
+    private final ProgressReporter progress;
     private final TickMeter meter;
     private final Barrier barrier;
     private final Jobs jobs;
@@ -59,7 +60,7 @@ public final class TickDriver {
         this.parts = parts;
         loop = parts.platform().newLoop("tick");
         itinerary = new Itinerary(parts, new Silences(parts, loop, this::step));
-        standing = new Standing(parts);
+        progress = new ProgressReporter(parts);
         meter = new TickMeter(parts, reports);
         barrier = new Barrier(parts, loop);
         jobs = new Jobs(parts.platform(), loop, this::step);
@@ -70,6 +71,13 @@ public final class TickDriver {
                         (_, request) -> onLoop(reply -> {
                             probes.add(new ByteReader(request), reply);
                             step();
+                        }));
+        parts.peers()
+                .serve(
+                        Topic.PROBE_NOTICE,
+                        (_, request) -> onLoop(reply -> {
+                            notice(new ByteReader(request));
+                            reply.complete(new byte[0]);
                         }));
         parts.peers()
                 .serve(
@@ -106,6 +114,13 @@ public final class TickDriver {
         return reply;
     }
 
+    private void notice(ByteReader in) {
+        long tick = RegionVersion.read(in).tick();
+        if (task != null && task.tick() == tick) {
+            feed.region().notice(tick, in.block());
+        }
+    }
+
     private void step() {
         for (Phase next = advance(); next != phase; next = advance()) {
             enter(next);
@@ -114,7 +129,7 @@ public final class TickDriver {
         if (round != null && task != null) {
             round.dispatch(found.tick == task.tick() ? found.results : List.of());
         }
-        standing.tell();
+        progress.tell();
     }
 
     /** Starts what the next phase begins with and names it, or names the present one to wait. */
@@ -129,7 +144,7 @@ public final class TickDriver {
         if (feed.isStranded()) {
             return startOver();
         }
-        if (!itinerary.isPlanned(now) || (!standing.hasPassed(now) && itinerary.isSkipped(now))) {
+        if (!itinerary.isPlanned(now) || (!progress.hasPassed(now) && itinerary.isSkipped(now))) {
             return Phase.IDLE;
         }
         return switch (phase) {
@@ -139,7 +154,7 @@ public final class TickDriver {
             case SEARCHING -> search(now);
             case FINISHED -> released.isDone() || hasCome(stopMillis(now)) ? leaveTick(now) : phase;
             case DELIVERING -> hasCome(handoverMillis) ? handOver(now) : phase;
-            case HANDING_OVER -> feed.hasReplies() ? plan(now, feed.takeLoad()) : phase;
+            case HANDING_OVER -> awaitFetch(now);
             case PLANNING -> awaitJob(now) ? Phase.IDLE : phase;
         };
     }
@@ -160,7 +175,7 @@ public final class TickDriver {
             return Phase.IDLE;
         }
         long tick = itinerary.tickAfter(loaded);
-        standing.reached(tick);
+        progress.reached(tick);
         if (!feed.canReach(tick)) {
             feed.dropRegion();
             loaded = null;
@@ -222,22 +237,40 @@ public final class TickDriver {
             return phase;
         }
         boolean nextIsWaiting = isNextWaiting(now);
-        standing.finished(now, shortOfTime);
+        progress.finished(now, shortOfTime);
         timeline = new TickMeter.Timeline(loadedMs, parts.clock().millisSinceClose(now.tick()), jobs.takeStretch());
         handoverMillis = parts.clock().manual()
                 ? 0
                 : Math.min(
                         parts.liveness().nowMillis() + parts.timing().deliveryMillis(),
                         parts.clock().afterClose(now.tick(), parts.timing().latestHandoverMillis()));
-        return nextIsWaiting || feed.region().holds(itinerary.handoverAfter(now))
-                ? plan(now, _ -> {})
+        Region region = feed.region();
+        RegionView later = itinerary.handoverAfter(now).orElse(null);
+        if (nextIsWaiting || later == null) {
+            return plan(now, _ -> {});
+        }
+        return region.fetchRequests(later).isEmpty()
+                ? plan(now, workers -> region.fetch(later, Map.of(), workers))
                 : Phase.DELIVERING;
     }
 
-    /** Asks for the paths that change owner for the next tick, so that they move before it closes. */
+    /** Asks for paths that are about to change owner, so that they move while no result waits for them. */
     private Phase handOver(RegionView now) {
-        feed.read(itinerary.handoverAfter(now));
+        RegionView later = itinerary.handoverAfter(now).orElse(null);
+        if (later == null) {
+            return plan(now, _ -> {});
+        }
+        feed.fetch(later, now.tick());
         return Phase.HANDING_OVER;
+    }
+
+    /** The next tick never waits for a fetch. What is missing comes in a later pause, or with the tick that needs it. */
+    private Phase awaitFetch(RegionView now) {
+        if (isNextWaiting(now)) {
+            feed.cancel();
+            return plan(now, _ -> {});
+        }
+        return feed.hasReplies() ? plan(now, feed.takeLoad()) : phase;
     }
 
     /** It runs at matching's priority: on a thread that can starve, it would keep the region from the next tick. */
@@ -248,6 +281,7 @@ public final class TickDriver {
         TickMeter.Timeline times = timeline;
         jobs.startAlone(hurry -> {
             handover.accept(jobs.workers());
+            meter.report(region, times);
             region.prepare(queries, jobs.workers(), hurry);
             meter.measure(region, times);
         });

@@ -19,7 +19,7 @@ final class TickMeter {
     /** The stretch is the median of so many ticks', since any may meet a pause or a burst of the compiler. */
     private static final int STRETCH_TICKS = 15;
 
-    private static final int LEAST_TIMED_TICKS = 4;
+    private static final int LEAST_TIMED_TICKS = 3;
     private static final double NANOS_PER_MILLI = 1e6;
 
     private record Totals(long lookups, long migrated, long matchNanos, long readNanos, long processNanos) {}
@@ -47,8 +47,6 @@ final class TickMeter {
         // A rebuilt region counts from zero again.
         boolean rebuilt = !counted.refersTo(region);
         counted = new WeakReference<>(region);
-        // A region that skips ticks needs a better map more than any.
-        boolean skipped = !rebuilt && held.tick() > recent().getLast().tick() + 1;
         keep(new TickStats(
                 held.tick(),
                 held.map().number(),
@@ -61,6 +59,14 @@ final class TickMeter {
                 times.loadedMs(),
                 times.searchedMs()));
         last = now;
+    }
+
+    /** Before the region plans, so that a new map is known by the next pause. For the same worker. */
+    void report(Region region, Timeline times) {
+        RegionView held = Objects.requireNonNull(region.held());
+        // A region that skips ticks needs a better map more than any.
+        boolean skipped =
+                counted.refersTo(region) && held.tick() > recent().getLast().tick() + 1;
         stretches.add(times.stretch());
         if (stretches.size() > STRETCH_TICKS) {
             stretches.remove();

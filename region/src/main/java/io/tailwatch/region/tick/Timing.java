@@ -13,6 +13,9 @@ record Timing(long tickMillis) {
     /** Only for a reply that is lost with its connection still open. An answer itself has no time limit. */
     static final Duration PROBE = Duration.ofMinutes(1);
 
+    /** A notice only saves time, so one that is lost is not sent again. */
+    static final Duration NOTICE = Duration.ofSeconds(2);
+
     /** How long a region searches before it sends its probes. A shorter time costs more messages. */
     Duration slice() {
         return Duration.ofMillis(tickMillis).dividedBy(32);

@@ -1,5 +1,6 @@
 package io.tailwatch.region.tick;
 
+import java.util.Map;
 import io.tailwatch.control.QuerySet;
 import io.tailwatch.model.Query;
 import io.tailwatch.paths.PathKeys;
@@ -43,7 +44,7 @@ public final class WarmUp {
 
     private final Window window;
     private final Workers workers = Workers.INLINE;
-    private final Wanderers traffic;
+    private final RandomTraffic traffic;
     private final PositionTable table;
     private final PathServer shard;
     private final List<Region> regions;
@@ -52,7 +53,7 @@ public final class WarmUp {
 
     private WarmUp(RoadIndex roads, Window window, int vehicles, int seed) {
         this.window = window;
-        traffic = new Wanderers(roads.graph(), vehicles, seed);
+        traffic = new RandomTraffic(roads.graph(), vehicles, seed);
         PathKeys keys = new PathKeys(window, roads.plane());
         startKeys = IntStream.range(0, vehicles)
                 .mapToLong(vehicle -> keys.key(roads.plane().locate(traffic.point(vehicle))))
@@ -109,7 +110,10 @@ public final class WarmUp {
                 map = dividing(map.number() + 1, map.servers().length == SERVERS ? SERVERS - 1 : SERVERS);
                 results += search(tick, map);
             }
-            load(new RegionView(tick, window.epochOf(tick + 1), map));
+            long handover = window.epochOf(tick) + window.period();
+            if (handover - tick <= window.fetchTicks()) {
+                fetch(new RegionView(handover, handover, map));
+            }
             regions.forEach(region -> region.prepare(queries, workers, () -> false));
         }
         return results;
@@ -125,6 +129,14 @@ public final class WarmUp {
 
     private void load(RegionView want) {
         regions.forEach(region -> region.load(want, new byte[][] {shard.answer(region.request(0, want))}, workers));
+    }
+
+    private void fetch(RegionView later) {
+        for (Region region : regions) {
+            Map<Integer, byte[]> replies = region.fetchRequests(later);
+            replies.replaceAll((_, request) -> shard.answer(request));
+            region.fetch(later, replies, workers);
+        }
     }
 
     private int search(long tick, RegionMap map) {

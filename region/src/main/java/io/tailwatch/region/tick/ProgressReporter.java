@@ -4,8 +4,8 @@ import io.tailwatch.control.steering.Progress;
 import io.tailwatch.paths.RegionView;
 import org.jspecify.annotations.Nullable;
 
-/** How a region stands with the ticks, which it tells the other servers. For the loop. */
-final class Standing {
+/** Tells the other servers how far this region has got. For the loop. */
+final class ProgressReporter {
     /** A start or a fault may leave work undone for a tick or two. More than that is too much work. */
     private static final int OVERLOADED_TICKS = 3;
 
@@ -15,7 +15,7 @@ final class Standing {
     private int shortTicks;
     private @Nullable Progress told;
 
-    Standing(TickParts parts) {
+    ProgressReporter(TickParts parts) {
         this.parts = parts;
     }
 

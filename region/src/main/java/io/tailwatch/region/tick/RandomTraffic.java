@@ -8,7 +8,7 @@ import java.util.BitSet;
 import java.util.SplittableRandom;
 
 /** Vehicles that drive at random in one district, as densely as in a city. Some park, miss a report, leap or flicker. */
-final class Wanderers {
+final class RandomTraffic {
     private static final int VEHICLES_PER_NODE = 4;
     private static final int TOP_SPEED_DM = 150;
     private static final int ONE_PARKED_IN = 16;
@@ -21,7 +21,7 @@ final class Wanderers {
     private final int[] arcs;
     private final int[] drivenDm;
 
-    Wanderers(RoadGraph graph, int vehicles, long seed) {
+    RandomTraffic(RoadGraph graph, int vehicles, long seed) {
         this.graph = graph;
         random = new SplittableRandom(seed);
         int[] district = district(Math.min(graph.nodeCount(), Math.ceilDiv(vehicles, VEHICLES_PER_NODE)));
