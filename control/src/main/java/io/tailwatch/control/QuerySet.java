@@ -1,10 +1,10 @@
 package io.tailwatch.control;
 
-import java.util.function.LongFunction;
 import io.tailwatch.model.Query;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.function.LongFunction;
 
 /** The queries that cover a tick, by rider. Immutable. */
 public final class QuerySet {

@@ -53,7 +53,8 @@ final class Ownership {
             return new int[0];
         }
         Keyed keyed = keyed(ticks, tick, ranges.epoch());
-        return follow(ticks, keyed.index.slotsWithin(ticks, ranges.bounds()), keyed.tick, new Share(tick, ranges, null));
+        return follow(
+                ticks, keyed.index.slotsWithin(ticks, ranges.bounds()), keyed.tick, new Share(tick, ranges, null));
     }
 
     /**

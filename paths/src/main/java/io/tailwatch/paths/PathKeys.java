@@ -1,7 +1,6 @@
 package io.tailwatch.paths;
 
 import io.tailwatch.roads.distance.Plane;
-import java.util.Arrays;
 
 /**
  * Where a path lies, for the purpose of owning it. Thread-safe.

@@ -1,9 +1,9 @@
 package io.tailwatch.paths;
 
-import java.util.Arrays;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 

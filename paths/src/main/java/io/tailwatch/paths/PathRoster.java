@@ -117,8 +117,17 @@ public final class PathRoster {
     public void applyFetched(
             RegionView coming, Map<Integer, byte[]> replies, PathSink sink, TickLoader loader, Workers workers) {
         if (!replies.isEmpty()) {
-            int[] asked = replies.keySet().stream().mapToInt(Integer::intValue).sorted().toArray();
-            apply(asked, shard -> fetching(shard, coming), shard -> Objects.requireNonNull(replies.get(shard)), sink, loader, workers);
+            int[] asked = replies.keySet().stream()
+                    .mapToInt(Integer::intValue)
+                    .sorted()
+                    .toArray();
+            apply(
+                    asked,
+                    shard -> fetching(shard, coming),
+                    shard -> Objects.requireNonNull(replies.get(shard)),
+                    sink,
+                    loader,
+                    workers);
             Arrays.stream(asked).forEach(shard -> fetchedFor[shard] = coming.tick());
         }
     }

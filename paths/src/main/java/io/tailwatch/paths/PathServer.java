@@ -77,12 +77,14 @@ public final class PathServer {
     public synchronized void standBy(long tick) {
         long epoch = window.epochOf(tick);
         // Each epoch starts from nothing, so that whole windows are written too.
-        Share held = standbyShare != null && standbyShare.tick() == tick - 1 && standbyShare.own().epoch() == epoch
+        Share held = standbyShare != null
+                        && standbyShare.tick() == tick - 1
+                        && standbyShare.own().epoch() == epoch
                 ? standbyShare
                 : null;
         try (SealedTicks ticks = table.read(tick, tick)) {
-            standbyShare =
-                    new Share(tick, held != null ? held.own() : ownership.first(ticks, tick, epoch, STANDBY_PATHS), null);
+            standbyShare = new Share(
+                    tick, held != null ? held.own() : ownership.first(ticks, tick, epoch, STANDBY_PATHS), null);
         }
         answer(new PathRequest(-1, 0, held, standbyShare));
     }

@@ -92,7 +92,8 @@ final class ShardRoster {
         for (int i = arrivals.length - 1; i >= 0; i--) {
             // The search starts a few gaps back, since many arrivals lie close together.
             int near = (int) Math.max(0, end - 8L * (end / (i + 1) + 1));
-            int from = ~Arrays.binarySearch(vehicles, near < end && vehicles[near] < arrivals[i] ? near : 0, end, arrivals[i]);
+            int from = ~Arrays.binarySearch(
+                    vehicles, near < end && vehicles[near] < arrivals[i] ? near : 0, end, arrivals[i]);
             System.arraycopy(vehicles, from, vehicles, from + i + 1, end - from);
             System.arraycopy(sinkSlots, from, sinkSlots, from + i + 1, end - from);
             places[i] = from + i;

@@ -56,7 +56,8 @@ class HandoffTest {
                 if (world.random.nextInt(3) > 0) {
                     long later = tick + world.random.nextInt(1, world.window.fetchTicks() + 1);
                     RegionMap coming = world.random.nextBoolean() ? map : world.newMap(map, tick);
-                    regions.forEach(region -> region.fetchAndCheck(new RegionView(later, world.window.epochOf(later), coming)));
+                    regions.forEach(
+                            region -> region.fetchAndCheck(new RegionView(later, world.window.epochOf(later), coming)));
                     map = world.random.nextBoolean() ? map : coming;
                 }
                 for (int shard = 0; shard < SHARDS; shard++) {
@@ -267,7 +268,11 @@ class HandoffTest {
         }
 
         int shardOf(long vehicle) {
-            return IntStream.range(0, ids.length).filter(i -> ids[i] == vehicle).findFirst().orElseThrow() % SHARDS;
+            return IntStream.range(0, ids.length)
+                            .filter(i -> ids[i] == vehicle)
+                            .findFirst()
+                            .orElseThrow()
+                    % SHARDS;
         }
 
         Map<Long, VehiclePath> paths(long at) {

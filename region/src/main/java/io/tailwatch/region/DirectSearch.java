@@ -1,10 +1,10 @@
 package io.tailwatch.region;
 
-import java.util.Objects;
 import io.tailwatch.control.QuerySet;
 import io.tailwatch.model.Result;
 import io.tailwatch.paths.Workers;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntFunction;
 
 /** Searches regions that are all in this process, with their probes passed by hand. */

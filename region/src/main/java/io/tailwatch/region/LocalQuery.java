@@ -83,9 +83,9 @@ final class LocalQuery {
      * it. And queries are expected to go on starting where they did lately, so a new one stands for one more in each epoch.
      */
     float unforeseenNanos(long tick, int period) {
-        float unsearched = coldAt(tick) ? UPKEEP_NANOS : 0;
+        boolean unsearched = entry == null || !entry.usedSince(tick - 1);
         float successor = startedTick > tick - period ? UPKEEP_NANOS + (float) COLD_NANOS / period : 0;
-        return query.k() * (unsearched + successor);
+        return query.k() * successor + (unsearched ? (float) (query.k() * UPKEEP_NANOS + extraNanos) : 0);
     }
 
     /** On an {@link Agenda}. */

@@ -1,14 +1,9 @@
 package io.tailwatch.region;
 
-import io.tailwatch.engine.Watch;
-import io.tailwatch.region.TickSearch.Owners;
-import java.util.stream.Stream;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.Map;
 import io.tailwatch.control.QuerySet;
 import io.tailwatch.engine.Engine;
 import io.tailwatch.engine.PredictingEngine;
+import io.tailwatch.engine.Watch;
 import io.tailwatch.engine.partition.Cadence;
 import io.tailwatch.engine.partition.CostProfile;
 import io.tailwatch.model.Result;
@@ -20,14 +15,19 @@ import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.VehiclePath;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
+import io.tailwatch.region.TickSearch.Owners;
 import io.tailwatch.roads.distance.Distances;
 import io.tailwatch.roads.distance.Plane;
 import io.tailwatch.roads.distance.RoadIndex;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

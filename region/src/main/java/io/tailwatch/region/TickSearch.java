@@ -1,13 +1,12 @@
 package io.tailwatch.region;
 
-import io.tailwatch.model.wire.ByteWriter;
-import java.util.TreeMap;
 import io.tailwatch.engine.Engine;
 import io.tailwatch.engine.Matches;
 import io.tailwatch.engine.Watch;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.Cover;
 import io.tailwatch.paths.Workers;
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -257,8 +257,9 @@ public final class TickSearch {
         if (servers.length > 0) {
             byte[] notice = probeOf(local, scoreDm).encode();
             synchronized (notices) {
-                Arrays.stream(servers).forEach(server -> notices.computeIfAbsent(server, _ -> new ByteWriter(1024))
-                        .block(notice));
+                Arrays.stream(servers)
+                        .forEach(server -> notices.computeIfAbsent(server, _ -> new ByteWriter(1024))
+                                .block(notice));
             }
         }
     }

@@ -51,6 +51,10 @@ final class Watches {
             probedNanos = probe.extraNanos();
         }
 
+        boolean usedSince(long tick) {
+            return usedTick >= tick;
+        }
+
         boolean idleAt(long tick) {
             return tick - usedTick > IDLE_TICKS;
         }

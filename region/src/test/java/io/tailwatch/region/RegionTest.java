@@ -83,7 +83,8 @@ class RegionTest {
             assertExact(cluster.search(set), queries, oracle, tick);
             if (planned == null || random.nextInt(8) == 0) {
                 long later = tick + random.nextInt(1, window.fetchTicks() + 1);
-                RegionMap next = random.nextBoolean() ? map : cutAtVehicles(2 * tick + 2, servers, batch, roads, window, random);
+                RegionMap next =
+                        random.nextBoolean() ? map : cutAtVehicles(2 * tick + 2, servers, batch, roads, window, random);
                 planned = new RegionView(later, window.epochOf(later), next);
             }
             if (random.nextInt(6) > 0) {

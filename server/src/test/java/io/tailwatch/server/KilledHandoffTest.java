@@ -110,7 +110,7 @@ class KilledHandoffTest {
         }
     }
 
-    /** Orders a map that starts three ticks after the last, and returns over a tick before its handoff. */
+    /** Orders a map that starts three ticks after the last, and returns before its paths have all been fetched. */
     private boolean force(int through, String order) throws IOException, InterruptedException {
         sleepUntil(SCHEDULE.closeMillis(lastMapTick));
         lastMapTick = Math.max(lastMapTick, SCHEDULE.lastClosedAt(System.currentTimeMillis())) + TICKS_PER_MAP;
@@ -127,7 +127,7 @@ class KilledHandoffTest {
         return ask(
                 server,
                 "await-handoff %d %d"
-                        .formatted(SCHEDULE.closeMillis(lastMapTick - TICKS_PER_MAP), SCHEDULE.closeMillis(lastMapTick)));
+                        .formatted(SCHEDULE.closeMillis(lastMapTick - 2), SCHEDULE.closeMillis(lastMapTick)));
     }
 
     private boolean ask(int server, String order) throws IOException {

@@ -60,7 +60,7 @@ class KilledHandoffTest {
             assertThat(crew.world.runUntil(() -> crew.cluster.unsettled().isEmpty(), 120_000))
                     .isTrue();
             force(handoffs::rotate);
-            long first = force(order);
+            long first = force(() -> isLateInTick() ? order.get() : OptionalLong.empty());
             long until = Schedule.WALL.closeMillis(first);
             crew.world.at((double) Schedule.WALL.closeMillis(first - 1), () -> {
                 if (ownsOtherRanges(victim, first)) {
@@ -71,6 +71,12 @@ class KilledHandoffTest {
         }
         force(handoffs::rotate);
         assertThat(crew.world.runUntil(victim.host::isRunning, 10_000)).isTrue();
+    }
+
+    /** A map that is ordered then comes after this tick's pause, so its paths are fetched in the pause that is watched. */
+    private boolean isLateInTick() {
+        long now = crew.world.millis();
+        return now - Schedule.WALL.closeMillis(Schedule.WALL.lastClosedAt(now)) >= Schedule.WALL.tickMillis() / 2;
     }
 
     private long force(Supplier<OptionalLong> order) {

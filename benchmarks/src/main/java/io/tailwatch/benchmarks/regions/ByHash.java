@@ -1,7 +1,7 @@
 package io.tailwatch.benchmarks.regions;
 
-import io.tailwatch.benchmarks.rig.Demand;
 import io.tailwatch.benchmarks.rig.Cpu;
+import io.tailwatch.benchmarks.rig.Demand;
 import io.tailwatch.benchmarks.rig.ShardSet;
 import io.tailwatch.engine.Engine;
 import io.tailwatch.engine.Matches;

@@ -1,15 +1,12 @@
 package io.tailwatch.benchmarks.regions;
 
-import java.util.function.LongFunction;
-import io.tailwatch.benchmarks.rig.Demand;
-import java.util.stream.LongStream;
 import io.tailwatch.benchmarks.rig.Cpu;
+import io.tailwatch.benchmarks.rig.Demand;
 import io.tailwatch.benchmarks.rig.ShardSet;
 import io.tailwatch.control.QuerySet;
 import io.tailwatch.engine.partition.Balancer;
 import io.tailwatch.engine.partition.Cadence;
 import io.tailwatch.engine.partition.CostProfile;
-import io.tailwatch.model.Query;
 import io.tailwatch.paths.RegionMap;
 import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.Window;
@@ -19,6 +16,7 @@ import io.tailwatch.region.ProbeBatch;
 import io.tailwatch.region.Region;
 import io.tailwatch.region.TickSearch;
 import io.tailwatch.roads.distance.RoadIndex;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,7 +25,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** The product's regions, cut by cost or by count, and steered on the same schedule as a cluster's. */
@@ -35,11 +35,14 @@ final class ByPlace implements Design {
     /** A region's predicted cost at a tick, and that times the slowness learnt for its server. */
     record Prediction(long tick, int server, long rawNanos, double calibratedNanos, int paths) {}
 
+    /** The cores that each server is taken to have, which decide how much it can load at once. */
+    private static final int THREADS = 2;
+
     private final Window window;
     private final ShardSet shards;
     private final boolean byCount;
     private final Region[] regions;
-    private final Balancer balancer = new Balancer();
+    private final Balancer balancer = new Balancer(Duration.ofSeconds(1));
     private final ArrayDeque<Tally> recent = new ArrayDeque<>();
     private final List<Prediction> predictions = new ArrayList<>();
     private final TreeMap<Long, RegionMap> mapFrom = new TreeMap<>();
@@ -72,7 +75,8 @@ final class ByPlace implements Design {
         LongStream.rangeClosed(tick + 1, tick + window.fetchTicks())
                 .filter(later -> mapFrom.containsKey(later) || window.epochOf(later) == later)
                 .findFirst()
-                .ifPresent(later -> fetch(new RegionView(later, window.epochOf(later), mapAt(later)), tally.leisureNanos));
+                .ifPresent(
+                        later -> fetch(new RegionView(later, window.epochOf(later), mapAt(later)), tally.leisureNanos));
         QuerySet next = queriesAt.apply(tick + 1);
         Cpu.charge(tally.leisureNanos, server -> regions[server].prepare(next, Workers.INLINE, () -> false));
         tally.migrated += migrated();
@@ -91,8 +95,8 @@ final class ByPlace implements Design {
     }
 
     private void fetch(RegionView later, long[] nanos) {
-        List<Map<Integer, byte[]>> replies =
-                shards.answerSome(Stream.of(regions).map(region -> region.fetchRequests(later)).toList());
+        List<Map<Integer, byte[]>> replies = shards.answerSome(
+                Stream.of(regions).map(region -> region.fetchRequests(later)).toList());
         Cpu.charge(nanos, server -> regions[server].fetch(later, replies.get(server), Workers.INLINE));
     }
 
@@ -134,7 +138,7 @@ final class ByPlace implements Design {
         Cpu.charge(tally.leisureNanos, server -> {
             long measured =
                     recent.stream().mapToLong(each -> each.nanos(server)).sum() / recent.size();
-            profiles.put(server, regions[server].profile(measured, byCount));
+            profiles.put(server, regions[server].profile(measured / THREADS, byCount));
         });
         RegionMap map = mapAt(tick + 1);
         long from = Cadence.firstTick(tick);

@@ -1,8 +1,6 @@
 package io.tailwatch.benchmarks.regions;
 
-import io.tailwatch.model.Query;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 
 /** A way to spread the matching over servers. */
@@ -37,13 +35,22 @@ interface Design {
         @Override
         public String toString() {
             return "after the close %s | between ticks %s | probes %d | serve %d | migrated %d%s"
-                    .formatted(spread(urgentNanos), spread(leisureNanos), probes.sum(), serveNanos / 1_000_000, migrated, newMap ? " | new map" : "");
+                    .formatted(
+                            spread(urgentNanos),
+                            spread(leisureNanos),
+                            probes.sum(),
+                            serveNanos / 1_000_000,
+                            migrated,
+                            newMap ? " | new map" : "");
         }
 
         private static String spread(long[] nanos) {
             long most = Arrays.stream(nanos).max().orElseThrow();
             return "mean %3d ms, most %4d on %2d"
-                    .formatted(Arrays.stream(nanos).sum() / nanos.length / 1_000_000, most / 1_000_000, Arrays.stream(nanos).boxed().toList().indexOf(most));
+                    .formatted(
+                            Arrays.stream(nanos).sum() / nanos.length / 1_000_000,
+                            most / 1_000_000,
+                            Arrays.stream(nanos).boxed().toList().indexOf(most));
         }
 
         void result(long query, long[] vehicles, long[] scoresDm) {

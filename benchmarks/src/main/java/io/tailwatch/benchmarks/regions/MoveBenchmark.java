@@ -1,9 +1,5 @@
 package io.tailwatch.benchmarks.regions;
 
-import java.util.function.LongFunction;
-import java.util.stream.Stream;
-import java.util.List;
-import java.util.function.IntConsumer;
 import io.tailwatch.benchmarks.rig.Cpu;
 import io.tailwatch.benchmarks.rig.Demand;
 import io.tailwatch.benchmarks.rig.ShardSet;
@@ -29,11 +25,15 @@ import io.tailwatch.simulator.Traffic;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntConsumer;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What it costs to bring paths to regions: in a usual tick, at a handover, and when a server is lost and returns. The
@@ -66,8 +66,8 @@ public final class MoveBenchmark {
     public static void main(String[] args) {
         RoadIndex roads = RoadIndexes.open(Path.of(args[0]));
         int vehicles = Integer.parseInt(args[2]);
-        Traffic traffic = new Traffic(
-                roads.graph(), Scenario.EVERYDAY, vehicles, Integer.parseInt(args[3]), System.nanoTime());
+        Traffic traffic =
+                new Traffic(roads.graph(), Scenario.EVERYDAY, vehicles, Integer.parseInt(args[3]), System.nanoTime());
         ShardSet shards = new ShardSet(
                 roads,
                 WINDOW,
@@ -82,7 +82,8 @@ public final class MoveBenchmark {
     }
 
     private void run(Traffic traffic, int vehicles) {
-        LongFunction<QuerySet> queriesAt = QuerySet.byTick(Demand.of(traffic, LAST_TICK + 1, Query.DEFAULT_K).queries());
+        LongFunction<QuerySet> queriesAt = QuerySet.byTick(
+                Demand.of(traffic, LAST_TICK + 1, Query.DEFAULT_K).queries());
         PositionBatch batch = traffic.next(0);
         RegionMap map = equalCounts(batch);
         QuerySet queries = QuerySet.EMPTY;
@@ -145,19 +146,30 @@ public final class MoveBenchmark {
         int[] servers = want.map().servers();
         byte[][][] replies = shards.answerAll(servers.length, (i, shard) -> regions[servers[i]].request(shard, want));
         countServing(what);
-        forEach(want.map(), what + ": decode alone", server -> decoders[server].apply(
-                want, replies[Arrays.binarySearch(servers, server)], PathSink.DISCARD, Workers.INLINE));
-        forEach(want.map(), what + ": load", server -> regions[server].load(
-                want, replies[Arrays.binarySearch(servers, server)], Workers.INLINE));
+        forEach(
+                want.map(),
+                what + ": decode alone",
+                server -> decoders[server].apply(
+                        want, replies[Arrays.binarySearch(servers, server)], PathSink.DISCARD, Workers.INLINE));
+        forEach(
+                want.map(),
+                what + ": load",
+                server -> regions[server].load(want, replies[Arrays.binarySearch(servers, server)], Workers.INLINE));
     }
 
     private void fetch(RegionView later) {
-        List<Map<Integer, byte[]>> replies =
-                shards.answerSome(Stream.of(regions).map(region -> region.fetchRequests(later)).toList());
+        List<Map<Integer, byte[]>> replies = shards.answerSome(
+                Stream.of(regions).map(region -> region.fetchRequests(later)).toList());
         countServing("handover");
-        forEach(later.map(), "handover: decode alone", server -> decoders[server].applyFetched(
-                later, replies.get(server), PathSink.DISCARD, (_, changes) -> changes.run(), Workers.INLINE));
-        forEach(later.map(), "handover: load", server -> regions[server].fetch(later, replies.get(server), Workers.INLINE));
+        forEach(
+                later.map(),
+                "handover: decode alone",
+                server -> decoders[server].applyFetched(
+                        later, replies.get(server), PathSink.DISCARD, (_, changes) -> changes.run(), Workers.INLINE));
+        forEach(
+                later.map(),
+                "handover: load",
+                server -> regions[server].fetch(later, replies.get(server), Workers.INLINE));
     }
 
     private void countServing(String what) {

@@ -1,21 +1,21 @@
 package io.tailwatch.benchmarks.rig;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import io.tailwatch.paths.Scratch;
-import java.util.function.IntFunction;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.paths.PathRoster;
 import io.tailwatch.paths.PathServer;
 import io.tailwatch.paths.PositionTable;
 import io.tailwatch.paths.RegionView;
+import io.tailwatch.paths.Scratch;
 import io.tailwatch.paths.Window;
 import io.tailwatch.roads.distance.RoadIndex;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** One replica of each shard, without network or disk. */
@@ -69,17 +69,24 @@ public final class ShardSet {
                 .parallel()
                 .mapToObj(i -> split(batch, i * BATCH, Math.min(batch.size(), (i + 1) * BATCH)))
                 .toList();
-        IntStream.range(0, tables.length).parallel().forEach(shard -> storeNanos.add(Cpu.nanos(() -> {
-            PositionTable table = tables[shard];
-            table.offload();
-            byte[] outcomes = new byte[BATCH];
-            for (Part[] byShard : parts) {
-                Part part = byShard[shard];
-                table.store(batch.tick(), part.vehicles.elements(), part.points.elements(), part.points.size(), outcomes);
-            }
-            table.seal(batch.tick());
-            table.dropBefore(batch.tick() - 2L * window.size() - window.period());
-        })));
+        IntStream.range(0, tables.length)
+                .parallel()
+                .forEach(shard -> storeNanos.add(Cpu.nanos(() -> {
+                    PositionTable table = tables[shard];
+                    table.offload();
+                    byte[] outcomes = new byte[BATCH];
+                    for (Part[] byShard : parts) {
+                        Part part = byShard[shard];
+                        table.store(
+                                batch.tick(),
+                                part.vehicles.elements(),
+                                part.points.elements(),
+                                part.points.size(),
+                                outcomes);
+                    }
+                    table.seal(batch.tick());
+                    table.dropBefore(batch.tick() - 2L * window.size() - window.period());
+                })));
     }
 
     public byte[] answer(int shard, byte[] request) {
@@ -95,7 +102,9 @@ public final class ShardSet {
         IntStream.range(0, tables.length).parallel().forEach(shard -> {
             List<byte[]> answers = answerTogether(
                     shard,
-                    IntStream.range(0, readers).mapToObj(reader -> requests.of(reader, shard)).toList());
+                    IntStream.range(0, readers)
+                            .mapToObj(reader -> requests.of(reader, shard))
+                            .toList());
             IntStream.range(0, readers).forEach(reader -> replies[reader][shard] = answers.get(reader));
         });
         return replies;
@@ -109,8 +118,8 @@ public final class ShardSet {
         IntStream.range(0, tables.length).parallel().forEach(shard -> {
             List<Map<Integer, byte[]>> askers =
                     replies.stream().filter(each -> each.containsKey(shard)).toList();
-            List<byte[]> answers =
-                    answerTogether(shard, askers.stream().map(each -> each.get(shard)).toList());
+            List<byte[]> answers = answerTogether(
+                    shard, askers.stream().map(each -> each.get(shard)).toList());
             IntStream.range(0, askers.size()).forEach(i -> askers.get(i).put(shard, answers.get(i)));
         });
         return replies;
@@ -118,7 +127,8 @@ public final class ShardSet {
 
     private List<byte[]> answerTogether(int shard, List<byte[]> requests) {
         serveNanos.add(Cpu.nanos(() -> servers[shard].expect(requests)));
-        List<byte[]> answers = requests.stream().map(request -> answer(shard, request)).toList();
+        List<byte[]> answers =
+                requests.stream().map(request -> answer(shard, request)).toList();
         servers[shard].rest(tables[shard].sealed());
         return answers;
     }

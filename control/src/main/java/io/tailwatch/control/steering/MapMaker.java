@@ -3,12 +3,14 @@ package io.tailwatch.control.steering;
 import io.tailwatch.engine.partition.Balancer;
 import io.tailwatch.engine.partition.CostProfile;
 import io.tailwatch.engine.partition.CostProfile.Piece;
+import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.Cut;
 import io.tailwatch.paths.PathKeys;
 import io.tailwatch.paths.RegionMap;
 import io.tailwatch.paths.Window;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.distance.RoadIndex;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -23,9 +25,10 @@ final class MapMaker {
     /** Until regions report, vehicles are taken to be where the roads are. */
     private final long[] roadKeys;
 
-    private final Balancer balancer = new Balancer();
+    private final Balancer balancer;
 
-    MapMaker(RoadIndex roads, Window window) {
+    MapMaker(RoadIndex roads, Window window, Schedule schedule) {
+        balancer = schedule.manual() ? new Balancer() : new Balancer(Duration.ofMillis(schedule.tickMillis()));
         PathKeys keys = new PathKeys(window, roads.plane());
         int edges = roads.graph().edgeCount();
         roadKeys = LongStream.range(0, SAMPLED_ROADS)

@@ -8,6 +8,7 @@ import io.tailwatch.engine.partition.CostProfile;
 import io.tailwatch.log.TickClock;
 import io.tailwatch.paths.RegionMap;
 import io.tailwatch.paths.Window;
+import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
 import java.time.Duration;
@@ -15,13 +16,12 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Decides when there is a new region map: at once when a server is lost, and a little ahead for any other change. */
+/** Decides when there is a new region map: at once when a server is lost, and a few ticks ahead for any other change. */
 final class MapPlanner {
     /** The drawing of a map that has been decided on, for a worker. It may find the present one good enough. */
     interface Making extends Supplier<Optional<Command.Plan>> {}
@@ -31,9 +31,6 @@ final class MapPlanner {
 
     /** A server that keeps coming and going must not drag paths to and fro. */
     static final Duration JOIN_AFTER = Duration.ofSeconds(2);
-
-    /** While results are at stake, a server has this long to replay its log and compile its code before it gets a region. */
-    static final Duration SETTLING = Duration.ofSeconds(10);
 
     private final Liveness liveness;
     private final MapMaker maker;
@@ -55,9 +52,9 @@ final class MapPlanner {
         reports.put(server, CostProfile.decode(report));
     }
 
-    /** The first of these that applies: the first map, a recovery, and balancing. */
-    Optional<Making> next(ClusterState layout, long nowNanos) {
-        int[] up = layout.membership().members().stream()
+    /** The first of these that applies: the first map, a recovery, and a planned move. */
+    Optional<Making> next(ClusterState state, long nowNanos) {
+        int[] up = state.membership().members().stream()
                 .mapToInt(Member::id)
                 .filter(liveness::isUp)
                 .toArray();
@@ -66,58 +63,86 @@ final class MapPlanner {
         if (up.length == 0) {
             return Optional.empty();
         }
-        if (layout.plans().isEmpty()) {
-            boolean waitedEnough = up.length == layout.membership().members().size()
-                    || Arrays.stream(up).allMatch(server -> hasBeenUp(server, JOIN_AFTER, nowNanos));
-            return waitedEnough ? Optional.of(() -> plan(layout, 0, maker.guess(up), true)) : Optional.empty();
+        if (state.plans().isEmpty()) {
+            boolean waitedEnough = up.length == state.membership().members().size()
+                    || Arrays.stream(up).allMatch(server -> hasBeenUp(server, nowNanos));
+            return waitedEnough ? Optional.of(() -> plan(state, 0, maker.guess(up), true)) : Optional.empty();
         }
         // After a restart of all, the servers that are missing are likely to be back before the shards are.
         if (Arrays.stream(up).noneMatch(server -> Progress.of(liveness, server).hasBegun())) {
             return Optional.empty();
         }
-        long tick = loadedTick(layout);
-        MapPlan settled = layout.latestPlan().orElseThrow();
-        Set<Integer> silent = silentRegions(layout, tick);
-        if (silent.stream().anyMatch(this::isLost)) {
-            // A server that fell silent between the two readings is in both.
-            int[] staying = IntStream.concat(Arrays.stream(up), silent.stream().mapToInt(server -> server))
-                    .filter(server -> !isLost(server))
+        long tick = loadedTick(state);
+        int[] inUse = regionsInUse(state, tick);
+        boolean someAreWell = Arrays.stream(up).anyMatch(server -> !isTooSlow(server));
+        IntPredicate unusable = server -> isLost(server) || (someAreWell && isTooSlow(server));
+        if (Arrays.stream(inUse).anyMatch(unusable)) {
+            // One that is silent and not yet lost keeps its region.
+            int[] staying = IntStream.concat(Arrays.stream(up), Arrays.stream(inUse))
+                    .filter(unusable.negate())
                     .distinct()
                     .sorted()
                     .toArray();
-            Map<Integer, CostProfile> known = new TreeMap<>(reports);
-            return Optional.of(() -> plan(layout, tick, maker.recover(settled.map(), known, staying), true));
+            return staying.length == 0 ? Optional.empty() : Optional.of(recovery(state, tick, staying));
         }
-        if (!silent.isEmpty()) {
-            return Optional.empty();
-        }
-        Duration settling = clock.manual() || MapMaker.isEmpty(settled.map(), reports) ? JOIN_AFTER : SETTLING;
-        int[] wanted = Arrays.stream(up)
-                .filter(server -> !layout.membership().retiring().contains(server)
-                        && (settled.includes(server) || hasBeenUp(server, settling, nowNanos)))
-                .toArray();
-        boolean same = Arrays.equals(wanted, settled.map().servers());
-        if (settled.fromTick() > tick
-                || wanted.length == 0
-                || (same && !(takeFreshReports(settled) && hasSpareTime(settled.map())))) {
-            return Optional.empty();
-        }
-        long fromTick = Cadence.firstTick(tick);
-        Map<Integer, CostProfile> known = new TreeMap<>(reports);
-        return Optional.of(() -> maker.balance(settled.map(), known, wanted, Cadence.toleratedStrain(window, fromTick))
-                .flatMap(map -> plan(layout, fromTick, map, false)));
+        return Arrays.stream(inUse).allMatch(liveness::isUp) ? move(state, tick, up, nowNanos) : Optional.empty();
     }
 
-    private static Optional<Command.Plan> plan(ClusterState layout, long fromTick, RegionMap map, boolean recovery) {
+    /** It starts from the map in force and drops any that is planned, so only the lost regions' paths have to be loaded in haste. */
+    private Making recovery(ClusterState state, long tick, int[] staying) {
+        RegionMap inForce = state.planFor(tick).orElseThrow().map();
+        Map<Integer, CostProfile> known = new TreeMap<>(reports);
+        return () -> plan(state, tick, maker.recover(inForce, known, staying), true);
+    }
+
+    private Optional<Making> move(ClusterState state, long tick, int[] up, long nowNanos) {
+        MapPlan latest = state.latestPlan().orElseThrow();
+        int[] wanted = Arrays.stream(up)
+                .filter(server -> !state.membership().retiring().contains(server)
+                        && !Drain.of(liveness, server).givesUp(Drain.Work.REGION)
+                        && !isTooSlow(server)
+                        && (latest.includes(server) || canJoin(server, latest, tick, nowNanos)))
+                .toArray();
+        if (wanted.length == 0 || !isTimeToMove(state, tick, wanted)) {
+            return Optional.empty();
+        }
+        long fromTick = Math.max(latest.fromTick(), Cadence.firstTick(tick));
+        Map<Integer, CostProfile> known = new TreeMap<>(reports);
+        return Optional.of(() -> maker.balance(latest.map(), known, wanted, Cadence.toleratedStrain(window, fromTick))
+                .flatMap(map -> plan(state, fromTick, map, false)));
+    }
+
+    /** One map is planned at a time, but a server that is leaving does not wait for it. The state keeps the map in force and two more. */
+    private boolean isTimeToMove(ClusterState state, long tick, int[] wanted) {
+        RegionMap latest = state.latestPlan().orElseThrow().map();
+        long planned =
+                state.plans().stream().filter(plan -> plan.fromTick() > tick).count();
+        if (Arrays.stream(wanted).filter(latest::includes).count() < latest.servers().length) {
+            return planned < 2;
+        }
+        return planned == 0
+                && (wanted.length > latest.servers().length
+                        || (takeFreshReports(state.latestPlan().orElseThrow()) && hasSpareTime(latest)));
+    }
+
+    /** While results are at stake, it must show that it can work, by keeping its empty region up with the ticks. */
+    private boolean canJoin(int server, MapPlan latest, long tick, long nowNanos) {
+        return hasBeenUp(server, nowNanos)
+                && (clock.manual()
+                        || MapMaker.isEmpty(latest.map(), reports)
+                        || Progress.of(liveness, server).tick() >= tick);
+    }
+
+    private static Optional<Command.Plan> plan(ClusterState state, long fromTick, RegionMap map, boolean recovery) {
         long number =
-                layout.plans().isEmpty() ? 1 : layout.plans().getLast().map().number() + 1;
+                state.plans().isEmpty() ? 1 : state.plans().getLast().map().number() + 1;
         return Optional.of(new Command.Plan(new MapPlan(fromTick, map.renumbered(number)), recovery));
     }
 
     /** The newest closed tick that a region may hold. */
-    private long loadedTick(ClusterState layout) {
+    private long loadedTick(ClusterState state) {
         return clock.manual()
-                ? Progress.finishedByRegion(liveness, layout).reduce(layout.firstUnfinished() - 1, Math::max)
+                ? Progress.finishedByRegion(liveness, state).reduce(state.firstUnfinished() - 1, Math::max)
                 : clock.closed();
     }
 
@@ -125,15 +150,19 @@ final class MapPlanner {
         return liveness.verdict(server) == Liveness.Verdict.LOST;
     }
 
-    private Set<Integer> silentRegions(ClusterState layout, long tick) {
+    private boolean isTooSlow(int server) {
+        return Drain.of(liveness, server).isUrgent();
+    }
+
+    /** The servers of every map that some region may be using, or is about to. */
+    private static int[] regionsInUse(ClusterState state, long tick) {
         long oldestInUse =
-                layout.planFor(tick - LAGGING_TICKS).orElseThrow().map().number();
-        return layout.plans().stream()
+                state.planFor(tick - LAGGING_TICKS).orElseThrow().map().number();
+        return state.plans().stream()
                 .filter(plan -> plan.map().number() >= oldestInUse)
                 .flatMapToInt(plan -> Arrays.stream(plan.map().servers()))
-                .filter(server -> !liveness.isUp(server))
-                .boxed()
-                .collect(Collectors.toSet());
+                .distinct()
+                .toArray();
     }
 
     /** With nearly all regions overloaded there is nowhere to move work to, and what moves has to be searched afresh. */
@@ -144,8 +173,8 @@ final class MapPlanner {
         return 4 * overloaded < 3L * map.servers().length;
     }
 
-    private boolean hasBeenUp(int server, Duration time, long nowNanos) {
-        return nowNanos - upSinceNanos.getOrDefault(server, nowNanos) > time.toNanos();
+    private boolean hasBeenUp(int server, long nowNanos) {
+        return nowNanos - upSinceNanos.getOrDefault(server, nowNanos) > JOIN_AFTER.toNanos();
     }
 
     /** Whether every region has reported since the last balancing, under the latest map. */

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
 
 /** Runs on every server and acts on the one that leads the control group. Others send it their reports. */
 public final class Steering {
-    /** {@code commit} completes once this server's {@code layout} shows the command. */
+    /** {@code commit} completes once this server's {@code state} shows the command. */
     public record Parts(
             Platform platform,
             TickClock clock,
@@ -41,11 +41,11 @@ public final class Steering {
             Peers peers,
             Liveness liveness,
             HostedGroups groups,
-            Supplier<ClusterState> layout,
+            Supplier<ClusterState> state,
             Function<Command, CompletableFuture<Void>> commit) {}
 
     /**
-     * FOLLOWING goes to TAKING_OVER when this server leads the group, and that to LEADING once its layout shows all that
+     * FOLLOWING goes to TAKING_OVER when this server leads the group, and that to LEADING once its state shows all that
      * earlier leaders decided. Losing the lead, or a commit that fails, goes back to FOLLOWING.
      */
     private enum Role {
@@ -78,7 +78,11 @@ public final class Steering {
     public Steering(Parts parts) {
         this.parts = parts;
         loop = parts.platform.newLoop("steering");
-        maps = new MapPlanner(parts.liveness, new MapMaker(parts.roads, parts.window), parts.window, parts.clock);
+        maps = new MapPlanner(
+                parts.liveness,
+                new MapMaker(parts.roads, parts.window, parts.clock.schedule()),
+                parts.window,
+                parts.clock);
         parts.peers.serve(Topic.REGION_REPORT, (server, report) -> {
             loop.execute(() -> maps.report(server, report));
             return CompletableFuture.completedFuture(new byte[0]);
@@ -100,7 +104,7 @@ public final class Steering {
 
     /** Manual clock: has the regions go back to a tick that a subscriber is waiting for and no store has. For any thread. */
     public void rewind(long tick) {
-        if (layout().canRewindTo(tick)) {
+        if (state().canRewindTo(tick)) {
             var _ = parts.commit.apply(new Command.Rewind(tick));
         }
     }
@@ -118,32 +122,32 @@ public final class Steering {
                 }
             }
             case TAKING_OVER -> {}
-            case LEADING -> lead(layout());
+            case LEADING -> lead(state());
         }
     }
 
-    private void lead(ClusterState layout) {
-        attend(Duty.MAPS, () -> maps.next(layout, parts.platform.nanos()).map(this::makeMap));
-        attend(Duty.TICKS, () -> nextTick(layout).map(this::commit));
-        attend(Duty.MEMBERS, () -> retired(layout).map(this::commit));
+    private void lead(ClusterState state) {
+        attend(Duty.MAPS, () -> maps.next(state, parts.platform.nanos()).map(this::makeMap));
+        attend(Duty.TICKS, () -> nextTick(state).map(this::commit));
+        attend(Duty.MEMBERS, () -> retired(state).map(this::commit));
     }
 
     /**
      * What moves the control state on with the ticks, if it is due. Fixing a tick of the wall clock as it starts leaves more than a tick for an
      * election before regions need its queries.
      */
-    private Optional<Command> nextTick(ClusterState layout) {
+    private Optional<Command> nextTick(ClusterState state) {
         if (!parts.clock.manual()) {
             long now = parts.clock.schedule().tickAt(parts.liveness.nowMillis());
-            return layout.fixedThrough() < now ? Optional.of(new Command.Fix(now)) : Optional.empty();
+            return state.fixedThrough() < now ? Optional.of(new Command.Fix(now)) : Optional.empty();
         }
         long finished = Math.min(
-                layout.fixedThrough(),
-                Progress.finishedByRegion(parts.liveness, layout).min().orElse(-1));
-        return finished < layout.firstUnfinished()
+                state.fixedThrough(),
+                Progress.finishedByRegion(parts.liveness, state).min().orElse(-1));
+        return finished < state.firstUnfinished()
                 ? Optional.empty()
                 : Optional.of(new Command.Publish(
-                        finished, layout.plans().getFirst().map().number()));
+                        finished, state.plans().getFirst().map().number()));
     }
 
     private void attend(Duty duty, Supplier<Optional<CompletableFuture<Void>>> decide) {
@@ -186,19 +190,19 @@ public final class Steering {
     }
 
     /** A retiring server is removed once it has no replica, and no region that anyone may still probe. */
-    private Optional<Command> retired(ClusterState layout) {
-        return layout.membership().retiring().stream()
+    private Optional<Command> retired(ClusterState state) {
+        return state.membership().retiring().stream()
                 .sorted()
                 .filter(server -> !parts.groups.holdsReplicas(server)
-                        && layout.planFor(parts.clock.published() - MapPlanner.LAGGING_TICKS)
+                        && state.planFor(parts.clock.published() - MapPlanner.LAGGING_TICKS)
                                 .filter(plan -> !plan.includes(server))
                                 .isPresent()
-                        && !layout.plans().getLast().includes(server))
+                        && !state.plans().getLast().includes(server))
                 .findFirst()
                 .map(Command.RemoveMember::new);
     }
 
-    private ClusterState layout() {
-        return parts.layout.get();
+    private ClusterState state() {
+        return parts.state.get();
     }
 }

@@ -11,10 +11,12 @@ import io.tailwatch.paths.RegionMap;
 import io.tailwatch.paths.Window;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.distance.Plane;
+import io.tailwatch.transport.Drain;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SteeringTest {
@@ -106,14 +108,43 @@ class SteeringTest {
     }
 
     @Test
-    void aReturningServerTakesARegionOnceItHasSettled() {
+    void aReturningServerTakesARegionOnceItKeepsUpWithTheTicks() {
         loseAndRegain(2);
-        cluster.advance(MapPlanner.SETTLING.toMillis() - 100);
+        cluster.progress = server -> new Progress(server == 2 ? 0 : cluster.closedTick() + 1, 1, false);
+        cluster.advance(5000);
         assertThat(latest().includes(2)).isFalse();
-        cluster.advance(200);
+        cluster.progress = _ -> new Progress(cluster.closedTick() + 1, 1, false);
+        cluster.advance(50);
         assertThat(latest().includes(2)).isTrue();
         assertThat(latest().fromTick()).isBetween(cluster.closedTick() + 2, cluster.closedTick() + 6);
-        assertThat(latest().fromTick() % 4).as("its place in the epoch").isZero();
+    }
+
+    @Test
+    void aServerThatGivesUpItsRegionLosesItByAPlannedMoveEvenIfAnotherIsPlanned() {
+        cluster.advance(3000);
+        cluster.reportCosts(server -> server == 3 ? 900 : 100);
+        assertThat(latest().fromTick()).isGreaterThan(cluster.closedTick());
+        new Drain(Drain.Cause.STOPPING, Set.of(Drain.Work.REGION)).announce(cluster.network.ends.get(2));
+        cluster.advance(50);
+        assertThat(latest().map().servers()).containsExactly(0, 1, 3);
+        assertThat(latest().fromTick()).isBetween(cluster.closedTick() + 2, cluster.closedTick() + 6);
+        assertThat(cluster.layout().planFor(cluster.closedTick()).orElseThrow().includes(2))
+                .isTrue();
+    }
+
+    @Test
+    void aServerThatIsTooSlowIsTreatedAsLostUnlessAllAre() {
+        cluster.advance(3000);
+        Drain slow = new Drain(Drain.Cause.SLOW_LINK, Set.of(Drain.Work.REGION));
+        cluster.network.ends.forEach(slow::announce);
+        cluster.advance(1000);
+        assertThat(latest().map().number()).isOne();
+        IntStream.of(0, 1, 3).forEach(server -> Drain.NONE.announce(cluster.network.ends.get(server)));
+        cluster.advance(50);
+        assertThat(latest().map().servers()).containsExactly(0, 1, 3);
+        assertThat(latest().fromTick()).isEqualTo(cluster.closedTick());
+        cluster.advance(10_000);
+        assertThat(latest().map().number()).isEqualTo(2);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.tailwatch.engine.partition;
 
 import io.tailwatch.paths.RegionMap;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -12,13 +13,24 @@ public final class Balancer {
 
     static final double URGENT_STRAIN = 1.15;
 
-    /** A server that is this many times as far below the mean calls for a new map too. */
-    private static final double IDLENESS_PER_STRAIN = 10;
+    /** A server that has less than this calls for a new map too. */
+    private static final double IDLE_STRAIN = 0.8;
 
     /** A new map must remove this much overload, or a path too heavy for any server would be passed round for ever. */
     private static final double MIN_RELIEF = 0.02;
 
     private final Calibration calibration = new Calibration();
+    private final double tickNanos;
+
+    /** For regions that have all the time they need, as on the manual clock. */
+    public Balancer() {
+        this(Duration.ofDays(1));
+    }
+
+    /** No server is given more in one map than it can load in the pauses between ticks of this length. */
+    public Balancer(Duration tick) {
+        tickNanos = (double) tick.toNanos();
+    }
 
     /**
      * A map for these servers, numbered one above the current one, or nothing if that will do. When servers have only
@@ -35,15 +47,16 @@ public final class Balancer {
                 .toArray();
         IntStream.of(joiners).forEach(calibration::join);
         int lost = current.servers().length + joiners.length - servers.length;
-        MapBuilder draft = new MapBuilder(profiles.values(), current, servers, calibration);
+        MapBuilder builder =
+                new MapBuilder(profiles, current, servers, calibration, new Loading(profiles, calibration, tickNanos));
         if (lost > 0) {
-            Inheritance.share(draft, lost);
+            Inheritance.share(builder, lost);
         }
         if (joiners.length > 0) {
-            new Leveller(draft).level();
+            new Leveller(builder).level();
         }
-        boolean changed = lost > 0 || joiners.length > 0 || rebalance(draft, toleratedStrain);
-        return changed ? Optional.of(draft.toMap(current.number() + 1)) : Optional.empty();
+        boolean changed = lost > 0 || joiners.length > 0 || rebalance(builder, toleratedStrain);
+        return changed ? Optional.of(builder.toMap(current.number() + 1)) : Optional.empty();
     }
 
     /** The time that a server takes for a unit of predicted cost, where about 1 is usual. */
@@ -51,21 +64,20 @@ public final class Balancer {
         return calibration.slowness(server);
     }
 
-    private static boolean rebalance(MapBuilder draft, double toleratedStrain) {
-        double leastStrain = 1 - IDLENESS_PER_STRAIN * (toleratedStrain - 1);
-        if (IntStream.range(0, draft.serverCount())
-                .mapToDouble(draft::strain)
-                .allMatch(strain -> strain >= leastStrain && strain <= toleratedStrain)) {
+    private static boolean rebalance(MapBuilder builder, double toleratedStrain) {
+        if (IntStream.range(0, builder.serverCount())
+                .mapToDouble(builder::strain)
+                .allMatch(strain -> strain >= IDLE_STRAIN && strain <= toleratedStrain)) {
             return false;
         }
-        double before = overload(draft);
-        new Leveller(draft).level();
-        return overload(draft) < before - MIN_RELIEF;
+        double before = overload(builder);
+        new Leveller(builder).level();
+        return overload(builder) < before - MIN_RELIEF;
     }
 
-    private static double overload(MapBuilder draft) {
-        return IntStream.range(0, draft.serverCount())
-                .mapToDouble(server -> Math.max(0, draft.strain(server) - 1))
+    private static double overload(MapBuilder builder) {
+        return IntStream.range(0, builder.serverCount())
+                .mapToDouble(server -> Math.max(0, builder.strain(server) - 1))
                 .sum();
     }
 }

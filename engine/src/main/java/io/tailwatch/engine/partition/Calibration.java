@@ -18,9 +18,6 @@ final class Calibration {
     private static final double MAX_ERROR = 2;
     private static final double MAX_SLOWNESS = 5;
 
-    /** A server that joins has cold code and no paths, so it starts with a small share. */
-    private static final double JOINERS_SLOWNESS = 4;
-
     private final Map<Integer, Double> slowness = new HashMap<>();
     private final Map<Integer, Long> learntTicks = new HashMap<>();
 
@@ -28,8 +25,9 @@ final class Calibration {
         return slowness.getOrDefault(server, 1.0);
     }
 
+    /** What was learnt before it left may have been the fault that it left for. */
     void join(int server) {
-        slowness.put(server, JOINERS_SLOWNESS);
+        slowness.remove(server);
     }
 
     /** Takes each server's latest profile, which it may have seen before. */

@@ -1,6 +1,5 @@
 package io.tailwatch.engine.partition;
 
-import org.jspecify.annotations.Nullable;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.Cut;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where along the curve one region's predicted cost will lie when the next map starts, in about a hundred pieces. Paths

@@ -13,21 +13,23 @@ final class Inheritance {
 
     private Inheritance() {}
 
-    static void share(MapBuilder draft, int lostServers) {
-        double estate = orphans(draft).mapToDouble(Run::cost).sum();
-        List<Integer> heirs = IntStream.range(0, draft.serverCount())
+    static void share(MapBuilder builder, int lostServers) {
+        double loading = orphans(builder)
+                .mapToDouble(orphan -> builder.loading(orphan, MapBuilder.NOBODY))
+                .sum();
+        List<Integer> heirs = IntStream.range(0, builder.serverCount())
                 .boxed()
-                .sorted(Comparator.comparingDouble(draft::strain))
+                .sorted(Comparator.comparingDouble(builder::strain))
                 .limit((long) HEIRS_PER_SERVER * lostServers)
                 .toList();
-        // Equal parts whatever the heirs hold now: the load is urgent, and ends when the slowest heir has its part.
+        // Equal work to load, whatever the heirs hold now: the recovery ends when the slowest heir has its part.
         double given = 0;
         for (int i = 0; i < heirs.size(); i++) {
-            double due = i == heirs.size() - 1 ? Double.POSITIVE_INFINITY : estate * (i + 1) / heirs.size();
-            for (Run orphan : orphans(draft).toList()) {
-                Run part = draft.end(orphan, true, due - given);
-                draft.give(part, heirs.get(i));
-                given += part.cost();
+            double due = i == heirs.size() - 1 ? Double.POSITIVE_INFINITY : loading * (i + 1) / heirs.size();
+            for (Run orphan : orphans(builder).toList()) {
+                Run part = builder.startByLoading(orphan, due - given);
+                given += builder.loading(part, MapBuilder.NOBODY);
+                builder.give(part, heirs.get(i));
                 if (part.to() < orphan.to()) {
                     break;
                 }
@@ -35,7 +37,7 @@ final class Inheritance {
         }
     }
 
-    private static Stream<Run> orphans(MapBuilder draft) {
-        return draft.runs().stream().filter(run -> run.owner() == MapBuilder.NOBODY);
+    private static Stream<Run> orphans(MapBuilder builder) {
+        return builder.runs().stream().filter(run -> run.owner() == MapBuilder.NOBODY);
     }
 }

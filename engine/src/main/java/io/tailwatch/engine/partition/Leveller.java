@@ -16,17 +16,21 @@ import java.util.stream.Stream;
 
 /**
  * Moves cost from servers with too much to servers with too little. Sliding a boundary keeps regions compact, but when
- * the two are not neighbours the cost must be passed along a chain, and each link moves paths. Cutting off a new range
- * moves them once, but adds a boundary for queries to span. Each step takes whichever does more good for its price.
+ * the two are not neighbours the cost must be passed along a chain, and each link moves paths. Cutting out a new range
+ * moves them once, and can pick the few that cost most, but adds boundaries for queries to span. Each step takes whichever does more good for its price.
  */
 final class Leveller {
     /** A server is left alone once its strain is down to this. */
     private static final double LEVEL_ENOUGH = 1.01;
 
-    /** Prices, as the cost that could be moved instead. */
-    private static final double NEW_RANGE_PRICE = 0.15;
+    /** A server with this much room takes at least that from a giver, even one with less to spare. Many thin ranges would shred the map. */
+    private static final double LEAST_GIFT = 0.1;
+
+    /** Prices, as cost in each tick. The work of loading is spread over the ticks that a map usually lasts. */
+    private static final double NEW_BOUNDARY_PRICE = 0.1;
 
     private static final double STEP_PRICE = 0.02;
+    private static final double TICKS_PER_MAP = 8;
     private static final int MAX_LINKS = 3;
 
     /** A range that costs less than this is not worth its boundaries. */
@@ -35,26 +39,35 @@ final class Leveller {
     private static final int MAX_MEAN_RANGES = 3;
     private static final int STEPS_PER_SERVER = 8;
 
-    /** Each server of the chain passes the amount to the next. */
-    private record Move(List<Integer> chain, boolean newRange, double amount) {
+    private record Gift(Run part, int taker, double price) {
         double worth() {
-            return amount / ((chain.size() - 1) * amount + (newRange ? NEW_RANGE_PRICE : STEP_PRICE));
+            return part.cost() / (price + STEP_PRICE);
         }
     }
 
-    private final MapBuilder draft;
+    /** Each server of a chain gives about the same amount to the next. */
+    private record Move(List<Gift> gifts) {
+        double worth() {
+            return gifts.getFirst().part.cost()
+                    / (gifts.stream().mapToDouble(Gift::price).sum() + STEP_PRICE);
+        }
+    }
 
-    Leveller(MapBuilder draft) {
-        this.draft = draft;
+    private final MapBuilder builder;
+
+    Leveller(MapBuilder builder) {
+        this.builder = builder;
     }
 
     void level() {
         joinScraps();
         Set<Integer> stuck = new HashSet<>();
-        for (int step = 0; step < STEPS_PER_SERVER * draft.serverCount(); step++) {
+        for (int step = 0; step < STEPS_PER_SERVER * builder.serverCount(); step++) {
+            boolean someAreIdle = servers().anyMatch(server -> builder.room(server) > LEAST_GIFT);
             Optional<Integer> busiest = servers()
-                    .filter(server -> !stuck.contains(server) && draft.strain(server) > LEVEL_ENOUGH)
-                    .max(Comparator.comparingDouble(draft::strain));
+                    .filter(server ->
+                            !stuck.contains(server) && builder.strain(server) > (someAreIdle ? 1 : LEVEL_ENOUGH))
+                    .max(Comparator.comparingDouble(builder::strain));
             if (busiest.isEmpty()) {
                 return;
             }
@@ -66,43 +79,86 @@ final class Leveller {
 
     /** Gives the smallest ranges to a neighbour, so that years of moves do not leave the map in shreds. */
     private void joinScraps() {
-        for (List<Run> runs = draft.runs(); runs.size() > 1; runs = draft.runs()) {
+        for (List<Run> runs = builder.runs(); runs.size() > 1; runs = builder.runs()) {
             Run smallest = Collections.min(runs, Comparator.comparingDouble(Run::cost));
-            if (smallest.cost() >= SCRAP && runs.size() <= MAX_MEAN_RANGES * draft.serverCount()) {
+            if (smallest.cost() >= SCRAP && runs.size() <= MAX_MEAN_RANGES * builder.serverCount()) {
                 return;
             }
             int at = runs.indexOf(smallest);
             int before = runs.get(at == 0 ? 1 : at - 1).owner();
             int after = runs.get(at == runs.size() - 1 ? at - 1 : at + 1).owner();
-            draft.give(smallest, draft.strain(before) < draft.strain(after) ? before : after);
+            builder.give(smallest, builder.strain(before) < builder.strain(after) ? before : after);
         }
     }
 
-    private boolean relieve(int donor) {
-        List<Move> moves = new ArrayList<>();
-        chainsFrom(donor).forEach(chain -> moves.add(move(chain, false)));
-        int idlest = servers()
-                .max(Comparator.comparingDouble(server -> draft.roomUpTo(server, 1)))
-                .orElseThrow();
-        moves.add(move(List.of(donor, idlest), true));
-        moves.removeIf(move -> move.amount <= 0);
-        moves.sort(Comparator.comparingDouble(Move::worth).reversed());
-        for (Move move : moves) {
-            if (carryOut(move)) {
-                return true;
+    /** Says whether there was a move that relieves the server at all. */
+    private boolean relieve(int giver) {
+        List<Run> runs = builder.runs();
+        Stream<Optional<Move>> slides = chainsFrom(giver, runs).stream().map(chain -> slide(chain, runs));
+        Stream<Optional<Move>> cuts = servers().map(taker -> cutOut(giver, taker, runs));
+        Optional<Move> best =
+                Stream.concat(slides, cuts).flatMap(Optional::stream).max(Comparator.comparingDouble(Move::worth));
+        best.ifPresent(move -> move.gifts.forEach(gift -> builder.give(gift.part, gift.taker)));
+        return best.isPresent();
+    }
+
+    private double amount(int giver, int taker) {
+        double room = builder.room(taker);
+        return giver == taker ? 0 : Math.min(room, Math.max(builder.excess(giver), room > LEAST_GIFT ? LEAST_GIFT : 0));
+    }
+
+    private Optional<Move> slide(List<Integer> chain, List<Run> runs) {
+        double amount = amount(chain.getFirst(), chain.getLast());
+        List<Gift> gifts = new ArrayList<>();
+        for (int link = 1; link < chain.size() && amount > 0; link++) {
+            Optional<Gift> gift = bestEnd(chain.get(link - 1), chain.get(link), amount, runs);
+            // A link that passed on much less than it got would only move the strain.
+            if (gift.isEmpty() || (link > 1 && gift.get().part.cost() < amount / 2)) {
+                return Optional.empty();
+            }
+            gifts.add(gift.get());
+            amount = gift.get().part.cost();
+        }
+        return gifts.isEmpty() ? Optional.empty() : Optional.of(new Move(gifts));
+    }
+
+    /** Of the ends of the giver's ranges that touch the taker's. */
+    private Optional<Gift> bestEnd(int giver, int taker, double amount, List<Run> runs) {
+        List<Run> parts = new ArrayList<>();
+        for (int i = 0; i < runs.size(); i++) {
+            if (runs.get(i).owner() == giver && i > 0 && runs.get(i - 1).owner() == taker) {
+                parts.add(builder.end(runs.get(i), true, amount, taker));
+            }
+            if (runs.get(i).owner() == giver
+                    && i + 1 < runs.size()
+                    && runs.get(i + 1).owner() == taker) {
+                parts.add(builder.end(runs.get(i), false, amount, taker));
             }
         }
-        return false;
+        return best(parts.stream().map(part -> gift(part, taker, 0)));
     }
 
-    private Move move(List<Integer> chain, boolean newRange) {
-        double excess = -draft.roomUpTo(chain.getFirst(), 1);
-        return new Move(chain, newRange, Math.min(excess, draft.roomUpTo(chain.getLast(), 1)));
+    private Optional<Move> cutOut(int giver, int taker, List<Run> runs) {
+        double amount = amount(giver, taker);
+        return best(runs.stream()
+                        .filter(run -> run.owner() == giver && amount > 0)
+                        .flatMap(run -> Stream.of(
+                                gift(builder.end(run, true, amount, taker), taker, 1),
+                                gift(builder.end(run, false, amount, taker), taker, 1),
+                                gift(builder.lightestPart(run, amount, taker), taker, 2))))
+                .map(gift -> new Move(List.of(gift)));
+    }
+
+    private Gift gift(Run part, int taker, int newBoundaries) {
+        return new Gift(part, taker, builder.loading(part, taker) / TICKS_PER_MAP + newBoundaries * NEW_BOUNDARY_PRICE);
+    }
+
+    private static Optional<Gift> best(Stream<Gift> gifts) {
+        return gifts.filter(gift -> gift.part.cost() > 0).max(Comparator.comparingDouble(Gift::worth));
     }
 
     /** A shortest chain of neighbours to each server that is near enough. */
-    private List<List<Integer>> chainsFrom(int donor) {
-        List<Run> runs = draft.runs();
+    private static List<List<Integer>> chainsFrom(int giver, List<Run> runs) {
         Map<Integer, Set<Integer>> neighbours = new HashMap<>();
         for (int i = 1; i < runs.size(); i++) {
             neighbours
@@ -112,8 +168,8 @@ final class Leveller {
                     .computeIfAbsent(runs.get(i).owner(), _ -> new TreeSet<>())
                     .add(runs.get(i - 1).owner());
         }
-        List<List<Integer>> chains = new ArrayList<>(List.of(List.of(donor)));
-        Set<Integer> reached = new HashSet<>(Set.of(donor));
+        List<List<Integer>> chains = new ArrayList<>(List.of(List.of(giver)));
+        Set<Integer> reached = new HashSet<>(Set.of(giver));
         for (int i = 0; i < chains.size() && chains.get(i).size() <= MAX_LINKS; i++) {
             List<Integer> chain = chains.get(i);
             for (int next : neighbours.getOrDefault(chain.getLast(), Set.of())) {
@@ -125,43 +181,7 @@ final class Leveller {
         return chains.subList(1, chains.size());
     }
 
-    /** Says whether the first server was relieved at all. */
-    private boolean carryOut(Move move) {
-        double amount = move.amount;
-        for (int link = 1; link < move.chain.size(); link++) {
-            int taker = move.chain.get(link);
-            Optional<Run> part = partToGive(move.chain.get(link - 1), taker, move.newRange, amount);
-            if (part.isEmpty()) {
-                return link > 1;
-            }
-            draft.give(part.get(), taker);
-            amount = part.get().cost();
-        }
-        return true;
-    }
-
-    /** Of the ends of the giver's ranges that the taker may have, the one that moves most cost for fewest paths. */
-    private Optional<Run> partToGive(int giver, int taker, boolean anyEnd, double amount) {
-        List<Run> runs = draft.runs();
-        List<Run> parts = new ArrayList<>();
-        for (int i = 0; i < runs.size(); i++) {
-            if (runs.get(i).owner() != giver) {
-                continue;
-            }
-            if (anyEnd || (i > 0 && runs.get(i - 1).owner() == taker)) {
-                parts.add(draft.end(runs.get(i), true, amount));
-            }
-            if (anyEnd || (i + 1 < runs.size() && runs.get(i + 1).owner() == taker)) {
-                parts.add(draft.end(runs.get(i), false, amount));
-            }
-        }
-        double most = parts.stream().mapToDouble(Run::cost).max().orElse(0);
-        return parts.stream()
-                .filter(part -> part.cost() > most / 2)
-                .max(Comparator.comparingDouble(part -> part.cost() / (draft.paths(part) + 1)));
-    }
-
     private Stream<Integer> servers() {
-        return IntStream.range(0, draft.serverCount()).boxed();
+        return IntStream.range(0, builder.serverCount()).boxed();
     }
 }

@@ -5,13 +5,11 @@ import io.tailwatch.paths.Cut;
 import io.tailwatch.paths.RegionMap;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * A map being edited: the curve as a row of pieces, each with an owner. Servers are known here by their index in the
@@ -21,33 +19,57 @@ final class MapBuilder {
     /** The owner of pieces whose server is gone. */
     static final int NOBODY = -1;
 
-    /** Pieces {@code from} up to {@code to}, which have one owner while their neighbours have others. */
+    /** A joiner's code is cold and its speed unknown, so it gets the rest of its share with the next map. */
+    private static final double JOINERS_STRAIN = 0.6;
+
+    /** Pieces {@code from} up to {@code to}, which have one owner. */
     record Run(int from, int to, int owner, double cost) {}
 
+    /** A piece, and the server that holds most of its paths now. Keys move, so that need not be its owner under the map. */
+    private record Held(Piece piece, int holder) {
+        Held plus(Held other) {
+            return new Held(piece.plus(other.piece), piece.paths() >= other.piece.paths() ? holder : other.holder);
+        }
+    }
+
     private final int[] servers;
+
+    // By piece.
     private final Cut[] starts;
     private final double[] costs;
-    private final double[] paths;
+    private final double[] loadingCosts;
+    private final int[] holders;
     private final int[] owners;
+
+    // By server.
     private final double[] loads;
     private final double[] targets;
+    private final double[] ceilings;
+    private final double[] allowances;
 
-    MapBuilder(Collection<CostProfile> profiles, RegionMap map, int[] servers, Calibration calibration) {
+    MapBuilder(
+            Map<Integer, CostProfile> profiles,
+            RegionMap map,
+            int[] servers,
+            Calibration calibration,
+            Loading loading) {
         this.servers = servers;
-        TreeMap<Cut, Piece> pieces = new TreeMap<>();
-        Stream.concat(
-                        IntStream.range(0, map.owners().length).mapToObj(range -> new Piece(map.start(range), 0, 0)),
-                        profiles.stream().flatMap(profile -> profile.pieces().stream()))
-                .forEach(piece -> pieces.merge(piece.start(), piece, Piece::plus));
-        starts = pieces.keySet().toArray(Cut[]::new);
-        double total = pieces.values().stream().mapToDouble(Piece::cost).sum();
-        double unit = total > 0 ? total / servers.length : 1;
-        costs = pieces.values().stream()
-                .mapToDouble(piece -> piece.cost() / unit)
-                .toArray();
-        paths = pieces.values().stream().mapToDouble(Piece::paths).toArray();
         Map<Integer, Integer> indexes = new HashMap<>();
         IntStream.range(0, servers.length).forEach(index -> indexes.put(servers[index], index));
+        TreeMap<Cut, Held> pieces = new TreeMap<>();
+        IntStream.range(0, map.owners().length)
+                .forEach(range -> pieces.put(map.start(range), new Held(new Piece(map.start(range), 0, 0), NOBODY)));
+        profiles.forEach((server, profile) -> profile.pieces()
+                .forEach(piece -> pieces.merge(
+                        piece.start(), new Held(piece, indexes.getOrDefault(server, NOBODY)), Held::plus)));
+        starts = pieces.keySet().toArray(Cut[]::new);
+        List<Held> row = List.copyOf(pieces.values());
+        double total = row.stream().mapToDouble(held -> held.piece.cost()).sum();
+        double unit = total > 0 ? total / servers.length : 1;
+        costs = row.stream().mapToDouble(held -> held.piece.cost() / unit).toArray();
+        loadingCosts =
+                row.stream().mapToDouble(held -> Loading.of(held.piece) / unit).toArray();
+        holders = row.stream().mapToInt(Held::holder).toArray();
         owners = new int[starts.length];
         loads = new double[servers.length];
         for (int piece = 0; piece < owners.length; piece++) {
@@ -59,6 +81,12 @@ final class MapBuilder {
                 .toArray();
         double meanSpeed = Arrays.stream(speeds).average().orElseThrow();
         targets = Arrays.stream(speeds).map(speed -> speed / meanSpeed).toArray();
+        ceilings = IntStream.range(0, servers.length)
+                .mapToDouble(index -> targets[index] * (map.includes(servers[index]) ? 1 : JOINERS_STRAIN))
+                .toArray();
+        allowances = IntStream.of(servers)
+                .mapToDouble(server -> loading.allowance(server) / unit)
+                .toArray();
     }
 
     int serverCount() {
@@ -70,11 +98,17 @@ final class MapBuilder {
         return loads[server] / targets[server];
     }
 
-    /** The cost that would bring the server to this strain; negative if it is above it. */
-    double roomUpTo(int server, double strain) {
-        return strain * targets[server] - loads[server];
+    /** The cost that it has beyond its share. */
+    double excess(int server) {
+        return loads[server] - targets[server];
     }
 
+    /** The cost that it may still be given; negative if it has too much. */
+    double room(int server) {
+        return ceilings[server] - loads[server];
+    }
+
+    /** The longest runs, in order. */
     List<Run> runs() {
         List<Run> runs = new ArrayList<>();
         int from = 0;
@@ -90,28 +124,73 @@ final class MapBuilder {
         return runs;
     }
 
-    /** The pieces at one end of a run whose cost is nearest to the amount; perhaps none. */
-    Run end(Run run, boolean atStart, double amount) {
+    /** The pieces at one end of a run whose cost is nearest to the amount, or as many as the taker has time to load; perhaps none. */
+    Run end(Run run, boolean atStart, double amount, int taker) {
         int length = run.to - run.from;
         int taken = 0;
         double cost = 0;
-        while (taken < length) {
-            double next = costs[atStart ? run.from + taken : run.to - 1 - taken];
-            if (cost + next / 2 > amount) {
+        for (double loading = 0; taken < length; taken++) {
+            int piece = atStart ? run.from + taken : run.to - 1 - taken;
+            loading += loading(piece, taker);
+            if (cost + costs[piece] / 2 > amount || loading > allowances[taker]) {
                 break;
             }
-            cost += next;
-            taken++;
+            cost += costs[piece];
         }
         int from = atStart ? run.from : run.to - taken;
         return new Run(from, from + taken, run.owner, cost);
     }
 
-    double paths(Run run) {
-        return Arrays.stream(paths, run.from, run.to).sum();
+    /** The same from anywhere in the run: of the parts that cost nearly the most, the one that is least work to load. */
+    Run lightestPart(Run run, double amount, int taker) {
+        Run best = new Run(run.from, run.from, run.owner, 0);
+        double bestWorth = 0;
+        double cost = 0;
+        double loading = 0;
+        for (int from = run.from, to = from; from < run.to; from++) {
+            for (;
+                    to < run.to && cost + costs[to] / 2 <= amount && loading + loading(to, taker) <= allowances[taker];
+                    to++) {
+                cost += costs[to];
+                loading += loading(to, taker);
+            }
+            // The amount in the divisor keeps a tiny part that is free from beating a whole one that is cheap.
+            double worth = cost / (loading + Loading.WARMING_TICKS * amount);
+            if (to > from && worth > bestWorth) {
+                best = new Run(
+                        from, to, run.owner, Arrays.stream(costs, from, to).sum());
+                bestWorth = worth;
+            }
+            cost -= to > from ? costs[from] : 0;
+            loading -= to > from ? loading(from, taker) : 0;
+            to = Math.max(to, from + 1);
+        }
+        return best;
+    }
+
+    /** The first pieces of a run whose loading is nearest to that amount, whoever takes them. */
+    Run startByLoading(Run run, double amount) {
+        int to = run.from;
+        for (double loading = 0; to < run.to && loading + loadingCosts[to] / 2 <= amount; to++) {
+            loading += loadingCosts[to];
+        }
+        return new Run(
+                run.from, to, run.owner, Arrays.stream(costs, run.from, to).sum());
+    }
+
+    /** What the taker must spend, once, to have the run's paths and warm queries. */
+    double loading(Run run, int taker) {
+        return IntStream.range(run.from, run.to)
+                .mapToDouble(piece -> loading(piece, taker))
+                .sum();
+    }
+
+    private double loading(int piece, int taker) {
+        return taker != NOBODY && holders[piece] == taker ? 0 : loadingCosts[piece];
     }
 
     void give(Run run, int server) {
+        allowances[server] = Math.max(0, allowances[server] - loading(run, server));
         for (int piece = run.from; piece < run.to; piece++) {
             addLoad(owners[piece], -costs[piece]);
             addLoad(server, costs[piece]);

@@ -6,9 +6,11 @@ import io.tailwatch.paths.Curve;
 import io.tailwatch.paths.Cut;
 import io.tailwatch.paths.RegionMap;
 import io.tailwatch.paths.Window;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -98,9 +100,7 @@ class BalancerTest {
     @Test
     void aSmallImbalanceWaitsForTheNextEpochAndALargeOneDoesNot() {
         Window window = new Window(60);
-        assertThat(LongStream.range(16, 24)
-                        .filter(Cadence::reportsAfter)
-                        .map(tick -> Cadence.firstTick(tick)))
+        assertThat(LongStream.range(16, 24).filter(Cadence::reportsAfter).map(tick -> Cadence.firstTick(tick)))
                 .containsExactly(24L, 28L);
         City city = new City(5, 10).settled();
         city.heat(20_000, 200, 1.7);
@@ -172,25 +172,66 @@ class BalancerTest {
         assertThat(after.servers()).isEqualTo(survivors);
         assertThat(heirs).hasSize(4);
         city.map = after;
+        // Heirs get equal work to load, and the next map levels their cost.
+        city.step();
         assertThat(city.busiest()).isLessThan(1.08);
     }
 
     @Test
-    void aJoinerStartsWithASmallShareAndGrowsIntoAFullOne() {
+    void aJoinerHasOverHalfAShareWithItsFirstMapAndAWholeOneWithItsSecond() {
         for (int servers : new int[] {3, 5, 40}) {
             City city = new City(servers - 1, servers).settled();
             city.adopt(city.balance(
                     city.profiles(city.map), IntStream.range(0, servers).toArray()));
-            double share = 0;
-            for (int step = 0; step < 8; step++) {
-                double grown = city.loads(city.map)[servers - 1] / city.mean();
-                assertThat(grown - share).isLessThan(0.4);
-                share = grown;
-                city.step();
-            }
+            assertThat(city.loads(city.map)[servers - 1] / city.mean()).isBetween(0.5, 0.65);
+            city.step();
+            assertThat(city.loads(city.map)[servers - 1] / city.mean()).isBetween(0.88, 1.05);
             assertThat(city.busiest()).isLessThan(1.08);
-            assertThat(city.balancer.slowness(servers - 1)).isLessThan(1.15);
         }
+    }
+
+    @Test
+    void aBusyServerIsGivenNoMoreThanItCanLoadInTime() {
+        City city = new City(5, 13).settled();
+        // A tick is twice what the mean server takes, and each path is dear to load beside what it costs to match.
+        city.balancer = new Balancer(Duration.ofNanos((long) (2 * 3 * city.mean())));
+        city.heat(20_000, 500, 3);
+        double before = city.busiest();
+        assertThat(before).isGreaterThan(1.5);
+        int allowed = (int) (0.7 * 3 * 2 * city.mean() / 4000);
+        for (int step = 0; step < 12; step++) {
+            RegionMap old = city.map;
+            city.step();
+            for (int server : old.servers()) {
+                assertThat(city.arrivals(old, server)).isLessThanOrEqualTo(allowed);
+            }
+        }
+        assertThat(city.busiest()).isLessThan(1.15);
+    }
+
+    @Test
+    void aSpotInTheMiddleOfARangeIsCutOutAndTheCheapPathsRoundItStay() {
+        City city = new City(10, 14).settled();
+        city.heat(5000, 300, 150);
+        assertThat(city.busiest()).isGreaterThan(2.5);
+        assertThat(city.step()).isLessThan(900);
+        assertThat(city.busiest()).isLessThan(1.1);
+    }
+
+    @Test
+    void aLostZoneIsLoadedInEqualPartsByAllTheOthers() {
+        City city = new City(39, 15).settled();
+        int[] survivors =
+                IntStream.range(0, 39).filter(server -> server % 3 > 0).toArray();
+        RegionMap old = city.map;
+        double[] before = city.loads(old);
+        city.adopt(city.balance(city.profiles(old), survivors));
+        double[] after = city.loads(city.map);
+        DoubleSummaryStatistics loading = IntStream.of(survivors)
+                .mapToDouble(server -> Loading.of(
+                        new CostProfile.Piece(Cut.FIRST, after[server] - before[server], city.arrivals(old, server))))
+                .summaryStatistics();
+        assertThat(loading.getMax()).isLessThan(1.25 * loading.getAverage());
     }
 
     @Test
@@ -235,7 +276,7 @@ class BalancerTest {
         final Cut[] places = new Cut[PATHS];
         final float[] costs = new float[PATHS];
         final double[] slowness = new double[40];
-        final Balancer balancer = new Balancer();
+        Balancer balancer = new Balancer();
         final SplittableRandom random;
         RegionMap map;
         double noise;
@@ -309,6 +350,12 @@ class BalancerTest {
             double[] loads = new double[slowness.length];
             IntStream.range(0, PATHS).forEach(i -> loads[owner(under, i)] += costs[i] * slowness[owner(under, i)]);
             return loads;
+        }
+
+        int arrivals(RegionMap old, int server) {
+            return (int) IntStream.range(0, PATHS)
+                    .filter(i -> owner(old, i) != server && owner(map, i) == server)
+                    .count();
         }
 
         long mostPaths() {

@@ -1,10 +1,10 @@
 package io.tailwatch.region.tick;
 
-import java.util.stream.LongStream;
-import java.util.Optional;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.MapPlan;
 import io.tailwatch.paths.RegionView;
+import java.util.Optional;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,19 +1,19 @@
 package io.tailwatch.region.tick;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.function.BiConsumer;
-import java.util.Map;
 import io.tailwatch.paths.PathRoster;
 import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.region.Region;
 import io.tailwatch.runtime.Loop;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -92,8 +92,13 @@ final class RegionFeed {
         List<Map.Entry<Integer, byte[]>> requests =
                 List.copyOf(holder.fetchRequests(later).entrySet());
         start(
-                parts.askShards(IntStream.range(0, requests.size()), i -> parts.log()
-                        .readPaths(requests.get(i).getKey(), heldTick, requests.get(i).getValue())),
+                parts.askShards(
+                        IntStream.range(0, requests.size()),
+                        i -> parts.log()
+                                .readPaths(
+                                        requests.get(i).getKey(),
+                                        heldTick,
+                                        requests.get(i).getValue())),
                 (replies, workers) -> holder.fetch(
                         later,
                         IntStream.range(0, requests.size())

@@ -1,6 +1,5 @@
 package io.tailwatch.region.tick;
 
-import java.util.Map;
 import io.tailwatch.control.QuerySet;
 import io.tailwatch.engine.partition.CostProfile;
 import io.tailwatch.model.Result;
@@ -12,6 +11,7 @@ import io.tailwatch.runtime.Loop;
 import io.tailwatch.transport.Topic;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

@@ -1,6 +1,5 @@
 package io.tailwatch.region.tick;
 
-import java.util.Map;
 import io.tailwatch.control.QuerySet;
 import io.tailwatch.model.Query;
 import io.tailwatch.paths.PathKeys;
@@ -17,6 +16,7 @@ import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.Priority;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
