@@ -16,7 +16,7 @@ import java.util.Arrays;
  * </pre>
  *
  * <p>A slot's byte is its change of speed, if that is small. Otherwise it is the length of an escape, from 1 to 8, which holds the
- * change of edge and the offset. Which of the two comes cannot be predicted, so both loops choose with masks and never branch.
+ * change of edge and the offset.
  */
 public final class WindowCodec {
     /** Escapes are read eight bytes at a time, so the array must go on this far past a path. */
@@ -26,9 +26,6 @@ public final class WindowCodec {
 
     /** The byte for no change of speed. Those below {@link Long#BYTES} are escapes. */
     private static final int STEADY = 132;
-
-    /** A longer step is a leap or another edge, and says nothing of the speed. */
-    private static final int LONGEST_STEP_BITS = 15;
 
     private WindowCodec() {}
 
@@ -59,14 +56,18 @@ public final class WindowCodec {
             long point = points[start + i];
             long step = point - previous;
             long token = step - speed + STEADY;
-            long escapes = ((token - Long.BYTES) | (0xFF - token)) >> 63;
-            long turn = (long) Point.edge(point) - Point.edge(previous);
-            long escape = ((turn << 1) ^ (turn >> 63)) << offsetBits | Point.offset(point);
-            int extraBytes = (63 - Long.numberOfLeadingZeros(escape | 1)) >> 3;
-            bytes[first + i] = (byte) choose(escapes, extraBytes, token);
-            LONG.set(bytes, end, escape);
-            end += (extraBytes + 1) & (int) escapes;
-            speed = nextSpeed(speed, step);
+            if (token >= Long.BYTES && token <= 0xFF) {
+                bytes[first + i] = (byte) token;
+                speed = step;
+            } else {
+                long turn = (long) Point.edge(point) - Point.edge(previous);
+                long escape = ((turn << 1) ^ (turn >> 63)) << offsetBits | Point.offset(point);
+                int extraBytes = (63 - Long.numberOfLeadingZeros(escape | 1)) >> 3;
+                bytes[first + i] = (byte) extraBytes;
+                LONG.set(bytes, end, escape);
+                end += extraBytes + 1;
+                speed = turn == 0 ? step : speed;
+            }
             previous = point;
         }
         out.truncate(end);
@@ -80,30 +81,24 @@ public final class WindowCodec {
         byte[] bytes = in.array();
         int end = first + points.length;
         long point = 0;
-        long edge = 0;
         long speed = 0;
         for (int i = 0; i < points.length; i++) {
             int token = bytes[first + i] & 0xFF;
-            long escapes = (token - Long.BYTES) >> 31;
-            long escape = (long) LONG.get(bytes, end) & (-1L >>> (56 - Byte.SIZE * token));
-            end += (token + 1) & (int) escapes;
-            long turn = escape >>> offsetBits;
-            long escaped = (edge + ((turn >>> 1) ^ -(turn & 1))) << Integer.SIZE | (escape & ~(-1L << offsetBits));
-            long next = choose(escapes, escaped, point + speed + token - STEADY);
-            speed = nextSpeed(speed, next - point);
-            point = next;
-            edge = Point.edge(next);
-            points[i] = next;
+            if (token >= Long.BYTES) {
+                speed += token - STEADY;
+                point += speed;
+            } else {
+                long escape = (long) LONG.get(bytes, end) & (-1L >>> (56 - Byte.SIZE * token));
+                end += token + 1;
+                long turn = escape >>> offsetBits;
+                long edge = Point.edge(point) + ((turn >>> 1) ^ -(turn & 1));
+                long next = edge << Integer.SIZE | (escape & ~(-1L << offsetBits));
+                speed = turn == 0 ? next - point : speed;
+                point = next;
+            }
+            points[i] = point;
         }
         in.skip(end - first - points.length);
         return silentTicks;
-    }
-
-    private static long nextSpeed(long speed, long step) {
-        return choose(((Math.abs(step) >>> LONGEST_STEP_BITS) - 1) >> 63, step, speed);
-    }
-
-    private static long choose(long mask, long ifSet, long ifClear) {
-        return ifClear ^ ((ifSet ^ ifClear) & mask);
     }
 }
