@@ -10,8 +10,10 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.paths.RegionMap;
+import io.tailwatch.transport.Member;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -132,6 +134,24 @@ class ControlStateTest {
         assertThat(log.state.layout().planFor(50).orElseThrow().map().servers()).hasSize(4);
         log.apply(new Command.Plan(new MapPlan(45, RegionMap.even(3, new int[] {0, 1})), true));
         assertThat(log.state.layout().planFor(10).orElseThrow().map().number()).isEqualTo(3);
+    }
+
+    @Test
+    void zonesAreGivenToAllServersAtOnceAndOutliveACheckpoint() {
+        AppliedLog log = new AppliedLog(Schedule.WALL);
+        Member joiner = new Member(4, "127.0.0.1", 1, 2);
+        assertThat(log.apply(new Command.AddMember(joiner.inZone("a"))).refusal())
+                .isEqualTo(Kind.CONFLICT);
+        assertThat(log.apply(new Command.SetZones(Map.of(0, "a"))).refusal()).isEqualTo(Kind.CONFLICT);
+        log.apply(new Command.SetZones(Map.of(0, "a", 1, "b", 2, "c", 3, "a")));
+        assertThat(log.apply(new Command.AddMember(joiner)).refusal()).isEqualTo(Kind.CONFLICT);
+        log.apply(new Command.AddMember(joiner.inZone("b")));
+        assertThat(ControlState.restore(log.state.snapshot(), false)
+                        .layout()
+                        .membership()
+                        .members())
+                .extracting(Member::zone)
+                .containsExactly("a", "b", "c", "a", "b");
     }
 
     @Test

@@ -31,6 +31,8 @@ class OsmImportTest {
     private final List<String> strings = new ArrayList<>(List.of(""));
     private final Osmformat.PrimitiveGroup.Builder ways = Osmformat.PrimitiveGroup.newBuilder();
 
+    private final List<Integer> denseTags = new ArrayList<>();
+
     OsmImportTest(@TempDir Path folder) {
         file = folder.resolve("town.osm.pbf");
     }
@@ -105,6 +107,17 @@ class OsmImportTest {
     }
 
     /** Puts latitudes and longitudes, in turn, on the last way. */
+    @Test
+    void cutsARingAtABollardAmongDenseNodes() throws IOException {
+        strings.addAll(List.of("highway", "crossing", "barrier", "bollard"));
+        denseTags.addAll(List.of(0, 1, 2, 0, 1, 2, 3, 4, 0, 0, 0, 0, 0, 0));
+        way("highway=residential", 1, 2, 3, 4, 1);
+        save("DenseNodes");
+        RoadGraph graph = OsmImport.read(file).graph();
+        assertThat(IntStream.range(0, graph.nodeCount()).mapToDouble(graph::lat))
+                .containsExactlyInAnyOrder(43.001, 43.002, 43.003, 43.003, 43.004);
+    }
+
     private void locate(double... degrees) {
         Osmformat.Way.Builder way = ways.getWays(ways.getWaysCount() - 1).toBuilder();
         long[] units = Arrays.stream(degrees)
@@ -165,6 +178,7 @@ class OsmImportTest {
         for (int node = 2; node <= 8; node++) {
             dense.addId(1).addLat(10_000).addLon(0);
         }
+        dense.addAllKeysVals(denseTags);
         var plain = Osmformat.Node.newBuilder().setId(9).setLat(430_090_000).setLon(70_000_000);
         var block = Osmformat.PrimitiveBlock.newBuilder()
                 .setStringtable(Osmformat.StringTable.newBuilder()

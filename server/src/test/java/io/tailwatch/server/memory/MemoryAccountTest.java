@@ -8,10 +8,13 @@ import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.testkit.SimulatedTime;
 import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Member;
 import io.tailwatch.transport.SteppedNetwork;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class MemoryAccountTest {
@@ -36,6 +39,18 @@ class MemoryAccountTest {
         Headroom headroom = account(0, SMALL_MACHINE, 2_000_000, CITY_QUERIES).headroom();
         assertThat(headroom.roomForVehicles()).isBetween(400_000L, 4_000_000L);
         assertThat(headroom.roomForQueries()).isPositive();
+    }
+
+    @Test
+    void thereIsRoomForLosingTheLargestZone() {
+        List<Member> zoned = IntStream.range(0, 30)
+                .mapToObj(id -> new Member(id, "host", 1, 2, "zone-" + id % 3))
+                .toList();
+        List<Member> survivorsAndOne =
+                zoned.stream().limit(21).map(member -> member.inZone("")).toList();
+        assertThat(Footprint.of(zoned, foundedByThree, CITY_EDGES).bytesPerVehicle())
+                .isEqualTo(Footprint.of(survivorsAndOne, foundedByThree, CITY_EDGES)
+                        .bytesPerVehicle());
     }
 
     @Test
