@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Short names for vehicles in one {@link TickSpans span} of a shard's ticks. The first numbered batch to name a vehicle by
@@ -13,24 +14,31 @@ import java.util.BitSet;
  */
 final class Numbering {
     private int[] slotByNumber;
-    private int[] numberBySlot;
+    private final BitSet numbered;
     private int given;
     private long digest;
 
     /** The digest after each batch, by the numbers given. A leader looks only between batches. */
     private final Int2LongOpenHashMap digests = new Int2LongOpenHashMap();
 
+    /** Only a leader needs it. It is brought up to date when it is used. */
+    private @Nullable NumbersById byId;
+
     Numbering(int expectedVehicles) {
         slotByNumber = new int[expectedVehicles + expectedVehicles / 16 + 1];
-        numberBySlot = new int[slotByNumber.length];
+        numbered = new BitSet(slotByNumber.length);
     }
 
-    /** Moves the ids of the vehicles that have no number to the front of their array. */
-    NumberedVehicles shorten(long[] vehicles, int[] slots, long[] numbers) {
-        int count = slots.length;
-        for (int i = 0; i < count; i++) {
-            numbers[i] = slots[i] >= 0 && slots[i] < numberBySlot.length ? numberBySlot[slots[i]] : 0;
+    /** Finds the numbers of the first {@code count} vehicles, and moves the ids of those that have none to the front. */
+    NumberedVehicles shorten(long[] vehicles, int count, long[] numbers, VehicleSlots vehicleSlots) {
+        byId = byId == null ? new NumbersById(vehicleSlots.size()) : byId;
+        long[] idBySlot = vehicleSlots.vehicles();
+        long[] newIds = new long[given - byId.size()];
+        for (int i = 0, first = byId.size() + 1; i < newIds.length; i++) {
+            newIds[i] = idBySlot[slotByNumber[first + i]];
         }
+        byId.addAll(newIds);
+        byId.findAll(vehicles, count, numbers);
         int ids = 0;
         for (int i = 0; i < count; i++) {
             vehicles[ids] = vehicles[i];
@@ -59,22 +67,17 @@ final class Numbering {
     }
 
     void addSlotsTo(BitSet set) {
-        for (int number = 1; number <= given; number++) {
-            set.set(slotByNumber[number]);
-        }
+        set.or(numbered);
     }
 
     private void give(int slot, long vehicle) {
-        if (slot >= numberBySlot.length) {
-            numberBySlot = Arrays.copyOf(numberBySlot, slot + slot / 4 + 1);
-        }
-        if (numberBySlot[slot] != 0) {
+        if (numbered.get(slot)) {
             return;
         }
         if (++given == slotByNumber.length) {
             slotByNumber = Arrays.copyOf(slotByNumber, given + given / 4 + 1);
         }
-        numberBySlot[slot] = given;
+        numbered.set(slot);
         slotByNumber[given] = slot;
         digest = 31 * digest + HashCommon.mix(vehicle);
     }

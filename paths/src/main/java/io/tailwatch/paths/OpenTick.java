@@ -83,9 +83,13 @@ final class OpenTick {
         return BitSet.valueOf(present);
     }
 
+    boolean has(int slot) {
+        return slot >>> 6 < present.length && (present[slot >>> 6] & (1L << slot)) != 0;
+    }
+
     /** The slot's point, or {@code Point.NONE}. */
     long point(int slot) {
-        if (slot >>> 6 >= present.length || (present[slot >>> 6] & (1L << slot)) == 0) {
+        if (!has(slot)) {
             return Point.NONE;
         }
         if (places.length <= present.length * Long.SIZE / PAGE) {

@@ -100,7 +100,7 @@ public final class PositionTable {
         if (closed || !TickSpans.isSoonAfter(sealed, tick)) {
             return null;
         }
-        return numberingOf(tick).shorten(vehicles, slots.findAll(vehicles, count), numbers);
+        return numberingOf(tick).shorten(vehicles, count, numbers, slots);
     }
 
     /**
@@ -190,12 +190,15 @@ public final class PositionTable {
 
     /** What positions of these vehicles for this open tick would be to the table. */
     public synchronized Novelty[] novelties(long tick, long[] vehicles) {
-        BitSet reported = open.getOrDefault(tick, spare).slots();
-        return Arrays.stream(slots.findAll(vehicles, vehicles.length))
-                .mapToObj(slot -> slot == VehicleSlots.ABSENT
-                        ? Novelty.NEW_VEHICLE
-                        : reported.get(slot) ? Novelty.REPEAT : Novelty.NEXT_POSITION)
-                .toArray(Novelty[]::new);
+        OpenTick reported = open.getOrDefault(tick, spare);
+        int[] found = slots.findAll(vehicles, vehicles.length);
+        Novelty[] novelties = new Novelty[found.length];
+        for (int i = 0; i < found.length; i++) {
+            novelties[i] = found[i] == VehicleSlots.ABSENT
+                    ? Novelty.NEW_VEHICLE
+                    : reported.has(found[i]) ? Novelty.REPEAT : Novelty.NEXT_POSITION;
+        }
+        return novelties;
     }
 
     /** The first tick from this one on that has a position, or may have: one that is still open, or has expired. */
