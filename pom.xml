@@ -196,11 +196,6 @@
         <artifactId>ratis-server</artifactId>
         <version>3.3.0</version>
       </dependency>
-      <dependency>
-        <groupId>org.apache.ratis</groupId>
-        <artifactId>ratis-metrics-default</artifactId>
-        <version>3.3.0</version>
-      </dependency>
     </dependencies>
   </dependencyManagement>
 

@@ -19,11 +19,6 @@
       <artifactId>ratis-server</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.apache.ratis</groupId>
-      <artifactId>ratis-metrics-default</artifactId>
-      <scope>runtime</scope>
-    </dependency>
-    <dependency>
       <groupId>io.tailwatch</groupId>
       <artifactId>tailwatch-testkit</artifactId>
       <scope>test</scope>
