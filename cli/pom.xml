@@ -38,7 +38,13 @@
   <build>
     <finalName>tailwatch-cli</finalName>
     <plugins>
-      <!-- The launcher takes its class path from here. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <archive><manifest><addClasspath>true</addClasspath></manifest></archive>
+        </configuration>
+      </plugin>
+      <!-- The launcher takes the jars of that class path from here. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <version>3.8.1</version>

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 /** The Java command of a server that shares this machine with others. */
 final class ServerJvm {
     private static final String MAIN_CLASS = "io.tailwatch.cli.Main";
+    private static final String VECTOR_MODULE = "--add-modules=jdk.incubator.vector";
     private static final long MIN_HEAP_MB = 512;
     private static final long MAX_HEAP_MB = 5632;
 
@@ -34,13 +35,13 @@ final class ServerJvm {
     static List<String> command(int servers, int threads, Stint stint) throws IOException {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(commonFlags());
         command.addAll(
                 switch (stint) {
-                    case LIGHT -> lightened(commonFlags());
-                    case RUSH -> rushed(commonFlags());
-                    case HEAVY -> commonFlags();
+                    case LIGHT -> lightened(launchersFlags());
+                    case RUSH -> rushed(launchersFlags());
+                    case HEAVY -> launchersFlags();
                 });
-        command.addAll(archiveFlags());
         command.add("-Xmx" + heapMegabytes(servers) + "m");
         command.add("-XX:ActiveProcessorCount=" + Math.max(2, threads));
         Arrays.stream(System.getenv().getOrDefault("TAILWATCH_JAVA_OPTS", "").split("\\s+"))
@@ -54,7 +55,7 @@ final class ServerJvm {
         try (InputStream file = Objects.requireNonNull(ServerJvm.class.getResourceAsStream("/server-jvm.options"))) {
             return new String(file.readAllBytes(), StandardCharsets.UTF_8)
                     .lines()
-                    .filter(line -> line.startsWith("-"))
+                    .filter(line -> line.startsWith("-") && !line.equals(VECTOR_MODULE))
                     .toList();
         }
     }
@@ -62,8 +63,9 @@ final class ServerJvm {
     /** Vector code is slow until the optimising compiler has had it, so its scalar twins run instead. */
     private static List<String> lightened(List<String> flags) {
         return Stream.concat(
-                        flags.stream().filter(flag -> !flag.contains("jdk.incubator.vector")),
-                        Stream.of("-XX:TieredStopAtLevel=1", "-XX:-UseTransparentHugePages"))
+                        flags.stream().filter(flag -> !flag.equals(VECTOR_MODULE) && !flag.contains("server-trained")),
+                        Stream.of(
+                                "-Dtailwatch.vectors=false", "-XX:TieredStopAtLevel=1", "-XX:-UseTransparentHugePages"))
                 .toList();
     }
 
@@ -76,9 +78,11 @@ final class ServerJvm {
                 .toList();
     }
 
-    /** The launcher's archive of classes, if it has made one, and the flags that go with it. */
-    private static List<String> archiveFlags() {
-        return System.getProperty("tailwatch.archiveFlags", "").lines().toList();
+    /** Either the ahead-of-time cache or the vector module. */
+    private static List<String> launchersFlags() {
+        return System.getProperty("tailwatch.serverFlags", VECTOR_MODULE)
+                .lines()
+                .toList();
     }
 
     private static long heapMegabytes(int servers) {
@@ -90,12 +94,7 @@ final class ServerJvm {
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     }
 
-    /** The launcher names its libraries with a wildcard, which keeps the command short enough to read. */
     private static String classPath() {
-        String libraries = System.getProperty("tailwatch.lib");
-        if (libraries != null) {
-            return libraries + File.separator + "*";
-        }
         return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
                 .map(entry -> Path.of(entry).toAbsolutePath().toString())
                 .collect(Collectors.joining(File.pathSeparator));
