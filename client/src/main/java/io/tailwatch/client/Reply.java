@@ -5,6 +5,7 @@ import java.net.URI;
 import java.net.http.HttpConnectTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,11 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome) {
     }
 
     static Reply failed(URI server, Exception cause) {
-        if (cause instanceof SSLHandshakeException && isAboutCertificate(cause)) {
+        if (isCausedBy(cause, CertificateExpiredException.class)) {
+            // The other servers' certificates may be younger.
+            return problem(server, ClientException.NO_REPLY, "its certificate has expired", false);
+        }
+        if (cause instanceof SSLHandshakeException && isCausedBy(cause, CertificateException.class)) {
             return problem(server, UNTRUSTED, "its certificate is not trusted; give the cluster's ca.pem", false);
         }
         boolean neverSent = cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException;
@@ -45,8 +50,8 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome) {
         return new Reply(server, status, text.getBytes(StandardCharsets.UTF_8), hidesOutcome);
     }
 
-    private static boolean isAboutCertificate(@Nullable Throwable cause) {
-        return cause != null && (cause instanceof CertificateException || isAboutCertificate(cause.getCause()));
+    private static boolean isCausedBy(@Nullable Throwable cause, Class<? extends Throwable> kind) {
+        return cause != null && (kind.isInstance(cause) || isCausedBy(cause.getCause(), kind));
     }
 
     boolean isSuccess() {

@@ -163,8 +163,8 @@ final class Router implements AutoCloseable {
      * The same for a change of queries. Every copy names the version from before the first, so the cluster turns away
      * one that comes after a later change.
      */
-    byte[] settleChange(Call call) throws InterruptedException {
-        Backoff backoff = new Backoff(options.giveUpAfter());
+    byte[] settleChange(Call call, Duration giveUpAfter) throws InterruptedException {
+        Backoff backoff = new Backoff(giveUpAfter);
         while (true) {
             byte[] version = bodyOf(lastReply(Call.of("GET", "/v1/queries/version"), backoff));
             Reply reply = lastReply(

@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
@@ -19,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A connection is a <i>leg</i>. When the newest falls silent, or a feed's event is overdue, a second is opened on
  * another server from the same tick. The first to bring an event wins and the other is dropped unread, so no tick can
- * come twice and a false alarm delays nothing.
+ * come twice and a false alarm delays nothing. To move to another cluster or token, a <i>successor</i> is opened beside
+ * them, and replaces them as soon as its server has agreed to it.
  */
 public final class Subscription implements AutoCloseable {
     /** Start at the next tick that is published. */
@@ -29,7 +32,9 @@ public final class Subscription implements AutoCloseable {
     private static final int NO_MORE_RESULTS = 204;
     private static final Duration LONGEST_QUEUING = Duration.ofSeconds(10);
 
-    private final Router router;
+    /** How long a server has to agree to a successor, which is in no hurry. */
+    private static final Duration SUCCESSOR_PATIENCE = Duration.ofSeconds(2);
+
     private final String path;
     private final long untilTick;
     private final boolean racesWhenOverdue;
@@ -39,6 +44,8 @@ public final class Subscription implements AutoCloseable {
     private final CompletableFuture<Void> done = new CompletableFuture<>();
     private final Semaphore wakeUps = new Semaphore(0);
     private final List<Leg> legs = new ArrayList<>();
+    private volatile Router router;
+    private @Nullable Leg successor;
     private long nextTick;
 
     /** Names the query too. The next tick alone could be the first of another that has taken over its id. */
@@ -146,10 +153,71 @@ public final class Subscription implements AutoCloseable {
         if (legs.size() == MAX_LEGS) {
             legs.remove(MAX_LEGS - 1).drop();
         }
+        legs.add(startLeg(router, endpoint, now));
+    }
+
+    private Leg startLeg(Router cluster, Endpoint endpoint, long now) {
         String from = nextTick == FROM_NOW ? "" : "&from=" + nextTick;
-        Leg leg = new Leg(endpoint, path + "?keepalive_ms=" + keepAliveMillis + from, lastDelivered, now);
-        legs.add(leg);
-        leg.reader = router.start(leg::read);
+        Leg leg = new Leg(cluster, endpoint, path + "?keepalive_ms=" + keepAliveMillis + from, lastDelivered, now);
+        leg.reader = cluster.start(leg::read);
+        return leg;
+    }
+
+    boolean reads(Router cluster) {
+        return router.equals(cluster);
+    }
+
+    /** Returns once the stream comes from a new connection to that cluster, or has ended. If it throws, nothing changed. */
+    void reopenAt(Router cluster) throws InterruptedException {
+        Backoff pauses = new Backoff(cluster.options.giveUpAfter());
+        while (!done.isDone()) {
+            Endpoint endpoint = cluster.best();
+            Reply reply = trySuccessor(cluster, endpoint);
+            if (reply.status() == 200) {
+                return;
+            }
+            if (reply.blamesServer()) {
+                cluster.suspect(endpoint);
+            }
+            // The query has ended there, so here it is about to.
+            boolean soon = reply.status() == NO_MORE_RESULTS;
+            if (!(soon || reply.isWorthRepeating()) || !pauses.pauseAfter(reply)) {
+                throw reply.asException();
+            }
+        }
+    }
+
+    private Reply trySuccessor(Router cluster, Endpoint endpoint) throws InterruptedException {
+        Leg leg;
+        synchronized (this) {
+            leg = startLeg(cluster, endpoint, router.options.clock().millis());
+            successor = leg;
+        }
+        try {
+            Reply reply = leg.firstReply.poll(SUCCESSOR_PATIENCE.toMillis() + silenceMillis, TimeUnit.MILLISECONDS);
+            return reply == null
+                    ? Reply.problem(endpoint.url, ClientException.NO_REPLY, "it did not answer", false)
+                    : reply;
+        } finally {
+            synchronized (this) {
+                if (leg.equals(successor)) {
+                    successor = null;
+                    leg.drop();
+                }
+            }
+        }
+    }
+
+    private synchronized void agreed(Leg leg) {
+        if (leg.equals(successor) && !done.isDone()) {
+            successor = null;
+            dropLegsExcept(null);
+            router = leg.cluster;
+            legs.add(leg);
+            leg.heardMillis = router.options.clock().millis();
+            lastFailure = null;
+            leg.firstReply.add(Reply.of(leg.endpoint.url, 200, new byte[0]));
+        }
     }
 
     private synchronized void dropLegsExcept(@Nullable Leg winner) {
@@ -163,7 +231,8 @@ public final class Subscription implements AutoCloseable {
 
     /** Holds the lock while the listener runs, so the time it takes is never mistaken for a server's silence. */
     private synchronized void deliver(Leg leg, FeedEvent event, long receivedMillis) {
-        if (!legs.contains(leg) || done.isDone()) {
+        // A successor may begin with a tick that came from its predecessor while it was being opened.
+        if (!legs.contains(leg) || done.isDone() || event.tick() < nextTick) {
             return;
         }
         dropLegsExcept(leg);
@@ -201,6 +270,7 @@ public final class Subscription implements AutoCloseable {
     }
 
     private synchronized void ended(Leg leg, Reply why) {
+        leg.firstReply.offer(why);
         if (legs.remove(leg)) {
             if (why.status() == NO_MORE_RESULTS) {
                 close();
@@ -214,7 +284,19 @@ public final class Subscription implements AutoCloseable {
         }
     }
 
+    /** A successor that fails before it has taken over leaves the stream as it was. */
+    private synchronized void failed(Leg leg, RuntimeException failure) {
+        if (leg.equals(successor)) {
+            leg.firstReply.offer(Reply.problem(leg.endpoint.url, 400, String.valueOf(failure.getMessage()), false));
+        } else {
+            done.completeExceptionally(failure);
+            wakeUps.release();
+        }
+    }
+
     private final class Leg {
+        final Router cluster;
+        final BlockingQueue<Reply> firstReply = new ArrayBlockingQueue<>(1);
         final Endpoint endpoint;
         final String target;
         final OptionalLong lastEventId;
@@ -224,7 +306,8 @@ public final class Subscription implements AutoCloseable {
         @Nullable
         Future<?> reader;
 
-        Leg(Endpoint endpoint, String target, OptionalLong lastEventId, long now) {
+        Leg(Router cluster, Endpoint endpoint, String target, OptionalLong lastEventId, long now) {
+            this.cluster = cluster;
             this.lastEventId = lastEventId;
             this.endpoint = endpoint;
             this.target = target;
@@ -246,7 +329,8 @@ public final class Subscription implements AutoCloseable {
             }
             try (StreamConnection connection = ask()) {
                 if (connection.status() == 200) {
-                    readEvents(EventReader.of(connection.body(), router.options.json()));
+                    agreed(this);
+                    readEvents(EventReader.of(connection.body(), cluster.options.json()));
                 } else {
                     ended(
                             this,
@@ -260,16 +344,15 @@ public final class Subscription implements AutoCloseable {
             } catch (IOException e) {
                 ended(this, Reply.failed(endpoint.url, e));
             } catch (RuntimeException e) {
-                done.completeExceptionally(e);
-                wakeUps.release();
+                failed(this, e);
             }
         }
 
         private StreamConnection ask() throws IOException {
             try {
                 admitted(this);
-                return router.http.open(
-                        endpoint.url.resolve(target), EventReader.mediaType(router.options.json()), lastEventId);
+                return cluster.http.open(
+                        endpoint.url.resolve(target), EventReader.mediaType(cluster.options.json()), lastEventId);
             } finally {
                 endpoint.openings.leave();
             }

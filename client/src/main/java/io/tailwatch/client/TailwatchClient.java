@@ -10,15 +10,28 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A connection to a cluster. Thread-safe; one is enough for a process. Requests are repeated, on other servers if need
  * be, until they are settled or {@link ClientOptions#giveUpAfter} has passed. Failures are {@link ClientException}s.
+ *
+ * <p>To move to another cluster with no gap, call {@link #beginMove}, {@link #moveSubscriptions} and {@link #finishMove}.
  */
 public final class TailwatchClient implements AutoCloseable {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
@@ -27,16 +40,124 @@ public final class TailwatchClient implements AutoCloseable {
 
     private record Ended(long lastTick) {}
 
-    private final Router router;
-    private final Outbox outbox;
+    private final ExecutorService threads = NewerJava.threadPerTask();
+    private final Set<Subscription> subscriptions = ConcurrentHashMap.newKeySet();
+
+    /** Held for each whole step of a move. */
+    private final Object steps = new Object();
+
+    private volatile Destinations clusters;
 
     public TailwatchClient(ClientOptions options) {
-        router = new Router(options);
-        outbox = new Outbox(router);
+        clusters = Destinations.only(new Cluster(options));
+    }
+
+    /** A client whose move from the old cluster to the new one has {@link #beginMove begun}. */
+    public TailwatchClient(ClientOptions oldCluster, ClientOptions newCluster) {
+        this(oldCluster);
+        beginMove(newCluster);
+    }
+
+    /** Reads, and anything else that goes to one cluster only, go to the one that subscriptions read. */
+    private Router router() {
+        return clusters.serving().router;
     }
 
     public List<URI> servers() {
-        return router.options.servers();
+        return router().options.servers();
+    }
+
+    /** From now on, positions and changes of queries go to this cluster too. Subscriptions stay where they are. */
+    public void beginMove(ClientOptions newCluster) {
+        synchronized (steps) {
+            if (clusters.isMoving()) {
+                throw new IllegalStateException("a move has already begun; finish or abandon it first");
+            }
+            clusters = new Destinations(List.of(clusters.serving(), new Cluster(newCluster)), clusters.serving());
+        }
+    }
+
+    /**
+     * Takes every subscription to the new cluster, with no tick skipped or repeated. Call it once {@code tailwatch move}
+     * has said that the new cluster is ready. If it fails, those that have not moved go on as before, and it can be repeated.
+     */
+    public void moveSubscriptions() throws InterruptedException {
+        synchronized (steps) {
+            Cluster next = moving().get(1);
+            if (next.missedAChange.getAndSet(false)) {
+                throw new ClientException(
+                        ClientException.NO_REPLY,
+                        "the new cluster has missed a change of queries; run tailwatch move again, and then repeat this");
+            }
+            serveFrom(next);
+        }
+    }
+
+    /** Leaves the old cluster, after moving any subscription that is still there. Do it when all subscribers have moved. */
+    public void finishMove() throws InterruptedException {
+        synchronized (steps) {
+            moveSubscriptions();
+            keepOnly(moving().get(1));
+        }
+    }
+
+    /** Leaves the new cluster. Subscriptions that have moved go back. */
+    public void abandonMove() throws InterruptedException {
+        synchronized (steps) {
+            serveFrom(moving().get(0));
+            keepOnly(moving().get(0));
+        }
+    }
+
+    private List<Cluster> moving() {
+        if (!clusters.isMoving()) {
+            throw new IllegalStateException("no move has begun");
+        }
+        return clusters.all();
+    }
+
+    /** The cluster serves only once every stream that was open has got there, so a failure leaves the other in charge. */
+    private void serveFrom(Cluster cluster) throws InterruptedException {
+        Predicate<Subscription> elsewhere = subscription -> !subscription.reads(cluster.router);
+        reopen(elsewhere, cluster.router);
+        synchronized (subscriptions) {
+            clusters = new Destinations(clusters.all(), cluster);
+        }
+        reopen(elsewhere, cluster.router);
+    }
+
+    private void keepOnly(Cluster kept) {
+        List<Cluster> all = clusters.all();
+        clusters = Destinations.only(kept);
+        all.stream().filter(cluster -> !cluster.equals(kept)).forEach(Cluster::leave);
+    }
+
+    /** Uses this token from now on, and opens every stream again with it, so that the old one can be removed. */
+    public void useToken(String token) throws InterruptedException {
+        synchronized (steps) {
+            clusters.all().forEach(cluster -> cluster.router.http.useToken(token));
+            reopen(subscription -> true, router());
+        }
+    }
+
+    private void reopen(Predicate<Subscription> which, Router target) throws InterruptedException {
+        // A thread for each of thousands of streams would only wait for its turn to connect.
+        Queue<Subscription> waiting = new ConcurrentLinkedQueue<>(subscriptions);
+        Callable<Boolean> worker = () -> {
+            for (Subscription next = waiting.poll(); next != null; next = waiting.poll()) {
+                if (which.test(next)) {
+                    next.reopenAt(target);
+                }
+            }
+            return true;
+        };
+        for (Future<Boolean> done : threads.invokeAll(Collections.nCopies(Endpoint.MAX_OPENING_TO_ALL, worker))) {
+            try {
+                done.get();
+            } catch (ExecutionException e) {
+                throw e.getCause() instanceof RuntimeException cause ? cause : Router.closed();
+            }
+        }
     }
 
     /**
@@ -47,7 +168,7 @@ public final class TailwatchClient implements AutoCloseable {
         if (batch.size() > PositionBatch.MAX_SIZE) {
             throw new IllegalArgumentException("a batch holds at most " + PositionBatch.MAX_SIZE + " positions");
         }
-        return outbox.send(batch);
+        return clusters.send(batch);
     }
 
     /** Starts any number of queries, and returns them in the same order with the ticks they will cover. */
@@ -59,7 +180,7 @@ public final class TailwatchClient implements AutoCloseable {
                     "POST",
                     "/v1/queries",
                     part.stream().map(TailwatchClient::body).toList());
-            Started[] started = Json.read(router.settleChange(call), Started[].class);
+            Started[] started = Json.read(clusters.change(call), Started[].class);
             for (int i = 0; i < part.size(); i++) {
                 standing.add(new StandingQuery(
                         part.get(i), started[i].firstTick(), part.get(i).untilTick()));
@@ -90,13 +211,13 @@ public final class TailwatchClient implements AutoCloseable {
 
     /** Ends a query and returns its last tick. */
     public long endQuery(long id) throws InterruptedException {
-        return Json.read(router.settleChange(Call.of("DELETE", "/v1/queries/" + id)), Ended.class)
+        return Json.read(clusters.change(Call.of("DELETE", "/v1/queries/" + id)), Ended.class)
                 .lastTick();
     }
 
     /** Ends all of a feed's queries, and returns a tick after which none of them has a result. */
     public long endFeed(String feed) throws InterruptedException {
-        return Json.read(router.settleChange(Call.of("DELETE", pathOf(feed) + "/queries")), Ended.class)
+        return Json.read(clusters.change(Call.of("DELETE", pathOf(feed) + "/queries")), Ended.class)
                 .lastTick();
     }
 
@@ -111,47 +232,76 @@ public final class TailwatchClient implements AutoCloseable {
 
     /** With the last tick known, the stream's end needs no second request to tell it from a fault. */
     public Subscription subscribeToQuery(long id, long fromTick, long untilTick, ResultListener listener) {
-        return supervised(
-                new Subscription(router, "/v1/queries/" + id + "/results", fromTick, untilTick, false, listener));
+        return subscribe("/v1/queries/" + id + "/results", fromTick, untilTick, false, listener);
     }
 
     /** Follows all queries of a feed over these ticks, both inclusive. The last may be {@link Query#FOREVER}. */
     public Subscription subscribeToFeed(String feed, long fromTick, long untilTick, ResultListener listener) {
-        return supervised(new Subscription(router, pathOf(feed) + "/results", fromTick, untilTick, true, listener));
+        return subscribe(pathOf(feed) + "/results", fromTick, untilTick, true, listener);
     }
 
-    private Subscription supervised(Subscription subscription) {
-        Future<?> unused = router.start(subscription::supervise);
+    private Subscription subscribe(
+            String path, long fromTick, long untilTick, boolean racesWhenOverdue, ResultListener listener) {
+        Subscription subscription;
+        synchronized (subscriptions) {
+            subscription = new Subscription(router(), path, fromTick, untilTick, racesWhenOverdue, listener);
+            subscriptions.add(subscription);
+        }
+        try {
+            Future<?> unused = threads.submit(() -> {
+                try {
+                    subscription.supervise();
+                    return null;
+                } finally {
+                    subscriptions.remove(subscription);
+                }
+            });
+        } catch (RejectedExecutionException e) {
+            throw Router.closed();
+        }
         return subscription;
+    }
+
+    /** Reads the saved positions of these ticks, both inclusive. The last may be {@link Query#FOREVER}. */
+    public PositionExport export(long fromTick, long untilTick) {
+        return new PositionExport(router(), fromTick, untilTick);
+    }
+
+    /** Repeats any request of the HTTP API until it is settled. The body is anything that Jackson writes, or null. */
+    public JsonNode request(String method, String path, @Nullable Object body) throws InterruptedException {
+        Call call = body == null ? Call.of(method, path) : Call.json(method, path, body);
+        return Json.read(router().settle(call), JsonNode.class);
     }
 
     /** On the manual clock, closes every tick up to this one. */
     public void closeTick(long tick) throws InterruptedException {
-        router.settle(Call.of("POST", "/v1/ticks/" + tick + "/close"));
+        for (Cluster cluster : clusters.all()) {
+            cluster.router.settle(Call.of("POST", "/v1/ticks/" + tick + "/close"));
+        }
     }
 
     /** Adds a server, given as anything that Jackson writes as the API's member object. */
     public void addMember(Object member) throws InterruptedException {
-        router.settle(Call.json("POST", "/v1/members", member));
+        router().settle(Call.json("POST", "/v1/members", member));
     }
 
     /** Gives each server a zone, by its id. */
     public void setZones(Map<Integer, String> zones) throws InterruptedException {
-        router.settle(Call.json("PUT", "/v1/zones", zones));
+        router().settle(Call.json("PUT", "/v1/zones", zones));
     }
 
     public void retireMember(int id) throws InterruptedException {
-        router.settle(Call.of("DELETE", "/v1/members/" + id));
+        router().settle(Call.of("DELETE", "/v1/members/" + id));
     }
 
     /** The cluster as any server sees it. */
     public JsonNode status() throws InterruptedException {
-        return Json.read(router.settle(Call.of("GET", "/v1/status")), JsonNode.class);
+        return Json.read(router().settle(Call.of("GET", "/v1/status")), JsonNode.class);
     }
 
     /** The cluster as this server sees it, with its own costs. Asks once. */
     public JsonNode status(URI server) throws InterruptedException {
-        Reply reply = router.http.send(server, Call.of("GET", "/v1/status"), STATUS_TIMEOUT);
+        Reply reply = router().http.send(server, Call.of("GET", "/v1/status"), STATUS_TIMEOUT);
         if (!reply.isSuccess()) {
             throw reply.asException();
         }
@@ -159,7 +309,7 @@ public final class TailwatchClient implements AutoCloseable {
     }
 
     public boolean isReady(URI server) throws InterruptedException {
-        return router.http
+        return router().http
                 .send(server, Call.of("GET", "/readyz"), STATUS_TIMEOUT)
                 .isSuccess();
     }
@@ -167,6 +317,7 @@ public final class TailwatchClient implements AutoCloseable {
     /** Ends all subscriptions and abandons unsettled requests. */
     @Override
     public void close() {
-        router.close();
+        threads.shutdownNow();
+        clusters.all().forEach(cluster -> cluster.router.close());
     }
 }

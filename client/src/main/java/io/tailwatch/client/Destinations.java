@@ -1,0 +1,96 @@
+package io.tailwatch.client;
+
+import io.tailwatch.model.PositionBatch;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Where a client's writes go: to one cluster, or during a move to two. The one that subscribers read is <i>serving</i>.
+ * The other is the <i>standby</i>, whose failure holds up no caller for long.
+ *
+ * @param all the old cluster first
+ */
+record Destinations(List<Cluster> all, Cluster serving) {
+    /** How long after the serving cluster's receipt the standby's is awaited. An election takes less. */
+    private static final Duration STANDBY_RECEIPT = Duration.ofSeconds(2);
+
+    private static final Duration STANDBY_CHANGE = Duration.ofSeconds(5);
+
+    static Destinations only(Cluster cluster) {
+        return new Destinations(List.of(cluster), cluster);
+    }
+
+    boolean isMoving() {
+        return all.size() > 1;
+    }
+
+    CompletableFuture<Receipt> send(PositionBatch batch) {
+        CompletableFuture<Receipt> served = serving.outbox.send(batch);
+        if (!isMoving()) {
+            return served;
+        }
+        boolean oldServes = all.get(0).equals(serving);
+        Cluster standby = all.get(oldServes ? 1 : 0);
+        CompletableFuture<Receipt> copy = standby.outbox
+                .send(batch)
+                .thenApply(receipt -> {
+                    standby.silent = false;
+                    return receipt;
+                })
+                .exceptionally(refused -> Receipt.unknown(batch));
+        return served.exceptionallyCompose(failure -> serving.isLeft()
+                        ? CompletableFuture.completedFuture(Receipt.unknown(batch))
+                        : CompletableFuture.failedFuture(failure))
+                .thenCompose(own -> awaitBriefly(standby, copy, batch).thenApply(other -> {
+                    if (serving.isLeft() || standby.isLeft()) {
+                        // The move has ended meanwhile, and only the cluster that stays counts.
+                        return new Receipt(
+                                batch.tick(),
+                                (serving.isLeft() ? other : own).codes(),
+                                oldServes ? List.of(own, other) : List.of(other, own));
+                    }
+                    return oldServes ? Receipt.ofBoth(own, other) : Receipt.ofBoth(other, own);
+                }));
+    }
+
+    private static CompletableFuture<Receipt> awaitBriefly(
+            Cluster standby, CompletableFuture<Receipt> receipt, PositionBatch batch) {
+        Duration wait = standby.silent ? standby.router.options.patience() : STANDBY_RECEIPT;
+        return receipt.orTimeout(wait.toMillis(), TimeUnit.MILLISECONDS).exceptionally(timedOut -> {
+            standby.silent = true;
+            return Receipt.unknown(batch);
+        });
+    }
+
+    /**
+     * The old cluster always comes first. Whoever copies its queries names a version of the new one from before it listed
+     * them, and so undoes no change that is made in this order.
+     */
+    byte[] change(Call call) throws InterruptedException {
+        if (!all.get(0).equals(serving)) {
+            changeStandby(all.get(0), call);
+        }
+        byte[] reply = serving.router.settleChange(call, serving.router.options.giveUpAfter());
+        if (isMoving() && all.get(0).equals(serving)) {
+            changeStandby(all.get(1), call);
+        }
+        return reply;
+    }
+
+    private static void changeStandby(Cluster standby, Call call) throws InterruptedException {
+        try {
+            if (standby.silent) {
+                standby.missedAChange.set(true);
+            } else {
+                standby.router.settleChange(call, STANDBY_CHANGE);
+            }
+        } catch (ClientException e) {
+            // A query that has not been copied yet need not be ended.
+            if (e.status() != 404) {
+                standby.missedAChange.set(true);
+            }
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package io.tailwatch.client;
+
+import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.wire.PositionBatchCodec;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The saved positions of one tick after another. It goes on at another server when one fails. For one thread. */
+public final class PositionExport implements AutoCloseable {
+    /** Far longer than an election, and far shorter than a tick stays in the log. */
+    private static final Duration LONGEST_SILENCE = Duration.ofSeconds(5);
+
+    private final Router router;
+    private final long untilTick;
+    private long nextTick;
+    private Endpoint endpoint;
+    private @Nullable StreamConnection connection;
+
+    PositionExport(Router router, long fromTick, long untilTick) {
+        this.router = router;
+        this.untilTick = untilTick;
+        nextTick = fromTick;
+        endpoint = router.best();
+    }
+
+    /** Waits until the next tick has closed. A tick that has left the log is a {@link ClientException} with 404. */
+    public PositionBatch next() throws InterruptedException {
+        Backoff backoff = new Backoff(router.options.giveUpAfter());
+        while (true) {
+            Reply failure;
+            try {
+                StreamConnection open = connect();
+                if (open.status() == 200) {
+                    return readTick(open.body());
+                }
+                failure = Reply.of(endpoint.url, open.status(), open.body().readAllBytes());
+            } catch (IOException e) {
+                failure = Reply.failed(endpoint.url, e);
+            }
+            close();
+            if (failure.blamesServer()) {
+                router.suspect(endpoint);
+            }
+            endpoint = router.best();
+            if (!failure.isWorthRepeating() || !backoff.pauseAfter(failure)) {
+                throw failure.asException();
+            }
+        }
+    }
+
+    private StreamConnection connect() throws IOException {
+        if (connection == null) {
+            String until = untilTick == Query.FOREVER ? "" : "&until=" + untilTick;
+            connection = router.http.openExport(
+                    endpoint.url.resolve("/v1/positions?from=" + nextTick + until), LONGEST_SILENCE);
+        }
+        return connection;
+    }
+
+    /** An empty batch ends the tick, so one that was cut off is read again from its start. */
+    private PositionBatch readTick(InputStream in) throws IOException {
+        List<PositionBatch> batches = new ArrayList<>();
+        try {
+            while (true) {
+                PositionBatch batch = PositionBatchCodec.read(in).orElseThrow(() -> new EOFException("it ended"));
+                if (batch.tick() != nextTick) {
+                    throw new IOException("it sent tick " + batch.tick() + " in place of " + nextTick);
+                }
+                if (batch.size() == 0) {
+                    return PositionBatch.join(nextTick++, batches);
+                }
+                batches.add(batch);
+            }
+        } catch (BadInputException cutOff) {
+            throw new IOException(cutOff);
+        }
+    }
+
+    @Override
+    public void close() {
+        if (connection != null) {
+            connection.close();
+            connection = null;
+        }
+    }
+}

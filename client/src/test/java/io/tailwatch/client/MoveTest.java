@@ -1,0 +1,160 @@
+package io.tailwatch.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import io.tailwatch.model.FeedEvent;
+import io.tailwatch.model.Outcome;
+import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.Result;
+import io.tailwatch.model.Status;
+import io.tailwatch.model.wire.FeedCodec;
+import io.tailwatch.model.wire.PositionBatchCodec;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class MoveTest {
+    private static final int OLD_VEHICLE = 1;
+    private static final int NEW_VEHICLE = 2;
+
+    private final List<String> changes = new CopyOnWriteArrayList<>();
+    private final List<Result> results = new CopyOnWriteArrayList<>();
+
+    /** The newest tick that both clusters have a result for. */
+    private final AtomicLong published = new AtomicLong(0);
+
+    /** Its results list the one vehicle, and it gives positions these outcomes. */
+    private FakeServer cluster(int vehicle, String outcomes) throws IOException {
+        return new FakeServer((_, exchange) -> {
+            String path = exchange.getRequestURI().getPath();
+            if (path.endsWith("/results")) {
+                stream(exchange, vehicle);
+            } else if (path.equals("/v1/positions")) {
+                FakeServer.reply(exchange, 200, "{'outcomes':'" + outcomes + "'}");
+            } else if (path.endsWith("/version")) {
+                FakeServer.reply(exchange, 200, "{'version':1}");
+            } else {
+                changes.add(vehicle + " " + exchange.getRequestMethod());
+                FakeServer.reply(exchange, 200, "{'last_tick':" + vehicle + "}");
+            }
+        });
+    }
+
+    /** Begins a tick too soon, as a stream does that was asked for while that tick came by another. */
+    private void stream(HttpExchange exchange, int vehicle) throws IOException, InterruptedException {
+        long from = Long.parseLong(exchange.getRequestURI().getQuery().replaceAll(".*from=", ""));
+        exchange.sendResponseHeaders(200, 0);
+        for (long tick = from - 1; ; Thread.sleep(2)) {
+            Result result = new Result(7, tick, Status.EXACT, 0, new long[] {vehicle}, new long[1], new int[1]);
+            exchange.getResponseBody()
+                    .write(
+                            tick <= published.get()
+                                    ? FeedCodec.frame(new FeedEvent(tick++, 0, List.of(result)))
+                                    : new byte[FeedCodec.LENGTH_BYTES]);
+            exchange.getResponseBody().flush();
+        }
+    }
+
+    private void publishAndAwait(long tick) throws InterruptedException {
+        published.set(tick);
+        while (results.isEmpty() || results.get(results.size() - 1).tick() < tick) {
+            Thread.sleep(2);
+        }
+    }
+
+    private static PositionBatch batchOf(int size) {
+        return new PositionBatch(5, new long[size], new int[size], new int[size]);
+    }
+
+    @Test
+    void aPositionIsAcceptedIfEveryClusterThatHasItsRoadSavedIt() throws IOException {
+        try (FakeServer old = cluster(OLD_VEHICLE, "00107176");
+                FakeServer next = cluster(NEW_VEHICLE, "01070177");
+                TailwatchClient client = new TailwatchClient(FakeServer.options(old), FakeServer.options(next))) {
+            Receipt receipt = client.send(batchOf(8)).join();
+
+            assertThat(IntStream.range(0, 8).mapToObj(i -> receipt.outcome(i).reason()))
+                    .containsExactly(
+                            "accepted", "accepted", "accepted", "unknown", "unknown", "invalid", "late", "conflict");
+            assertThat(receipt.byCluster()).map(own -> own.outcome(3)).containsExactly(Outcome.ACCEPTED, Outcome.LATE);
+        }
+    }
+
+    @Test
+    void subscriptionsMoveAndComeBackWithEachTickOnce() throws IOException, InterruptedException {
+        try (FakeServer old = cluster(OLD_VEHICLE, "0");
+                FakeServer next = cluster(NEW_VEHICLE, "0");
+                TailwatchClient client = new TailwatchClient(FakeServer.options(old))) {
+            client.subscribeToQuery(7, 1, (event, _) -> results.addAll(event.results()));
+            client.beginMove(FakeServer.options(next));
+            publishAndAwait(2);
+            assertThat(client.endQuery(8)).isEqualTo(OLD_VEHICLE);
+            client.moveSubscriptions();
+            publishAndAwait(4);
+            assertThat(client.endQuery(8)).isEqualTo(NEW_VEHICLE);
+            client.abandonMove();
+            publishAndAwait(5);
+            client.beginMove(FakeServer.options(next));
+            client.finishMove();
+            publishAndAwait(6);
+            client.endQuery(8);
+        }
+        assertThat(results)
+                .map(result -> result.tick() + " from " + result.vehicles()[0])
+                .containsExactly("1 from 1", "2 from 1", "3 from 2", "4 from 2", "5 from 1", "6 from 2");
+        assertThat(changes).containsExactly("1 DELETE", "2 DELETE", "1 DELETE", "2 DELETE", "2 DELETE");
+    }
+
+    @Test
+    void aNewClusterThatRefusesEverythingHarmsNothingAndGetsNoSubscription() throws IOException, InterruptedException {
+        try (FakeServer old = cluster(OLD_VEHICLE, "0");
+                FakeServer next = new FakeServer((_, exchange) -> FakeServer.reply(exchange, 401, "{}"));
+                TailwatchClient client = new TailwatchClient(FakeServer.options(old), FakeServer.options(next))) {
+            client.subscribeToFeed("f", 1, Query.FOREVER, (event, _) -> results.addAll(event.results()));
+
+            assertThat(client.send(batchOf(1)).join().outcome(0)).isEqualTo(Outcome.UNKNOWN);
+            assertThat(client.endQuery(8)).isEqualTo(OLD_VEHICLE);
+            assertThatThrownBy(client::moveSubscriptions).hasMessageContaining("missed a change");
+            assertThatThrownBy(client::finishMove).hasMessageContaining("401");
+            publishAndAwait(2);
+            client.abandonMove();
+
+            assertThat(client.send(batchOf(1)).join().outcome(0)).isEqualTo(Outcome.ACCEPTED);
+            assertThat(results).map(Result::tick).containsExactly(1L, 2L);
+        }
+    }
+
+    @Test
+    void aSilentNewClusterDoesNotHoldAReceiptUntilTheClientGivesUp() throws IOException {
+        try (FakeServer old = cluster(OLD_VEHICLE, "0");
+                FakeServer next = FakeServer.paused();
+                TailwatchClient client = new TailwatchClient(FakeServer.options(old), FakeServer.options(next))) {
+            assertThat(client.send(batchOf(1)).join().byCluster())
+                    .map(own -> own.outcome(0))
+                    .containsExactly(Outcome.ACCEPTED, Outcome.UNKNOWN);
+        }
+    }
+
+    @Test
+    void anExportReadsAgainTheTickThatWasCutOff() throws IOException, InterruptedException {
+        try (FakeServer server = new FakeServer((number, exchange) -> {
+                    changes.add(exchange.getRequestURI().getQuery());
+                    exchange.sendResponseHeaders(200, 0);
+                    exchange.getResponseBody().write(PositionBatchCodec.encode(batchOf(2)));
+                    exchange.getResponseBody().write(PositionBatchCodec.encode(batchOf(0)), 0, number == 0 ? 7 : 12);
+                });
+                TailwatchClient client = new TailwatchClient(FakeServer.options(server));
+                PositionExport export = client.export(5, Query.FOREVER)) {
+            assertThat(export.next().size()).isEqualTo(2);
+            assertThat(changes).containsExactly("from=5", "from=5");
+        }
+    }
+}
