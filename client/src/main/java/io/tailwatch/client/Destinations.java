@@ -3,6 +3,7 @@ package io.tailwatch.client;
 import io.tailwatch.model.PositionBatch;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -17,6 +18,8 @@ record Destinations(List<Cluster> all, Cluster serving) {
     private static final Duration STANDBY_RECEIPT = Duration.ofSeconds(2);
 
     private static final Duration STANDBY_CHANGE = Duration.ofSeconds(5);
+
+    record Replies(byte[] serving, Optional<byte[]> standby) {}
 
     static Destinations only(Cluster cluster) {
         return new Destinations(List.of(cluster), cluster);
@@ -68,29 +71,26 @@ record Destinations(List<Cluster> all, Cluster serving) {
      * The old cluster always comes first. Whoever copies its queries names a version of the new one from before it listed
      * them, and so undoes no change that is made in this order.
      */
-    byte[] change(Call call) throws InterruptedException {
-        if (!all.get(0).equals(serving)) {
-            changeStandby(all.get(0), call);
-        }
+    Replies change(Call call) throws InterruptedException {
+        boolean oldServes = all.get(0).equals(serving);
+        Optional<byte[]> standby = oldServes ? Optional.empty() : changeStandby(all.get(0), call);
         byte[] reply = serving.router.settleChange(call, serving.router.options.giveUpAfter());
-        if (isMoving() && all.get(0).equals(serving)) {
-            changeStandby(all.get(1), call);
-        }
-        return reply;
+        return new Replies(reply, oldServes && isMoving() ? changeStandby(all.get(1), call) : standby);
     }
 
-    private static void changeStandby(Cluster standby, Call call) throws InterruptedException {
+    private static Optional<byte[]> changeStandby(Cluster standby, Call call) throws InterruptedException {
+        if (standby.silent) {
+            standby.missedAChange.set(true);
+            return Optional.empty();
+        }
         try {
-            if (standby.silent) {
-                standby.missedAChange.set(true);
-            } else {
-                standby.router.settleChange(call, STANDBY_CHANGE);
-            }
+            return Optional.of(standby.router.settleChange(call, STANDBY_CHANGE));
         } catch (ClientException e) {
             // A query that has not been copied yet need not be ended.
             if (e.status() != 404) {
                 standby.missedAChange.set(true);
             }
+            return Optional.empty();
         }
     }
 }

@@ -180,10 +180,16 @@ public final class TailwatchClient implements AutoCloseable {
                     "POST",
                     "/v1/queries",
                     part.stream().map(TailwatchClient::body).toList());
-            Started[] started = Json.read(clusters.change(call), Started[].class);
+            Destinations.Replies replies = clusters.change(call);
+            Started[] started = Json.read(replies.serving(), Started[].class);
+            Started[] copies = replies.standby()
+                    .map(reply -> Json.read(reply, Started[].class))
+                    .orElse(started);
             for (int i = 0; i < part.size(); i++) {
-                standing.add(new StandingQuery(
-                        part.get(i), started[i].firstTick(), part.get(i).untilTick()));
+                // During a move the two may start it a tick apart. Only from the later one can either serve it.
+                long firstTick = Math.max(started[i].firstTick(), copies[i].firstTick());
+                standing.add(
+                        new StandingQuery(part.get(i), firstTick, part.get(i).untilTick()));
             }
         }
         return standing;
@@ -211,13 +217,16 @@ public final class TailwatchClient implements AutoCloseable {
 
     /** Ends a query and returns its last tick. */
     public long endQuery(long id) throws InterruptedException {
-        return Json.read(clusters.change(Call.of("DELETE", "/v1/queries/" + id)), Ended.class)
+        return Json.read(clusters.change(Call.of("DELETE", "/v1/queries/" + id)).serving(), Ended.class)
                 .lastTick();
     }
 
     /** Ends all of a feed's queries, and returns a tick after which none of them has a result. */
     public long endFeed(String feed) throws InterruptedException {
-        return Json.read(clusters.change(Call.of("DELETE", pathOf(feed) + "/queries")), Ended.class)
+        return Json.read(
+                        clusters.change(Call.of("DELETE", pathOf(feed) + "/queries"))
+                                .serving(),
+                        Ended.class)
                 .lastTick();
     }
 

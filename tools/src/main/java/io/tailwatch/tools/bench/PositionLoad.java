@@ -140,7 +140,7 @@ public final class PositionLoad {
         observer.sent(batch, departure);
         // Millions of refusals that it has caused itself would keep it behind, and load the cluster too.
         boolean missed = departure.dueInTime() && now >= 1000 * schedule.closeMillis(batch.tick());
-        var _ = (missed ? unsent(batch) : sender.send(batch))
+        var _ = (missed ? CompletableFuture.completedFuture(refused(batch)) : sender.send(batch))
                 .thenAccept(receipt -> observer.settled(batch, from, departure, receipt, nowMicros() - dueMicros))
                 .whenComplete((_, problem) -> {
                     failure.compareAndSet(null, problem);
@@ -148,10 +148,11 @@ public final class PositionLoad {
                 });
     }
 
-    private static CompletableFuture<Receipt> unsent(PositionBatch batch) {
+    /** The receipt for a batch that was not sent. */
+    static Receipt refused(PositionBatch batch) {
         byte[] codes = new byte[batch.size()];
         Arrays.fill(codes, Outcome.LATE.code());
-        return CompletableFuture.completedFuture(new Receipt(batch.tick(), codes));
+        return new Receipt(batch.tick(), codes);
     }
 
     private void throwAnyFailure() {

@@ -1,0 +1,65 @@
+package io.tailwatch.cli;
+
+import io.tailwatch.client.ClientOptions;
+import io.tailwatch.client.TailwatchClient;
+import io.tailwatch.model.BadInputException;
+import io.tailwatch.tools.archive.ArchiveFolder;
+import io.tailwatch.tools.archive.Archiver;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "archive",
+        description = {
+            "Keeps a cluster's saved positions and queries until interrupted.",
+            "Run again, it goes on, and reports any ticks that it missed. Its token needs the right export."
+        },
+        footer = "  tailwatch archive --cluster marrow --out /srv/evidence --keep-hours 168")
+final class ArchiveCommand implements Callable<Integer> {
+    /** After this it reads the cluster's folder again, and says that it is waiting. */
+    private static final Duration GIVE_UP_AFTER = Duration.ofSeconds(15);
+
+    @Mixin
+    private ConnectOptions connect;
+
+    @Option(names = "--out", paramLabel = "DIR", required = true, description = "The archive's folder.")
+    private Path out;
+
+    @Option(
+            names = "--keep-hours",
+            paramLabel = "H",
+            defaultValue = "72",
+            description = "Deletes what is older than this (default: ${DEFAULT-VALUE}).")
+    private double keepHours;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (!(keepHours > 0 && keepHours <= 1_000_000)) {
+            throw new BadInputException("--keep-hours must be over 0 and at most 1,000,000, not " + keepHours);
+        }
+        ClientOptions first = connect.clientOptions();
+        new Archiver(
+                        () -> new TailwatchClient(latestOptionsOr(first)
+                                .withPatience(Duration.ofSeconds(1))
+                                .withGiveUpAfter(GIVE_UP_AFTER)),
+                        new ArchiveFolder(out),
+                        Duration.ofMillis(
+                                Math.round(keepHours * Duration.ofHours(1).toMillis())),
+                        System.out::println)
+                .run();
+        return 0;
+    }
+
+    private ClientOptions latestOptionsOr(ClientOptions earlier) {
+        try {
+            return connect.clientOptions();
+        } catch (IOException | BadInputException beingEdited) {
+            return earlier;
+        }
+    }
+}

@@ -1,0 +1,178 @@
+package io.tailwatch.tools.archive;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.client.ClientException;
+import io.tailwatch.client.PositionExport;
+import io.tailwatch.client.TailwatchClient;
+import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.runtime.disk.DurableFiles;
+import io.tailwatch.tools.ListedQuery;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/** Follows a cluster's export into an archive, through any outage of the cluster. */
+public final class Archiver {
+    /** The log lets go of its ticks a little later than it must. */
+    private static final int SPARE_TICKS = 60;
+
+    private static final Duration PAUSE = Duration.ofSeconds(1);
+    private static final Duration CHORES_EVERY = Duration.ofSeconds(10);
+    private static final int TICKS_BETWEEN_REPORTS = 60;
+
+    /** Called again after each failure, so that a new token or server is picked up. */
+    public interface Connector {
+        TailwatchClient connect() throws IOException;
+    }
+
+    private final Connector connector;
+    private final ArchiveFolder folder;
+    private final Duration kept;
+    private final Consumer<String> out;
+    private final ArchiveWriter writer;
+
+    /** The newest tick in the archive, and the next to ask for. Any between them have been missed. */
+    private OptionalLong lastTick = OptionalLong.empty();
+
+    private long nextTick;
+
+    /** The queries of all ticks up to this one have been noted. */
+    private long queriesThrough = -1;
+
+    private long ticksWritten;
+    private long choresNanos = System.nanoTime() - CHORES_EVERY.toNanos();
+    private boolean waiting;
+
+    public Archiver(Connector connector, ArchiveFolder folder, Duration kept, Consumer<String> out) {
+        this.connector = connector;
+        this.folder = folder;
+        this.kept = kept;
+        this.out = out;
+        writer = new ArchiveWriter(folder);
+    }
+
+    /** Ends only when it is interrupted, cannot write, or is refused before it has archived anything. */
+    public void run() throws IOException, InterruptedException {
+        DurableFiles.createFolder(folder.path());
+        try (FileChannel lock = FileChannel.open(
+                        folder.path().resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                writer) {
+            if (lock.tryLock() == null) {
+                throw new BadInputException("another archive is being written in " + folder.path());
+            }
+            lastTick = folder.lastTick();
+            nextTick = lastTick.orElse(-1) + 1;
+            while (true) {
+                try (TailwatchClient client = connector.connect()) {
+                    follow(client);
+                } catch (ClientException e) {
+                    waitOut(e);
+                }
+            }
+        }
+    }
+
+    private void follow(TailwatchClient client) throws IOException, InterruptedException {
+        JsonNode status = client.status();
+        ArchiveFolder.Origin origin = ArchiveFolder.Origin.of(status);
+        folder.claimFor(origin);
+        long fixedThrough = status.path("fixed_through").asLong();
+        if (fixedThrough < 0) {
+            // Until its first tick, nobody knows where a cluster's ticks begin.
+            Thread.sleep(PAUSE.dividedBy(10));
+            return;
+        }
+        long oldestLikely = fixedThrough - 2L * origin.window() - Schedule.KEPT_TICKS - SPARE_TICKS;
+        while (true) {
+            try (PositionExport export = client.export(nextTick, Query.FOREVER)) {
+                while (true) {
+                    archive(client, export.next());
+                }
+            } catch (ClientException e) {
+                if (e.status() != 404) {
+                    throw e;
+                }
+                nextTick = Math.max(nextTick + 1, oldestLikely);
+                if (nextTick > fixedThrough) {
+                    return;
+                }
+            }
+        }
+    }
+
+    private void archive(TailwatchClient client, PositionBatch tick) throws IOException, InterruptedException {
+        while (queriesThrough < tick.tick()) {
+            readQueries(client, tick.tick());
+        }
+        writer.append(tick);
+        if (lastTick.isPresent() && tick.tick() > lastTick.getAsLong() + 1) {
+            out.accept("Missed %s, which had left the cluster's log"
+                    .formatted(ArchiveFolder.describe(lastTick.getAsLong() + 1, tick.tick() - 1)));
+        }
+        if (ticksWritten++ == 0 || waiting) {
+            out.accept("Archiving from tick " + tick.tick());
+            waiting = false;
+        } else if (ticksWritten % TICKS_BETWEEN_REPORTS == 0) {
+            out.accept("Archived through tick " + tick.tick() + ": " + writer.describeSize());
+        }
+        lastTick = OptionalLong.of(tick.tick());
+        nextTick = tick.tick() + 1;
+        doChores();
+    }
+
+    /** A query can still be ended in the newest fixed tick, so that one is asked for again. */
+    private void readQueries(TailwatchClient client, long wantedTick) throws IOException, InterruptedException {
+        long from = Math.max(0, queriesThrough);
+        LongSummaryStatistics fixed = new LongSummaryStatistics();
+        LongSummaryStatistics forgotten = new LongSummaryStatistics();
+        List<ListedQuery> changed = ListedQuery.readAll(
+                client, "/v1/queries/history?limit=" + Query.MAX_PER_REQUEST + "&from=" + from, page -> {
+                    fixed.accept(page.path("fixed_through").asLong());
+                    forgotten.accept(page.path("forgotten_through").asLong());
+                });
+        if (queriesThrough >= 0 && forgotten.getMax() >= from) {
+            writer.forgetQueries();
+            queriesThrough = -1;
+            return;
+        }
+        if (queriesThrough < 0 && forgotten.getMax() >= wantedTick) {
+            out.accept("Missed any queries that ended in %s, which the cluster had forgotten"
+                    .formatted(ArchiveFolder.describe(wantedTick, forgotten.getMax())));
+        }
+        writer.note(changed);
+        queriesThrough = Math.max(queriesThrough, fixed.getMin());
+        if (queriesThrough < wantedTick) {
+            // Shards go on sealing ticks while the control group has no leader.
+            Thread.sleep(PAUSE.dividedBy(10));
+        }
+    }
+
+    private void waitOut(ClientException trouble) throws IOException, InterruptedException {
+        if (ticksWritten == 0 && trouble.status() >= 400 && trouble.status() < 500 && trouble.status() != 429) {
+            throw trouble;
+        }
+        if (!waiting) {
+            out.accept("Waiting for tick " + nextTick + ": " + trouble.getMessage());
+        }
+        waiting = true;
+        writer.close();
+        doChores();
+        Thread.sleep(PAUSE);
+    }
+
+    private void doChores() throws IOException {
+        if (System.nanoTime() - choresNanos >= CHORES_EVERY.toNanos()) {
+            choresNanos = System.nanoTime();
+            folder.deleteWrittenBefore(Instant.now().minus(kept), writer.openFile());
+        }
+    }
+}

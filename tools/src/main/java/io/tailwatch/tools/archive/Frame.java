@@ -1,0 +1,70 @@
+package io.tailwatch.tools.archive;
+
+import io.tailwatch.model.wire.Json;
+import io.tailwatch.tools.ListedQuery;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+
+/**
+ * One record of an archive's file, big-endian: {@code int32 length, int32 CRC32C} of what follows, then {@code byte kind,
+ * int64 tick} and the contents.
+ */
+record Frame(byte kind, long tick, byte[] contents) {
+    /** Deflated JSON: queries that began or ended. The first of a file has all that stood. */
+    static final byte QUERIES = 'Q';
+
+    /** One tick, from {@link TickCodec}. The queries of that tick are in the frames before it. */
+    static final byte POSITIONS = 'P';
+
+    private static final int ENVELOPE_BYTES = 2 * Integer.BYTES;
+    private static final int HEAD_BYTES = 1 + Long.BYTES;
+
+    static Frame ofQueries(long tick, Collection<ListedQuery> queries) {
+        return new Frame(QUERIES, tick, Deflation.ofText(Json.write(queries)));
+    }
+
+    List<ListedQuery> queries() throws IOException {
+        return List.of(Json.read(Deflation.undo(contents), ListedQuery[].class));
+    }
+
+    void writeTo(FileChannel file) throws IOException {
+        ByteBuffer bytes = ByteBuffer.allocate(ENVELOPE_BYTES + HEAD_BYTES + contents.length);
+        bytes.putInt(HEAD_BYTES + contents.length)
+                .putInt(0)
+                .put(kind)
+                .putLong(tick)
+                .put(contents);
+        bytes.putInt(Integer.BYTES, checksum(bytes.array(), ENVELOPE_BYTES)).flip();
+        while (bytes.hasRemaining()) {
+            file.write(bytes);
+        }
+    }
+
+    /** Empty at the file's end, and at a frame that is cut off or damaged. */
+    static Optional<Frame> read(InputStream in) throws IOException {
+        ByteBuffer envelope = ByteBuffer.wrap(in.readNBytes(ENVELOPE_BYTES));
+        int length = envelope.remaining() < ENVELOPE_BYTES ? 0 : envelope.getInt();
+        if (length < HEAD_BYTES) {
+            return Optional.empty();
+        }
+        byte[] bytes = in.readNBytes(length);
+        if (bytes.length < length || envelope.getInt() != checksum(bytes, 0)) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                new Frame(bytes[0], ByteBuffer.wrap(bytes).getLong(1), Arrays.copyOfRange(bytes, HEAD_BYTES, length)));
+    }
+
+    private static int checksum(byte[] bytes, int from) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, from, bytes.length - from);
+        return (int) crc.getValue();
+    }
+}

@@ -1,0 +1,108 @@
+package io.tailwatch.tools.archive;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.Result;
+import io.tailwatch.model.wire.Json;
+import io.tailwatch.roads.RoadGraph;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** The positions of a rider and its matches, as one GeoJSON feature each: the rider, and then the longest listed. */
+final class IncidentPaths {
+    private static final double PLACES = 1e7;
+
+    private static final class Track {
+        final long vehicle;
+        final LongArrayList ticks = new LongArrayList();
+        final LongArrayList points = new LongArrayList();
+        final long firstListed;
+        long lastListed;
+        int timesListed;
+        int bestRank = Integer.MAX_VALUE;
+
+        Track(long vehicle, long firstListed) {
+            this.vehicle = vehicle;
+            this.firstListed = firstListed;
+        }
+    }
+
+    private final RoadGraph graph;
+    private final int window;
+    private final Query query;
+    private final Track rider;
+    private final Long2ObjectMap<Track> tracks = new Long2ObjectOpenHashMap<>();
+
+    IncidentPaths(RoadGraph graph, int window, Query query, List<Result> results) {
+        this.graph = graph;
+        this.window = window;
+        this.query = query;
+        rider = new Track(query.rider(), results.getFirst().tick());
+        rider.lastListed = results.getLast().tick();
+        tracks.put(rider.vehicle, rider);
+        for (Result result : results) {
+            for (int rank = 1; rank <= result.vehicles().length; rank++) {
+                long vehicle = result.vehicles()[rank - 1];
+                Track track = tracks.computeIfAbsent(vehicle, _ -> new Track(vehicle, result.tick()));
+                track.lastListed = result.tick();
+                track.timesListed++;
+                track.bestRank = Math.min(track.bestRank, rank);
+            }
+        }
+    }
+
+    /** Keeps a vehicle's positions from the window in which it was first listed until it was last. */
+    void add(PositionBatch tick) {
+        for (int i = 0; i < tick.size(); i++) {
+            Track track = tracks.get(tick.vehicles()[i]);
+            if (track != null && tick.tick() > track.firstListed - window && tick.tick() <= track.lastListed) {
+                track.ticks.add(tick.tick());
+                track.points.add(graph.point(tick.edgeIds()[i], tick.offsetsDm()[i]));
+            }
+        }
+    }
+
+    byte[] toGeoJson() {
+        ObjectNode collection = Json.MAPPER.createObjectNode().put("type", "FeatureCollection");
+        collection.put("query", query.id()).put("query_text", Long.toString(query.id()));
+        collection.put("from_tick", rider.firstListed).put("until_tick", rider.lastListed);
+        ArrayNode features = collection.put("window", window).putArray("features");
+        tracks.values().stream()
+                .sorted(Comparator.comparing((Track track) -> !track.equals(rider))
+                        .thenComparingInt(track -> -track.timesListed)
+                        .thenComparingInt(track -> track.bestRank)
+                        .thenComparingLong(track -> track.vehicle))
+                .forEach(track -> write(track, features.addObject().put("type", "Feature")));
+        return Json.write(collection);
+    }
+
+    private void write(Track track, ObjectNode feature) {
+        ObjectNode properties = feature.putObject("properties")
+                .put("vehicle", track.vehicle)
+                .put("vehicle_text", Long.toString(track.vehicle))
+                .put("role", track.equals(rider) ? "rider" : "match");
+        if (!track.equals(rider)) {
+            properties.put("best_rank", track.bestRank).put("ticks_listed", track.timesListed);
+        }
+        properties.putPOJO("ticks", track.ticks.toLongArray());
+        List<double[]> places = track.points
+                .longStream()
+                .mapToObj(point -> new double[] {rounded(graph.pointLon(point)), rounded(graph.pointLat(point))})
+                .toList();
+        switch (places.size()) {
+            case 0 -> feature.putNull("geometry");
+            case 1 -> feature.putObject("geometry").put("type", "Point").putPOJO("coordinates", places.getFirst());
+            default -> feature.putObject("geometry").put("type", "LineString").putPOJO("coordinates", places);
+        }
+    }
+
+    /** To about a centimetre. */
+    private static double rounded(double degrees) {
+        return Math.rint(degrees * PLACES) / PLACES;
+    }
+}

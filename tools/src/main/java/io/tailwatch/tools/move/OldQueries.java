@@ -1,0 +1,68 @@
+package io.tailwatch.tools.move;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tailwatch.client.ClientException;
+import io.tailwatch.client.TailwatchClient;
+import io.tailwatch.model.Query;
+import io.tailwatch.tools.ListedQuery;
+import java.net.URLEncoder;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Lists the queries of the cluster that is being left. One of 0.2.0 or before has no list of them all, so it is asked
+ * for the feeds and ids that the operator names.
+ */
+public record OldQueries(TailwatchClient client, List<String> feeds, List<Long> ids) {
+    static final String ALL = "/v1/queries?limit=" + Query.MAX_PER_REQUEST;
+
+    /** @param isWhole whether the cluster vouches that there are no others */
+    record Listing(List<ListedQuery> queries, boolean isWhole) {}
+
+    Listing list() throws InterruptedException {
+        try {
+            return new Listing(ListedQuery.readAll(client, ALL, _ -> {}), true);
+        } catch (ClientException e) {
+            if (e.status() != 405) {
+                throw e;
+            }
+            return new Listing(named(), false);
+        }
+    }
+
+    private List<ListedQuery> named() throws InterruptedException {
+        Map<Long, ListedQuery> found = new LinkedHashMap<>();
+        for (String feed : feeds) {
+            String path = "/v1/feeds/%s/queries?limit=%d"
+                    .formatted(URLEncoder.encode(feed, UTF_8).replace("+", "%20"), Query.MAX_PER_REQUEST);
+            client.request("GET", path, null)
+                    .valueStream()
+                    .map(ListedQuery::of)
+                    .forEach(query -> found.put(query.query(), query));
+        }
+        long fixedThrough = client.status().path("fixed_through").asLong();
+        for (long id : ids) {
+            if (!found.containsKey(id)) {
+                find(client, id)
+                        .filter(query -> query.standing().lastTick() > fixedThrough)
+                        .ifPresent(query -> found.put(id, query));
+            }
+        }
+        return found.values().stream().map(ListedQuery::stated).toList();
+    }
+
+    /** The newest query with the id, also if it has lately ended. */
+    static Optional<ListedQuery> find(TailwatchClient client, long id) throws InterruptedException {
+        try {
+            return Optional.of(ListedQuery.of(client.request("GET", "/v1/queries/" + id, null)));
+        } catch (ClientException e) {
+            if (e.status() == 404) {
+                return Optional.empty();
+            }
+            throw e;
+        }
+    }
+}
