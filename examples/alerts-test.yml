@@ -222,3 +222,20 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: 20% of positions arrive too late to be sure of their tick}
+  - name: a certificate runs out
+    interval: 1m
+    input_series:
+      - {series: 'tailwatch_certificate_remaining_seconds{instance="a"}', values: 2600000x4 2500000x4 200000x4}
+    alert_rule_test:
+      - {alertname: TailwatchCertificateExpiring, eval_time: 3m}
+      - {alertname: TailwatchCertificateAboutToExpire, eval_time: 7m}
+      - alertname: TailwatchCertificateExpiring
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: 'A certificate of a expires within 30 days: renew it'}
+      - alertname: TailwatchCertificateAboutToExpire
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: page, instance: a}
+            exp_annotations: {summary: 'A certificate of a expires within 3 days, and then it refuses every client'}

@@ -85,6 +85,14 @@ groups:
         expr: increase(tailwatch_audit_failures_total[15m]) > 0
         labels: {severity: warning}
         annotations: {summary: '{{ $labels.instance }} is losing lines of its audit log'}
+      - alert: TailwatchCertificateExpiring
+        expr: tailwatch_certificate_remaining_seconds < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: 'A certificate of {{ $labels.instance }} expires within 30 days: renew it'}
+      - alert: TailwatchCertificateAboutToExpire
+        expr: tailwatch_certificate_remaining_seconds < 3 * 86400
+        labels: {severity: page}
+        annotations: {summary: 'A certificate of {{ $labels.instance }} expires within 3 days, and then it refuses every client'}
       - alert: TailwatchNearlyFull
         expr: >
           min(tailwatch_room_vehicles / (tailwatch_room_vehicles + tailwatch_vehicles)) < 0.2

@@ -583,6 +583,10 @@ components:
       properties:
         server: {type: integer}
         servers: {type: array, items: {type: object, required: [id, url, up]}}
+        cluster_id: {type: string}
+        graph: {type: string, description: The fingerprint of the graph's files.}
+        tokens_digest: {type: [string, 'null'], description: Equal on servers that have loaded the same tokens.}
+        certificates: {type: array, items: {type: object, required: [role, serial, expires_ms]}}
         clock: {enum: [wall, manual]}
         tick_ms: {type: integer}
         close_delay_ms: {type: integer}

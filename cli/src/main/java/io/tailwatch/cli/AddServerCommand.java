@@ -70,7 +70,7 @@ final class AddServerCommand implements Callable<Integer> {
         Member member = Addresses.member(folder.everyMember().size(), host);
         Addresses.requireOwnPorts(member, members);
         if (folder.usesTls()) {
-            Credentials.issueAfresh(folder, member);
+            Credentials.issue(folder, member);
         } else if (!member.host().equals(members.getFirst().host())) {
             throw new BadInputException("this cluster has no keys, so a new server must be on "
                     + members.getFirst().host());

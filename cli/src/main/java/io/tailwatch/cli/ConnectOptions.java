@@ -1,11 +1,18 @@
 package io.tailwatch.cli;
 
+import io.tailwatch.client.ClientException;
 import io.tailwatch.client.ClientOptions;
+import io.tailwatch.client.TailwatchClient;
+import io.tailwatch.gateway.http.Tokens;
+import io.tailwatch.model.BadInputException;
 import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.tools.ClusterSettings;
+import io.tailwatch.tools.Progress;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -45,5 +52,29 @@ final class ConnectOptions {
         ClientOptions stored = Credentials.clientOptions(new ClusterFolder(folder));
         return ClientOptions.of(urls.isEmpty() ? stored.servers() : urls)
                 .withCredentials(caCert == null ? stored.caCert() : caCert, token == null ? stored.token() : token);
+    }
+
+    /** Until it is interrupted, gives the client the folder's token whenever that is rotated. */
+    void followToken(TailwatchClient client) {
+        if (folder == null || token != null || !Files.exists(new ClusterFolder(folder).tokensFile())) {
+            return;
+        }
+        Path file = new ClusterFolder(folder).tokensFile();
+        try {
+            String inUse = Tokens.read(file).broadestSecret();
+            while (true) {
+                String newest = Tokens.read(file).broadestSecret();
+                // Servers read the file every second, and must have the token first.
+                Thread.sleep(Duration.ofSeconds(2));
+                if (!newest.equals(inUse)) {
+                    client.useToken(newest);
+                    inUse = newest;
+                }
+            }
+        } catch (InterruptedException _) {
+            // The run is over.
+        } catch (BadInputException | ClientException e) {
+            Progress.note("The token no longer follows " + file + ": " + e.getMessage());
+        }
     }
 }

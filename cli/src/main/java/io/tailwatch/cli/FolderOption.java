@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import picocli.CommandLine.Option;
 
-/** The folder of a running cluster whose members are to change. */
+/** The folder of a running cluster. */
 final class FolderOption {
     private static final Duration GIVE_UP_AFTER = Duration.ofSeconds(15);
 

@@ -40,7 +40,12 @@ public final class Main {
             InitCommand.class,
             SetZonesCommand.class,
             AddServerCommand.class,
-            RetireServerCommand.class);
+            RetireServerCommand.class,
+            TokenCommand.class,
+            CertificateCommand.class,
+            MoveCommand.class,
+            ArchiveCommand.class,
+            IncidentCommand.class);
 
     static final class Version implements CommandLine.IVersionProvider {
         @Override

@@ -4,21 +4,31 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.client.ClientException;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.wire.Json;
+import io.tailwatch.transport.KeyFiles;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
         name = "status",
-        description = "Shows a cluster's state. Exits with 1 if a server is down or a shard has no leader.",
+        description = "Shows a cluster's state. Exits with 1 if a server is down or refuses, or a shard has no leader.",
         footer = {"  tailwatch status --url http://127.0.0.1:7400", "  tailwatch status --cluster marrow --json"})
 final class StatusCommand implements Callable<Integer> {
+    /** Stands in the place of the status of a server that turns clients away. */
+    private static final String REFUSAL = "refusal";
+
     private static final int RECENT_TICKS = 10;
     private static final String ROW = "%-7s %-28s %-10s %-9s %6s %9s %12s %9s %11s %7s%n";
 
@@ -37,6 +47,10 @@ final class StatusCommand implements Callable<Integer> {
                     .valueStream()
                     .filter(shard -> !isServer(shard.path("leader")))
                     .count();
+            Map<Integer, JsonNode> own = new TreeMap<>();
+            for (JsonNode server : status.path("servers")) {
+                own.put(server.path("id").asInt(), ownStatus(client, server));
+            }
             if (json) {
                 System.out.println(status.toPrettyString());
             } else {
@@ -54,13 +68,18 @@ final class StatusCommand implements Callable<Integer> {
                         "process ms",
                         "RSS MB");
                 for (JsonNode server : status.path("servers")) {
-                    printServer(client, status, server);
+                    printServer(
+                            status,
+                            server,
+                            Objects.requireNonNull(own.get(server.path("id").asInt())));
                 }
+                printCertificatesAndProblems(own);
             }
             boolean allUp = status.path("servers")
                     .valueStream()
                     .allMatch(server -> server.path("up").asBoolean());
-            return allUp && leaderless == 0 ? 0 : Main.FAILED;
+            boolean anyRefuses = own.values().stream().anyMatch(one -> one.has(REFUSAL));
+            return allUp && !anyRefuses && leaderless == 0 ? 0 : Main.FAILED;
         }
     }
 
@@ -89,11 +108,24 @@ final class StatusCommand implements Callable<Integer> {
                 headroom.path("room_for_queries").asLong());
     }
 
-    private static void printServer(TailwatchClient client, JsonNode status, JsonNode server)
-            throws InterruptedException {
+    private static void printCertificatesAndProblems(Map<Integer, JsonNode> own) {
+        own.values().stream()
+                .flatMap(status -> status.path("certificates").valueStream())
+                .map(certificate -> Json.MAPPER.convertValue(certificate, KeyFiles.Summary.class))
+                .filter(KeyFiles.Summary::matters)
+                .min(Comparator.comparingLong(KeyFiles.Summary::expiresMs))
+                .ifPresent(first -> System.out.printf(
+                        "%nThe first certificate expires at %s (%s).%n",
+                        Instant.ofEpochMilli(first.expiresMs()), first.role()));
+        own.forEach((id, status) -> Stream.concat(
+                        Stream.ofNullable(status.get(REFUSAL)),
+                        status.path("problems").valueStream())
+                .forEach(problem -> System.out.printf("Server %d: %s%n", id, problem.asText())));
+    }
+
+    private static void printServer(JsonNode status, JsonNode server, JsonNode own) {
         int id = server.path("id").asInt();
         List<JsonNode> shards = status.path("shards").valueStream().toList();
-        JsonNode own = server.path("up").asBoolean() ? ownStatus(client, server) : Json.MAPPER.missingNode();
         List<JsonNode> ticks = own.path("ticks").valueStream().toList();
         List<JsonNode> recent = ticks.subList(Math.max(0, ticks.size() - RECENT_TICKS), ticks.size());
         System.out.printf(
@@ -103,7 +135,7 @@ final class StatusCommand implements Callable<Integer> {
                 server.path("zone").asText().isEmpty()
                         ? "-"
                         : server.path("zone").asText(),
-                server.path("up").asBoolean() ? "up" : "DOWN",
+                own.has(REFUSAL) ? "REFUSES" : server.path("up").asBoolean() ? "up" : "DOWN",
                 shards.stream()
                         .filter(shard -> shard.path("leader").asInt(-1) == id)
                         .count(),
@@ -114,15 +146,21 @@ final class StatusCommand implements Callable<Integer> {
                 recent.isEmpty() ? "-" : recent.getLast().path("tick").asText(),
                 mean(recent, "match_cpu_ms"),
                 mean(recent, "process_cpu_ms"),
-                own.isMissingNode() ? "-" : Long.toString(own.path("rss_bytes").asLong() / 1_000_000));
+                !own.has("rss_bytes")
+                        ? "-"
+                        : Long.toString(own.path("rss_bytes").asLong() / 1_000_000));
     }
 
     private static JsonNode ownStatus(TailwatchClient client, JsonNode server) throws InterruptedException {
         try {
-            return client.status(URI.create(server.path("url").asText()));
-        } catch (ClientException _) {
-            // Its peers may reach a server that this machine cannot.
-            return Json.MAPPER.missingNode();
+            return server.path("up").asBoolean()
+                    ? client.status(URI.create(server.path("url").asText()))
+                    : Json.MAPPER.missingNode();
+        } catch (ClientException e) {
+            // Its peers may reach a server that this machine cannot, or know it by a name that only they trust.
+            boolean refuses =
+                    e.status() == 401 || String.valueOf(e.getMessage()).contains("has expired");
+            return refuses ? Json.MAPPER.createObjectNode().put(REFUSAL, e.getMessage()) : Json.MAPPER.missingNode();
         }
     }
 

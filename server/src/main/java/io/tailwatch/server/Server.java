@@ -5,7 +5,6 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tailwatch.consensus.DataStamp;
 import io.tailwatch.consensus.RatisGroups;
 import io.tailwatch.gateway.http.Gateway;
-import io.tailwatch.gateway.http.TokenFile;
 import io.tailwatch.log.ShardedLog;
 import io.tailwatch.paths.Window;
 import io.tailwatch.region.results.ResultSpace;
@@ -87,6 +86,7 @@ public final class Server implements AutoCloseable {
         AtomicBoolean busy = new AtomicBoolean(config.schedule().manual());
         CompletableFuture<?> warm = WarmUp.start(roads, new Window(config.window()), platform, coresAreFree, busy::get)
                 .completeOnTimeout(0L, coresAreFree.isDone() ? WARM_UP_SECONDS : 0, TimeUnit.SECONDS);
+        Secrets secrets = Secrets.read(identity, options.configFile(), platform);
         Vertx vertx = Network.newVertx();
         started.push(() -> vertx.close().await());
         Network network = own(new Network(vertx, config, self, data, graph, identity.keys(), InstantSource.system()));
@@ -114,11 +114,7 @@ public final class Server implements AutoCloseable {
         // Its loops must stop before what they call.
         own(platform);
 
-        TokenFile tokens = identity.tokens() == null
-                ? null
-                : new TokenFile(
-                        Identity.tokensFile(options.configFile()), identity.tokens(), platform.newLoop("tokens"));
-        Supplier<ServerStatus> status = () -> ServerStatus.of(identity, liveness, groups, parts, tokens);
+        Supplier<ServerStatus> status = () -> ServerStatus.of(identity, liveness, groups, parts, secrets, graph);
         ServerGauges.register(registry, status);
         own(Gateway.start(new Gateway.Parts(
                 platform,
@@ -133,10 +129,11 @@ public final class Server implements AutoCloseable {
                 status::get,
                 parts,
                 registry,
-                identity.keys(),
-                tokens,
+                secrets.keys(),
+                secrets.tokens(),
                 data.resolve("audit"))));
 
+        secrets.followKeys(network, platform);
         LOG.info("Server {} listens on {}", self.id(), identity.urlOf(self));
     }
 

@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.tailwatch.region.tick.TickStats;
 import io.tailwatch.runtime.Build;
+import io.tailwatch.transport.KeyFiles;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 
@@ -61,6 +62,14 @@ final class ServerGauges {
                 "vehicles",
                 "Vehicles with a position in the log",
                 now -> now.headroom().vehicles());
+        gauges.add(
+                "certificate.remaining.seconds",
+                "Until the first of the certificates that this server depends on expires; infinite without TLS",
+                now -> now.certificates().stream()
+                        .filter(KeyFiles.Summary::matters)
+                        .mapToDouble(certificate -> (certificate.expiresMs() - now.nowMs()) / 1000.0)
+                        .min()
+                        .orElse(Double.POSITIVE_INFINITY));
         gauges.add("queries", "Standing queries", now -> now.headroom().queries());
         gauges.add(
                 "room.vehicles",

@@ -3,12 +3,12 @@ package io.tailwatch.server;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.MapPlan;
-import io.tailwatch.gateway.http.TokenFile;
 import io.tailwatch.paths.RegionMap;
 import io.tailwatch.region.tick.TickStats;
 import io.tailwatch.runtime.Build;
 import io.tailwatch.server.memory.Headroom;
 import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.KeyFiles;
 import io.tailwatch.transport.Liveness;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,6 +24,10 @@ record ServerStatus(
         int server,
         String version,
         String commit,
+        String clusterId,
+        String graph,
+        @Nullable String tokensDigest,
+        List<KeyFiles.Summary> certificates,
         boolean majority,
         long nowMs,
         List<Peer> servers,
@@ -45,13 +49,18 @@ record ServerStatus(
 
     record Shard(int shard, @Nullable Integer leader, List<Integer> replicas) {}
 
-    static ServerStatus of(Identity identity, Liveness liveness, Groups groups, Core core, @Nullable TokenFile tokens) {
+    static ServerStatus of(
+            Identity identity, Liveness liveness, Groups groups, Core core, Secrets secrets, String graph) {
         ClusterState layout = core.control().view().layout();
         ClusterConfig config = identity.config();
         return new ServerStatus(
                 identity.self().id(),
                 Build.VERSION,
                 Build.COMMIT,
+                config.clusterId(),
+                graph,
+                secrets.tokensDigest(),
+                secrets.certificates(),
                 liveness.hasMajority(),
                 liveness.nowMillis(),
                 liveness.members().stream()
@@ -77,7 +86,7 @@ record ServerStatus(
                 Stream.of(
                                 core.problems().stream(),
                                 ZoneProblems.of(liveness.members(), groups, config.shards()).stream(),
-                                Stream.ofNullable(tokens).flatMap(file -> file.problem().stream()))
+                                secrets.problems(liveness.nowMillis()))
                         .flatMap(lines -> lines)
                         .toList(),
                 TickStats.processCpuNanos() / 1_000_000,

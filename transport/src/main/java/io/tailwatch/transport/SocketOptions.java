@@ -1,10 +1,13 @@
 package io.tailwatch.transport;
 
 import io.vertx.core.http.ClientAuth;
+import io.vertx.core.net.ClientSSLOptions;
 import io.vertx.core.net.NetClientOptions;
 import io.vertx.core.net.NetServerOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.core.net.PemTrustOptions;
+import io.vertx.core.net.SSLOptions;
+import io.vertx.core.net.ServerSSLOptions;
 import io.vertx.core.net.TCPSSLOptions;
 import java.net.InetAddress;
 import java.util.Set;
@@ -19,6 +22,8 @@ final class SocketOptions {
     private static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 3000;
     /** Allows for a cold JVM on a busy machine. */
     private static final int TLS_TIMEOUT_MILLIS = 3000;
+
+    private static final Set<String> PROTOCOLS = Set.of("TLSv1.3");
 
     private SocketOptions() {}
 
@@ -36,13 +41,30 @@ final class SocketOptions {
         return keys == null ? options : options.setHostnameVerificationAlgorithm("HTTPS");
     }
 
+    static ServerSSLOptions listeningWith(KeyFiles.Loaded keys) {
+        return secure(new ServerSSLOptions().setClientAuth(ClientAuth.REQUIRED), keys);
+    }
+
+    static ClientSSLOptions diallingWith(KeyFiles.Loaded keys) {
+        return secure(new ClientSSLOptions().setHostnameVerificationAlgorithm("HTTPS"), keys);
+    }
+
+    private static <T extends SSLOptions> T secure(T options, KeyFiles.Loaded keys) {
+        options.setEnabledSecureTransportProtocols(PROTOCOLS)
+                .setSslHandshakeTimeout(TLS_TIMEOUT_MILLIS)
+                .setSslHandshakeTimeoutUnit(TimeUnit.MILLISECONDS)
+                .setTrustOptions(keys.trust())
+                .setKeyCertOptions(keys.own().options());
+        return options;
+    }
+
     private static void configure(TCPSSLOptions options, @Nullable Keys keys) {
         // No lingering: a request given up on must not be delivered when a partition heals minutes later.
         options.setTcpNoDelay(true).setSoLinger(0).setTcpUserTimeout(UNACKNOWLEDGED_TIMEOUT_MILLIS);
         if (keys != null) {
             options.setSsl(true)
                     .setSslEngineOptions(Keys.engine())
-                    .setEnabledSecureTransportProtocols(Set.of("TLSv1.3"))
+                    .setEnabledSecureTransportProtocols(PROTOCOLS)
                     .setSslHandshakeTimeout(TLS_TIMEOUT_MILLIS)
                     .setSslHandshakeTimeoutUnit(TimeUnit.MILLISECONDS)
                     .setTrustOptions(

@@ -10,6 +10,7 @@ import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.Priority;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Drain;
+import io.tailwatch.transport.KeyFiles;
 import io.tailwatch.transport.Keys;
 import io.tailwatch.transport.ListenAddress;
 import io.tailwatch.transport.Liveness;
@@ -23,7 +24,7 @@ import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
-import io.vertx.core.net.PemKeyCertOptions;
+import io.vertx.core.net.KeyCertOptions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -59,7 +60,7 @@ public final class Gateway implements AutoCloseable {
             Supplier<Object> status,
             Admin admin,
             PrometheusMeterRegistry registry,
-            @Nullable Keys keys,
+            @Nullable KeyFiles keys,
             @Nullable Supplier<Tokens> tokens,
             Path auditFolder) {
         boolean isStopping() {
@@ -163,13 +164,12 @@ public final class Gateway implements AutoCloseable {
                 .setMaxChunkSize(CHUNK_BYTES)
                 .setAcceptBacklog(ACCEPT_BACKLOG)
                 .setIdleTimeout(IDLE_SECONDS);
-        Keys keys = parts.keys();
+        KeyFiles keys = parts.keys();
         if (keys != null) {
             options.setSsl(true)
                     .setSslEngineOptions(Keys.engine())
-                    .setKeyCertOptions(new PemKeyCertOptions()
-                            .setCertPath(keys.cert().toString())
-                            .setKeyPath(keys.key().toString()));
+                    .setKeyCertOptions(KeyCertOptions.wrap(
+                            new HttpsCertificates(keys, parts.self().host())));
         }
         return eventLoop
                 .owner()

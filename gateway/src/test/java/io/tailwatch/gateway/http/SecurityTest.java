@@ -12,6 +12,7 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.testkit.SimulatedTime;
 import io.tailwatch.transport.CertificateAuthority;
+import io.tailwatch.transport.KeyFiles;
 import io.tailwatch.transport.Keys;
 import io.tailwatch.transport.Member;
 import io.vertx.core.net.PemTrustOptions;
@@ -28,7 +29,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -133,7 +137,8 @@ class SecurityTest {
             // The check comes before any socket is opened, and this port cannot be bound in any case.
             Member exposed = new Member(0, "0.0.0.0", 70_000, 1);
             Tokens tokens = Tokens.create(folder.resolve("tokens.json"));
-            Keys keys = new Keys(folder, folder, folder);
+            Keys keys = CertificateAuthority.create(folder, "test")
+                    .issue(api.parts.self(), folder.resolve("0.pem"), folder.resolve("0.key"));
             for (Gateway.Parts parts : List.of(
                     api.parts(exposed, api.cluster, TestGateway.TWO_ROADS, null, tokens),
                     api.parts(exposed, api.cluster, TestGateway.TWO_ROADS, keys, null))) {
@@ -314,5 +319,41 @@ class SecurityTest {
         time.advance(Duration.ofSeconds(2));
 
         assertThat(tokens.get().tokens()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"api.example", "127.0.0.1"})
+    void aPublicCertificateGoesToThoseWhoCallItsName(String name) throws Exception {
+        Keys keys = CertificateAuthority.create(folder, "test")
+                .issue(new Member(0, "127.0.0.1", 0, 0), folder.resolve("0.pem"), folder.resolve("0.key"));
+        try (TestGateway api = new TestGateway(Schedule.MANUAL, TestGateway.TWO_ROADS, keys, null, trusting(keys))) {
+            Keys outside = CertificateAuthority.create(folder.resolve("public"), "public")
+                    .issue(
+                            new Member(0, name, 0, 0),
+                            folder.resolve(KeyFiles.HTTPS_CERT),
+                            folder.resolve(KeyFiles.HTTPS_KEY));
+            api.parts.keys().reread();
+
+            shakeHands(api, outside, "api.example");
+            shakeHands(api, name.equals("127.0.0.1") ? outside : keys, "other.example");
+
+            Files.delete(outside.cert());
+            Files.delete(outside.key());
+            api.parts.keys().reread();
+            shakeHands(api, keys, "api.example");
+        }
+    }
+
+    /** Fails unless the certificate that comes for the name is from that authority. */
+    private static void shakeHands(TestGateway api, Keys trusted, String name) throws Exception {
+        try (HttpClient client = trusting(trusted).build();
+                SSLSocket socket = (SSLSocket) client.sslContext()
+                        .getSocketFactory()
+                        .createSocket("127.0.0.1", api.parts.self().httpPort())) {
+            SSLParameters parameters = socket.getSSLParameters();
+            parameters.setServerNames(List.of(new SNIHostName(name)));
+            socket.setSSLParameters(parameters);
+            socket.startHandshake();
+        }
     }
 }

@@ -16,6 +16,7 @@ import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.ThreadPlatform;
 import io.tailwatch.runtime.disk.DurableFiles;
 import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.KeyFiles;
 import io.tailwatch.transport.Keys;
 import io.tailwatch.transport.Member;
 import io.vertx.core.Vertx;
@@ -107,7 +108,7 @@ final class TestGateway implements AutoCloseable {
                 cluster::status,
                 cluster,
                 registry,
-                keys,
+                keys == null ? null : new KeyFiles(keys),
                 tokens == null ? null : () -> this.tokens,
                 scratch.resolve("audit"));
     }

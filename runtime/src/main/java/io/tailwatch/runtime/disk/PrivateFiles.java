@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -36,6 +37,18 @@ public final class PrivateFiles {
         } catch (Throwable impossible) {
             throw new IllegalStateException(impossible);
         }
+    }
+
+    /** Replaces a file whole. Written by root, it goes to its old owner or its folder's, so that a server can still read it. */
+    public static void replace(Path file, byte[] bytes) throws IOException {
+        Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
+        Path draft = DurableFiles.draft(file);
+        Files.deleteIfExists(draft);
+        DurableFiles.writeNew(draft, bytes);
+        if (Files.getOwner(draft).getName().equals("root")) {
+            Files.setOwner(draft, Files.getOwner(Files.exists(file) ? file : folder));
+        }
+        DurableFiles.publish(draft, file);
     }
 
     /**
