@@ -14,15 +14,16 @@ public interface Engine extends PathSink {
     int ABSENT = -1;
 
     /**
-     * Starts a load of the same tick again (paths come and go) or of the next; any tick if it has no paths.
+     * Starts a load of the same tick again (paths come and go) or of the next; any tick if it has no paths. The workers
+     * do what a skipped {@link #plan} has left.
      */
-    void beginLoad(long tick);
+    void beginLoad(long tick, Workers workers);
 
     void endLoad(Workers workers);
 
     /**
      * Prepares for the next tick, off the critical path. Answers are exact
-     * without it, so it gives up early when told to hurry.
+     * without it, so it gives up early when told to hurry. A second call prepares the watches that were searched since the first.
      */
     void plan(Workers workers, BooleanSupplier hurry);
 

@@ -13,7 +13,7 @@ public record Matches(long[] vehicles, long[] scoresDm, int[] silentTicks) {
     }
 
     /** Those that score at most the limit. */
-    Matches within(long limitDm) {
+    public Matches within(long limitDm) {
         int count = size();
         while (count > 0 && scoresDm[count - 1] > limitDm) {
             count--;

@@ -5,16 +5,16 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** Numbers vehicles for good, riders first, as batches come in a new order every tick. */
-final class Seats {
+public final class Seats {
     private final Map<Long, Integer> byVehicle = new HashMap<>();
 
-    Seats(long[] riders) {
+    public Seats(long[] riders) {
         for (long rider : riders) {
             byVehicle.putIfAbsent(rider, byVehicle.size());
         }
     }
 
-    int of(PositionBatch batch, int index) {
+    public int of(PositionBatch batch, int index) {
         return byVehicle.computeIfAbsent(batch.vehicles()[index], _ -> byVehicle.size());
     }
 }

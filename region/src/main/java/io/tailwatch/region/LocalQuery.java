@@ -142,9 +142,9 @@ final class LocalQuery {
         }
     }
 
-    /** One that is known to be costly, and has gone cold for lack of time, would only keep the region from the next tick. */
+    /** A costly one that the tick had no time for starts again between ticks, as it may never fit after a close without a shortlist. */
     boolean needsWarmUp(long tick) {
-        return entry == null || (coldAt(tick) && extraNanos == 0);
+        return entry == null || (extraNanos == 0 ? coldAt(tick) : !entry.usedAt(tick));
     }
 
     /** It becomes this region's in the next tick. The last owner's probe or notice has a better limit than a search here alone gave. */

@@ -2,7 +2,7 @@ package io.tailwatch.region;
 
 import io.tailwatch.control.QuerySet;
 import io.tailwatch.engine.Engine;
-import io.tailwatch.engine.PredictingEngine;
+import io.tailwatch.engine.search.PredictingEngine;
 import io.tailwatch.engine.Watch;
 import io.tailwatch.engine.partition.Cadence;
 import io.tailwatch.engine.partition.CostProfile;
@@ -118,7 +118,7 @@ public final class Region {
 
     private PathRoster.TickLoader loader(Workers workers) {
         return (tick, changes) -> {
-            engine.beginLoad(tick);
+            engine.beginLoad(tick, workers);
             changes.run();
             engine.endLoad(workers);
         };
@@ -190,6 +190,7 @@ public final class Region {
         });
         // The last region to finish may have sent its own since.
         notices.take(now.tick(), workers, hurry, this::heed);
+        engine.plan(workers, hurry);
     }
 
     /** The queries of the next tick. Ordinary ones that come later count too once their neighbours are here, as a large move brings many. */

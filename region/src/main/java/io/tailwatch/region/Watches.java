@@ -55,6 +55,10 @@ final class Watches {
             return usedTick >= tick;
         }
 
+        boolean usedAt(long tick) {
+            return usedTick == tick;
+        }
+
         boolean idleAt(long tick) {
             return tick - usedTick > IDLE_TICKS;
         }

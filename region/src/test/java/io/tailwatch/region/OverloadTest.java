@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A rider that jumps and stays makes only its own query incomplete, however little time costly work is given. */
 class OverloadTest {
@@ -69,9 +70,13 @@ class OverloadTest {
         assertThat(cluster.probes()).isBetween(1, 9);
     }
 
-    /** There is time for all costly queries while they are warm, but for few cold ones. */
-    @Test
-    void costlyQueriesThatHaveGoneColdComeBack() {
+    /**
+     * There is time for all costly queries while they are warm, but for few cold ones. The search after the close may take a share
+     * of the tick's time, and the pause has what it leaves.
+     */
+    @ParameterizedTest
+    @ValueSource(ints = {100, 33})
+    void costlyQueriesThatHaveGoneColdComeBack(int percentForSearch) {
         Traffic traffic = new Traffic(GRAPH, Scenario.FLICKER, 20_000, 4000, 5);
         QuerySet queries = new QuerySet(traffic.rides(100).stream()
                 .filter(ride -> ride.hardship() == Ride.Hardship.FLICKER)
@@ -79,19 +84,20 @@ class OverloadTest {
                 .toList());
         SteppedCluster cluster = new SteppedCluster(ROADS, WINDOW);
         RegionMap map = RegionMap.even(1, new int[] {0});
-        long warm = 0;
+        long warmTick = 0;
         long[] missed = new long[100];
         for (long tick = 0; tick < 100; tick++) {
             cluster.storeAndSeal(traffic.next(tick));
             cluster.load(new RegionView(tick, WINDOW.epochOf(tick), map));
             long before = cluster.lookups();
-            long allowed = tick < 50 ? Long.MAX_VALUE : tick < 60 ? 0 : warm * 3 / 2;
+            long inAll = tick < 50 ? Long.MAX_VALUE : tick < 60 ? 0 : warmTick * 3 / 2;
+            long allowed = inAll / 100 * percentForSearch;
             missed[(int) tick] = cluster.search(queries, () -> cluster.lookups() - before < allowed).values().stream()
                     .filter(result -> result.status() == Status.INCOMPLETE)
                     .count();
-            warm += tick >= 40 && tick < 50 ? (cluster.lookups() - before) / 10 : 0;
             cluster.load(new RegionView(tick, WINDOW.epochOf(tick + 1), map));
-            cluster.prepare(queries);
+            cluster.prepare(queries, () -> cluster.lookups() - before >= inAll);
+            warmTick += tick >= 40 && tick < 50 ? (cluster.lookups() - before) / 10 : 0;
         }
         assertThat(missed[60]).as("just after the outage").isGreaterThan(missed[59] / 3);
         assertThat(Arrays.stream(missed, 65, 100).average().orElseThrow()).isLessThan(missed[59] / 10.0);
@@ -123,7 +129,7 @@ class OverloadTest {
             Map<Long, Result> results =
                     cluster.search(set, () -> !split || random.nextInt(100) < percentOfCostlyWorkDone);
             cluster.load(new RegionView(tick, WINDOW.epochOf(tick + 1), map));
-            cluster.prepare(set);
+            cluster.prepare(set, () -> split && percentOfCostlyWorkDone == 0);
             if (tick < JUMP_TICK + WINDOW.size() && percentOfCostlyWorkDone == 0) {
                 assertThat(cluster.lookups() - lookupsBefore).isLessThan(CHEAP_LOOKUPS);
             }

@@ -122,7 +122,11 @@ final class SteppedCluster {
     }
 
     void prepare(QuerySet next) {
-        regions.values().forEach(region -> region.prepare(next, Workers.INLINE, () -> false));
+        prepare(next, () -> false);
+    }
+
+    void prepare(QuerySet next, BooleanSupplier hurry) {
+        regions.values().forEach(region -> region.prepare(next, Workers.INLINE, hurry));
     }
 
     long lookups() {

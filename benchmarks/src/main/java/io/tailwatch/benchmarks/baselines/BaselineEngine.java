@@ -33,7 +33,7 @@ abstract class BaselineEngine implements Engine {
     }
 
     @Override
-    public final void beginLoad(long tick) {
+    public final void beginLoad(long tick, Workers workers) {
         trips.moveTo(tick);
     }
 

@@ -33,8 +33,8 @@ public final class BoundsBenchmark {
         double exact = 0;
         double raw = 0;
         double plane = 0;
-        double fourLanes = 0;
-        double allLanes = 0;
+        double fourReadings = 0;
+        double allReadings = 0;
         double both = 0;
         int rawTooHigh = 0;
         for (int i = 0; i < PAIRS; i++) {
@@ -43,7 +43,7 @@ public final class BoundsBenchmark {
             long distance = distances.between(point, other);
             double rawGap = rawGap(index.graph(), point, other);
             long planeGap = planeGap(index.plane(), point, other);
-            long laneGap = laneGap(index.landmarks(), point, other, Landmarks.LANES);
+            long laneGap = laneGap(index.landmarks(), point, other, Landmarks.LANDMARKS);
             if (Math.max(planeGap, laneGap) > distance) {
                 throw new IllegalStateException("a bound exceeds the distance from " + point + " to " + other);
             }
@@ -51,18 +51,18 @@ public final class BoundsBenchmark {
             raw += rawGap;
             rawTooHigh += rawGap > distance ? 1 : 0;
             plane += (double) planeGap;
-            fourLanes += (double) laneGap(index.landmarks(), point, other, 4);
-            allLanes += (double) laneGap;
+            fourReadings += (double) laneGap(index.landmarks(), point, other, 4);
+            allReadings += (double) laneGap;
             both += (double) Math.max(planeGap, laneGap);
         }
         System.out.printf(
-                "%-13s raw map %.3f (too high for %.2f%%), plane %.3f, 4 lanes %.3f, 8 lanes %.3f, plane and lanes %.3f%n",
+                "%-13s raw map %.3f (too high for %.2f%%), plane %.3f, 4 readings %.3f, 8 readings %.3f, plane and readings %.3f%n",
                 name,
                 raw / exact,
                 100.0 * rawTooHigh / PAIRS,
                 plane / exact,
-                fourLanes / exact,
-                allLanes / exact,
+                fourReadings / exact,
+                allReadings / exact,
                 both / exact);
     }
 
@@ -72,11 +72,11 @@ public final class BoundsBenchmark {
         return Math.max(Math.abs(Plane.x(here) - Plane.x(there)), Math.abs(Plane.y(here) - Plane.y(there)));
     }
 
-    private static long laneGap(Landmarks landmarks, long point, long other, int lanes) {
-        int[] values = new int[2 * Landmarks.LANES];
+    private static long laneGap(Landmarks landmarks, long point, long other, int readings) {
+        int[] values = new int[2 * Landmarks.LANDMARKS];
         landmarks.sum(new long[] {point, other}, 2, 1, Integer.MAX_VALUE, values);
-        return IntStream.range(0, lanes)
-                .mapToLong(lane -> Math.abs(values[lane] - values[Landmarks.LANES + lane]))
+        return IntStream.range(0, readings)
+                .mapToLong(landmark -> Math.abs(values[landmark] - values[Landmarks.LANDMARKS + landmark]))
                 .max()
                 .orElseThrow();
     }

@@ -121,7 +121,7 @@ public final class LookupBenchmark {
 
     private void bounds() {
         long[] points = LongStream.generate(walks::anywhere).limit(2_000_000).toArray();
-        int[] sums = new int[Landmarks.LANES * 1000];
+        int[] sums = new int[Landmarks.LANDMARKS * 1000];
         time("plane, scattered points", points.length / 1000, 1000, batch -> {
             for (int i = 0; i < 1000; i++) {
                 out[i] = index.plane().locate(points[batch * 1000 + i]);

@@ -7,7 +7,7 @@ import io.tailwatch.benchmarks.baselines.SpeedLimitEngine;
 import io.tailwatch.benchmarks.rig.Demand;
 import io.tailwatch.benchmarks.rig.ShardSet;
 import io.tailwatch.engine.Engine;
-import io.tailwatch.engine.PredictingEngine;
+import io.tailwatch.engine.search.PredictingEngine;
 import io.tailwatch.model.Query;
 import io.tailwatch.paths.Window;
 import io.tailwatch.roads.distance.RoadIndex;

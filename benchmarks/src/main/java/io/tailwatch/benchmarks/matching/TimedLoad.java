@@ -20,9 +20,9 @@ final class TimedLoad {
     static long run(Engine engine, PathRoster roster, RegionView want, ShardSet shards, Cpu meter) {
         byte[][] replies = shards.replies(roster, want);
         TimedSink sink = new TimedSink(engine, new LongAdder());
-        engine.beginLoad(want.tick());
+        long begun = meter.total(() -> engine.beginLoad(want.tick(), meter));
         roster.apply(want, replies, sink, meter);
-        return sink.nanos.sum() + meter.total(() -> engine.endLoad(meter));
+        return begun + sink.nanos.sum() + meter.total(() -> engine.endLoad(meter));
     }
 
     /** The short calls are timed by the wall clock, as reading a thread's CPU time costs more than they do. */

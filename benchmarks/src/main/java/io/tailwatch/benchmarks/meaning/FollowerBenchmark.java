@@ -1,8 +1,8 @@
 package io.tailwatch.benchmarks.meaning;
 
 import io.tailwatch.engine.Engine;
-import io.tailwatch.engine.PredictingEngine;
 import io.tailwatch.engine.Watch;
+import io.tailwatch.engine.search.PredictingEngine;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.paths.PathRoster;
@@ -77,7 +77,7 @@ public final class FollowerBenchmark {
         PathRoster roster = new PathRoster(WINDOW, 1, 0);
         byte[] reply = new PathServer(table, WINDOW, index.plane()).answer(roster.request(0, everything));
         Engine engine = new PredictingEngine(index, WINDOW);
-        engine.beginLoad(last);
+        engine.beginLoad(last, Workers.INLINE);
         roster.apply(everything, new byte[][] {reply}, engine, Workers.INLINE);
         engine.endLoad(Workers.INLINE);
         return engine;

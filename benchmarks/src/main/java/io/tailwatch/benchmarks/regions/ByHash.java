@@ -5,8 +5,8 @@ import io.tailwatch.benchmarks.rig.Demand;
 import io.tailwatch.benchmarks.rig.ShardSet;
 import io.tailwatch.engine.Engine;
 import io.tailwatch.engine.Matches;
-import io.tailwatch.engine.PredictingEngine;
 import io.tailwatch.engine.Watch;
+import io.tailwatch.engine.search.PredictingEngine;
 import io.tailwatch.model.Query;
 import io.tailwatch.paths.PathKeys;
 import io.tailwatch.paths.PathRoster;
@@ -85,7 +85,7 @@ final class ByHash implements Design {
                 .mapToObj(shard -> shards.answer(shard, rosters[shard].request(0, want)))
                 .toArray(byte[][]::new);
         Cpu.charge(tally.urgentNanos, server -> {
-            engines[server].beginLoad(tick);
+            engines[server].beginLoad(tick, Workers.INLINE);
             rosters[server].apply(want, new byte[][] {replies[server]}, engines[server], Workers.INLINE);
             engines[server].endLoad(Workers.INLINE);
         });

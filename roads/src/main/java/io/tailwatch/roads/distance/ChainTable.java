@@ -9,7 +9,7 @@ import java.lang.foreign.MemorySegment;
  * Two longs an edge. Its <em>ends</em> are the {@link Tiles#handle}s of its chain's first and last junctions, and
  * name the chain. Its <em>span</em> is {@link Chains#startOf} and the chain's length.
  */
-final class ChainTable {
+final class ChainTable implements ChainBounds {
     private static final long RECORD = 2 * Long.BYTES;
 
     private final MemorySegment records;
@@ -29,7 +29,7 @@ final class ChainTable {
         }
     }
 
-    private static long pack(int high, int low) {
+    static long pack(int high, int low) {
         return (long) high << 32 | Integer.toUnsignedLong(low);
     }
 
@@ -39,6 +39,42 @@ final class ChainTable {
 
     long span(int edge) {
         return records.get(JAVA_LONG_UNALIGNED, edge * RECORD + Long.BYTES);
+    }
+
+    @Override
+    public long atMost(long point, long other) {
+        long ends = ends(Point.edge(point));
+        long span = span(Point.edge(point));
+        long otherEnds = ends(Point.edge(other));
+        long otherSpan = span(Point.edge(other));
+        long x = toFirst(span, point);
+        long y = toFirst(otherSpan, other);
+        long restX = length(span) - x;
+        long restY = length(otherSpan) - y;
+        long firsts = unlessSame(first(ends), first(otherEnds));
+        long lasts = unlessSame(last(ends), last(otherEnds));
+        long straight = Math.min(firsts + x + y, lasts + restX + restY);
+        long across = Math.min(
+                unlessSame(first(ends), last(otherEnds)) + x + restY,
+                unlessSame(last(ends), first(otherEnds)) + restX + y);
+        return Math.min(Math.min(straight, across), (firsts | lasts) + Math.abs(x - y));
+    }
+
+    /** Zero for one junction twice, and otherwise more than any distance. A branch would often be mispredicted. */
+    private static long unlessSame(int junction, int other) {
+        return -(long) (junction ^ other) >> 63 & Envelopes.UNREACHED;
+    }
+
+    @Override
+    public long chainOf(long point) {
+        return ends(Point.edge(point));
+    }
+
+    @Override
+    public long depth(long point) {
+        long span = span(Point.edge(point));
+        long along = toFirst(span, point);
+        return Math.min(along, length(span) - along);
     }
 
     static int first(long ends) {

@@ -60,9 +60,10 @@ record Coordinates(int[] x, int[] y) {
     }
 
     /** The first two landmarks are opposite each other, and the next two tend to lie across them. */
-    private static Coordinates fromLandmarks(int[][] lanes) {
+    private static Coordinates fromLandmarks(int[][] readings) {
         return new Coordinates(
-                halfDifference(widen(lanes[0]), widen(lanes[1])), halfDifference(widen(lanes[2]), widen(lanes[3])));
+                halfDifference(widen(readings[0]), widen(readings[1])),
+                halfDifference(widen(readings[2]), widen(readings[3])));
     }
 
     private static long[] widen(int[] values) {

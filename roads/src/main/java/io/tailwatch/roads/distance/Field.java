@@ -2,8 +2,14 @@ package io.tailwatch.roads.distance;
 
 /** Exact distances from one path to many others, tick by tick, however far apart they are. One thread at a time. */
 public interface Field {
+    /** The most points that one {@link #find} takes. */
+    int BATCH = 1024;
+
+    /** The longs that one {@link #hint} takes. */
+    int HINT = 4;
+
     /**
-     * Starts on a path. The array must not change while it is in use.
+     * Starts on a path, which may have fewer ticks than the field was made for. The array must not change while it is in use.
      *
      * @param memory any will do, but one that served a path over the same junctions spares most of the work
      */
@@ -12,12 +18,21 @@ public interface Field {
     /** For paths that lie one after another in the array, the sum of each one's distances tick by tick. */
     void fromEachTick(long[] others, int count, long[] sums);
 
-    /** Each point's distance from one tick of the path. */
-    void fromTick(int tick, long[] points, int count, long[] distances);
+    /** Looks up points for the methods below, which name them by their index. They hold until the next call of a method above. */
+    void find(long[] points, int count);
 
-    /** The sum of each point's distances from all ticks of the path. */
-    void fromAllTicks(long[] points, int count, long[] sums);
+    /** The distances from one tick of the path to {@code count} found points, starting at {@code first}. */
+    void fromTick(int tick, int first, int count, long[] distances);
 
-    /** How many labels it has read for this path, which is most of its work. */
-    int labelsRead();
+    /** For each of the first so many found points, the sum of its distances from all ticks of the path. */
+    void fromAllTicks(int count, long[] sums);
+
+    /** Writes down what {@link #byHint} needs to measure again between a tick's point and a found one. */
+    void hint(int tick, int found, long[] hints, int at);
+
+    /** The distance between two points that are still on the roads of a hint, or else a negative number. It needs no path. */
+    long byHint(long point, long other, long[] hints, int at);
+
+    /** How many labels it has read so far, which is most of its work. */
+    long labelsRead();
 }

@@ -1,78 +1,76 @@
 package io.tailwatch.roads.distance;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 
 /** The distances that a {@link Field} has found: a row for each junction, with a column for each source. */
 public final class FieldMemory {
-    static final int NO_ROW = -1;
-
     private static final int INTS_PER_LINE = 16;
 
     /** The junctions at the ends of a path's chains, by handle. */
-    final IntArrayList sources = new IntArrayList();
+    int[] sources = IntArrays.EMPTY_ARRAY;
 
-    int[] cells = {};
+    int width;
 
-    /** By handle, or by the complement of the rank for a hub that stands for its full label. A row is its first cell. */
-    private final Rows rows = new Rows();
+    /** Each row's junction, as {@link SourceHubs} names it. */
+    int[] junctions = IntArrays.EMPTY_ARRAY;
 
-    @SuppressWarnings("serial")
-    private static final class Rows extends Int2IntOpenHashMap {
-        Rows() {
-            super(0);
-            defaultReturnValue(NO_ROW);
-        }
-
-        int room() {
-            return key.length;
-        }
-
-        int touch() {
-            return sumLines(key, key.length) + sumLines(value, value.length);
-        }
-    }
+    int rows;
+    int[] cells = IntArrays.EMPTY_ARRAY;
 
     /** Reads all of it in order, which is several times quicker than as it is needed. The caller must use the result. */
     int touch() {
-        return rows.touch() + sumLines(cells, size());
-    }
-
-    private static int sumLines(int[] words, int count) {
         int sum = 0;
-        for (int at = 0; at < count; at += INTS_PER_LINE) {
-            sum += words[at];
+        for (int at = 0, end = size(); at < end; at += INTS_PER_LINE) {
+            sum += cells[at];
         }
         return sum;
     }
 
-    int rowOf(int junction) {
-        return rows.get(junction);
+    /** A source's column, or -1. */
+    int columnOf(int handle) {
+        int column = width - 1;
+        while (column >= 0 && sources[column] != handle) {
+            column--;
+        }
+        return column;
     }
 
+    /** Only while there are no rows. */
+    int addSource(int handle) {
+        sources = IntArrays.grow(sources, Math.max(INTS_PER_LINE, width + 1));
+        sources[width] = handle;
+        return width++;
+    }
+
+    /** Returns the row's first cell, which exists once {@link #reserveCells} has been called. */
     int addRow(int junction) {
-        int row = size();
-        rows.put(junction, row);
+        if (rows == junctions.length) {
+            junctions = IntArrays.grow(junctions, rows + INTS_PER_LINE);
+        }
+        junctions[rows] = junction;
+        return rows++ * width;
+    }
+
+    void reserveCells() {
         cells = IntArrays.grow(cells, size());
-        return row;
     }
 
     /** About how much heap it holds beyond an empty one. */
     public long bytes() {
-        return (long) Integer.BYTES * (cells.length + 2L * rows.room());
+        return (long) Integer.BYTES * (sources.length + junctions.length + cells.length);
     }
 
     /** The cells in use. */
     int size() {
-        return rows.size() * sources.size();
+        return rows * width;
     }
 
     /** Keeps about as much room as was in use. */
     void dropRows() {
-        int count = rows.size();
-        cells = cells.length > 4 * size() ? new int[0] : cells;
-        rows.clear();
-        rows.trim(2 * count);
+        if (cells.length > 4 * size()) {
+            cells = IntArrays.EMPTY_ARRAY;
+            junctions = IntArrays.EMPTY_ARRAY;
+        }
+        rows = 0;
     }
 }

@@ -8,15 +8,15 @@ import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
 /**
- * One cache line an edge: each lane's value at the {@code from} end, then its value at the {@code to} end plus the
- * length. A point's lane is the lesser of the ways through the two ends. Both move by one per decimetre, so the lesser
+ * One cache line an edge: each reading's value at the {@code from} end, then its value at the {@code to} end plus the
+ * length. A point's reading is the lesser of the ways through the two ends. Both move by one per decimetre, so the lesser
  * moves by at most one, and at either end it is the node's own value, since the ends differ by at most the length.
  */
 final class LandmarkTable implements Landmarks {
     /** Values, lengths and offsets stop here. Capping never widens a difference, and it keeps sums within an int. */
     static final int CAP = 1 << 29;
 
-    static final long HALF = LANES * Integer.BYTES;
+    static final long HALF = LANDMARKS * Integer.BYTES;
     static final long RECORD = 2 * HALF;
 
     private final MemorySegment records;
@@ -28,34 +28,34 @@ final class LandmarkTable implements Landmarks {
         this.records = records;
     }
 
-    /** Each lane's value at each node. A landmark is the node farthest from those before it. */
+    /** Each reading's value at each node. A landmark is the node farthest from those before it. */
     static int[][] choose(RoadGraph graph) {
-        int[][] lanes = new int[LANES][];
+        int[][] readings = new int[LANDMARKS][];
         long[] toNearest = Envelopes.distancesFrom(graph, 0);
-        for (int lane = 0; lane < LANES; lane++) {
+        for (int landmark = 0; landmark < LANDMARKS; landmark++) {
             int farthest = 0;
             for (int node = 0; node < toNearest.length; node++) {
                 farthest = toNearest[node] > toNearest[farthest] ? node : farthest;
             }
             long[] distances = Envelopes.distancesFrom(graph, farthest);
-            lanes[lane] = Arrays.stream(distances)
+            readings[landmark] = Arrays.stream(distances)
                     .mapToInt(dm -> (int) Math.min(dm, CAP))
                     .toArray();
             for (int node = 0; node < toNearest.length; node++) {
-                toNearest[node] = lane == 0 ? distances[node] : Math.min(toNearest[node], distances[node]);
+                toNearest[node] = landmark == 0 ? distances[node] : Math.min(toNearest[node], distances[node]);
             }
         }
-        return lanes;
+        return readings;
     }
 
-    static void write(RoadGraph graph, int[][] lanes, Store store) {
+    static void write(RoadGraph graph, int[][] readings, Store store) {
         MemorySegment records = store.allocate(Section.LANDMARKS, graph.edgeCount() * RECORD);
         for (int edge = 0; edge < graph.edgeCount(); edge++) {
             int length = Math.min(graph.lengthDm(edge), CAP);
-            for (int lane = 0; lane < LANES; lane++) {
-                long at = edge * RECORD + (long) lane * Integer.BYTES;
-                records.set(JAVA_INT_UNALIGNED, at, lanes[lane][graph.from(edge)]);
-                records.set(JAVA_INT_UNALIGNED, at + HALF, lanes[lane][graph.to(edge)] + length);
+            for (int landmark = 0; landmark < LANDMARKS; landmark++) {
+                long at = edge * RECORD + (long) landmark * Integer.BYTES;
+                records.set(JAVA_INT_UNALIGNED, at, readings[landmark][graph.from(edge)]);
+                records.set(JAVA_INT_UNALIGNED, at + HALF, readings[landmark][graph.to(edge)] + length);
             }
         }
     }
@@ -78,10 +78,10 @@ final class LandmarkTable implements Landmarks {
 
     @Override
     public void sum(long[] points, int blocks, int ticks, int cap, int[] sums) {
-        Arrays.fill(sums, 0, blocks * LANES, 0);
+        Arrays.fill(sums, 0, blocks * LANDMARKS, 0);
         for (int i = 0; i < blocks * ticks; i++) {
-            for (int lane = 0; lane < LANES; lane++) {
-                sums[i / ticks * LANES + lane] += Math.min(lane(points[i], lane), cap);
+            for (int landmark = 0; landmark < LANDMARKS; landmark++) {
+                sums[i / ticks * LANDMARKS + landmark] += Math.min(landmark(points[i], landmark), cap);
             }
         }
     }
@@ -91,8 +91,8 @@ final class LandmarkTable implements Landmarks {
         return records.get(JAVA_INT_UNALIGNED, Point.edge(point) * RECORD);
     }
 
-    private int lane(long point, int lane) {
-        long at = Point.edge(point) * RECORD + (long) lane * Integer.BYTES;
+    private int landmark(long point, int landmark) {
+        long at = Point.edge(point) * RECORD + (long) landmark * Integer.BYTES;
         int offset = Math.min(Point.offset(point), CAP);
         return Math.min(
                 records.get(JAVA_INT_UNALIGNED, at) + offset, records.get(JAVA_INT_UNALIGNED, at + HALF) - offset);

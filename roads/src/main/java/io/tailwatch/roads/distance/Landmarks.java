@@ -1,22 +1,22 @@
 package io.tailwatch.roads.distance;
 
 /**
- * Road distances to a few far-apart nodes, one a lane. Each lane f lies in {@code [0, 2^30]} and has
+ * A few far-apart nodes. A point's <em>readings</em> are its road distances to them. Each reading f lies in {@code [0, 2^30]} and has
  * {@code |f(p) - f(q)| <= distance(p, q)} exactly, so over any ticks {@code |sum f(p) - sum f(q)|} is a floor for the
  * summed distance. Thread-safe.
  */
 public interface Landmarks {
-    int LANES = 8;
+    int LANDMARKS = 8;
 
-    /** No lane of any point is higher. */
+    /** No reading of any point is higher. */
     int greatest();
 
     /**
-     * Sets the sums of the lanes of each block of {@code ticks} points. Lanes stop at the cap, which keeps sums from wrapping
+     * Sets the sums of the readings of each block of {@code ticks} points. Readings stop at the cap, which keeps sums from wrapping
      * and never widens a difference.
      */
     void sum(long[] points, int blocks, int ticks, int cap, int[] sums);
 
-    /** Reads a word of what the point's lanes are made from, so that a later call finds it in the cache. */
+    /** Reads a word of what the point's readings are made from, so that a later call finds it in the cache. */
     int touch(long point);
 }

@@ -7,7 +7,9 @@ final class PairwiseField implements Field {
     private final Distances distances;
     private long[] path = {};
     private final long[] terms;
-    private int termsRead;
+    private final long[] found = new long[BATCH];
+    private final long[] some = new long[BATCH];
+    private long termsRead;
 
     PairwiseField(Distances distances, int ticks) {
         this.distances = distances;
@@ -17,35 +19,50 @@ final class PairwiseField implements Field {
     @Override
     public void centreOn(long[] next, FieldMemory memory) {
         path = next;
-        termsRead = 0;
     }
 
     @Override
     public void fromEachTick(long[] others, int count, long[] sums) {
         for (int i = 0; i < count; i++) {
             distances.between(path, 0, others, i * path.length, path.length, terms);
-            sums[i] = Arrays.stream(terms).sum();
+            sums[i] = Arrays.stream(terms, 0, path.length).sum();
         }
-        termsRead += count * path.length;
+        termsRead += (long) count * path.length;
     }
 
     @Override
-    public void fromTick(int tick, long[] points, int count, long[] out) {
-        distances.between(path[tick], points, count, out);
+    public void find(long[] points, int count) {
+        System.arraycopy(points, 0, found, 0, count);
+    }
+
+    @Override
+    public void fromTick(int tick, int first, int count, long[] out) {
+        System.arraycopy(found, first, some, 0, count);
+        distances.between(path[tick], some, count, out);
         termsRead += count;
     }
 
     @Override
-    public void fromAllTicks(long[] points, int count, long[] sums) {
+    public void fromAllTicks(int count, long[] sums) {
         for (int i = 0; i < count; i++) {
-            distances.between(points[i], path, path.length, terms);
-            sums[i] = Arrays.stream(terms).sum();
+            distances.between(found[i], path, path.length, terms);
+            sums[i] = Arrays.stream(terms, 0, path.length).sum();
         }
-        termsRead += count * path.length;
+        termsRead += (long) count * path.length;
     }
 
     @Override
-    public int labelsRead() {
+    public void hint(int tick, int index, long[] hints, int at) {
+        // It measures every distance afresh.
+    }
+
+    @Override
+    public long byHint(long point, long other, long[] hints, int at) {
+        return -1;
+    }
+
+    @Override
+    public long labelsRead() {
         return termsRead;
     }
 }

@@ -2,7 +2,8 @@ package io.tailwatch.roads.distance;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorSpecies;
 
@@ -16,77 +17,128 @@ final class SourceHubs {
 
     private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
 
-    /** Rows are named by their first cell. This is that of any hub that no source has, and the next is for work. */
+    /** A hub's row is named by its first cell. This is that of any hub that no source has, and the next is for work. */
     private static final int BLANK = 0;
+
+    /** So many labels are fetched together, and still fit the nearest cache. */
+    private static final int TOUCHED = 16;
 
     private final HubLabels labels;
     private final int[] rowOfHub;
     private final IntArrayList hubs = new IntArrayList();
 
-    /** The label and then the row of each junction whose row is still empty. */
-    private final LongArrayList unfilled = new LongArrayList();
+    /** A junction is named by its handle, or by this and its rank if it is a hub that stands for its full label. */
+    private final int byRank;
+
+    /** By junction, {@link #base} more than its row's first cell in the memory. Anything less is left from another memory. */
+    private final int[] rowOf;
+
+    private int base;
+    private int nextBase = 1;
+
+    /** The memory's rows from this one on are still empty. */
+    private int firstUnfilled;
+
+    /** The labels of those rows. */
+    private long[] unfilled = {};
+
+    /** For each hub that a label shares with the sources, its row and its distance. */
+    private int[] shared = {};
 
     private FieldMemory memory = new FieldMemory();
     private int[] cells = {};
     private int used;
     private int width;
-    private int labelsRead;
+    private long labelsRead;
 
     @SuppressWarnings("UnusedVariable") // Writing it keeps the compiler from dropping the reads that fetch labels.
     private long touched;
 
     SourceHubs(HubLabels labels) {
         this.labels = labels;
+        byRank = labels.rankLimit();
         rowOfHub = new int[labels.rankLimit()];
+        rowOf = new int[byRank + labels.fullCount()];
     }
 
+    /** Call it again when the memory's sources have changed or its rows have been dropped. */
     void serve(FieldMemory next) {
         memory = next;
         used = 0;
-        labelsRead = 0;
+        if (nextBase > 1 << 30) {
+            Arrays.fill(rowOf, 0);
+            nextBase = 1;
+        }
+        base = nextBase;
+        for (int row = 0; row < next.rows; row++, nextBase += next.width) {
+            rowOf[next.junctions[row]] = nextBase;
+        }
+        firstUnfilled = next.rows;
+    }
+
+    /** A junction's row in the memory, or a negative number. */
+    int knownRow(int junction) {
+        return rowOf[junction] - base;
     }
 
     /** A junction's row in the memory, which may be empty until {@link #fill}. */
     int row(int junction) {
-        int row = memory.rowOf(junction);
-        return row == FieldMemory.NO_ROW ? addRow(junction) : row;
-    }
-
-    private int addRow(int junction) {
-        int row = memory.addRow(junction);
-        unfilled.add(junction < 0 ? labels.ofRank(~junction) : labels.ofHandle(junction));
-        unfilled.add(row);
-        return row;
+        if (rowOf[junction] < base) {
+            rowOf[junction] = base + memory.addRow(junction);
+            nextBase += memory.width;
+        }
+        return knownRow(junction);
     }
 
     void fill() {
-        if (unfilled.isEmpty()) {
+        if (firstUnfilled == memory.rows) {
             return;
         }
         if (used == 0) {
             spreadSources();
         }
-        long words = 0;
-        for (int i = 0; i < unfilled.size(); i += 2) {
-            long label = unfilled.getLong(i);
-            words += labels.touch(label);
-            for (int hub = 0; standsForMore(label, hub); hub++) {
-                row(~labels.hub(label, hub));
+        int count = 0;
+        // A label that stands for others adds their rows, and those have a round of their own.
+        while (firstUnfilled + count < memory.rows) {
+            int from = count;
+            count = memory.rows - firstUnfilled;
+            unfilled = LongArrays.grow(unfilled, count);
+            for (int i = from; i < count; i++) {
+                int junction = memory.junctions[firstUnfilled + i];
+                unfilled[i] = junction < byRank ? labels.ofHandle(junction) : labels.ofRank(junction - byRank);
             }
+            memory.reserveCells();
+            for (int done = from; done < count; done += TOUCHED) {
+                fillFromLabels(done, Math.min(count, done + TOUCHED));
+            }
+        }
+        for (int i = 0; i < count; i++) {
+            inherit(unfilled[i], (firstUnfilled + i) * memory.width);
+        }
+        labelsRead += count;
+        firstUnfilled = memory.rows;
+    }
+
+    private void fillFromLabels(int from, int to) {
+        long words = 0;
+        for (int i = from; i < to; i++) {
+            words += labels.hub(unfilled[i], 0);
+        }
+        for (int i = from; i < to; i++) {
+            words += labels.touch(unfilled[i]);
         }
         touched += words;
-        for (int i = 0; i < unfilled.size(); i += 2) {
+        for (int i = from; i < to; i++) {
+            int end = listShared(unfilled[i]);
             for (int column = 0; column < width; column += INTS.length()) {
                 IntVector.broadcast(INTS, FAR).intoArray(cells, width + column);
-                meet(unfilled.getLong(i), column);
+                meet(end, column);
             }
-            System.arraycopy(cells, width, memory.cells, (int) unfilled.getLong(i + 1), memory.sources.size());
+            System.arraycopy(cells, width, memory.cells, (firstUnfilled + i) * memory.width, memory.width);
+            for (int hub = 0; standsForMore(unfilled[i], hub); hub++) {
+                row(byRank + labels.hub(unfilled[i], hub));
+            }
         }
-        for (int i = 0; i < unfilled.size(); i += 2) {
-            inherit(unfilled.getLong(i), (int) unfilled.getLong(i + 1));
-        }
-        labelsRead += unfilled.size() / 2;
-        unfilled.clear();
     }
 
     private void spreadSources() {
@@ -94,21 +146,20 @@ final class SourceHubs {
             rowOfHub[hubs.getInt(i)] = BLANK;
         }
         hubs.clear();
-        IntArrayList sources = memory.sources;
-        width = INTS.loopBound(sources.size() + INTS.length() - 1);
+        width = INTS.loopBound(memory.width + INTS.length() - 1);
         newRow();
         newRow();
-        for (int column = 0; column < sources.size(); column++) {
-            touched += labels.touch(labels.ofHandle(sources.getInt(column)));
+        for (int column = 0; column < memory.width; column++) {
+            touched += labels.touch(labels.ofHandle(memory.sources[column]));
         }
-        for (int column = 0; column < sources.size(); column++) {
-            long label = labels.ofHandle(sources.getInt(column));
+        for (int column = 0; column < memory.width; column++) {
+            long label = labels.ofHandle(memory.sources[column]);
             for (int i = 0; standsForMore(label, i); i++) {
                 spread(labels.ofRank(labels.hub(label, i)), labels.distance(label, i), column);
             }
             spread(label, 0, column);
         }
-        labelsRead += 2 * sources.size();
+        labelsRead += memory.width;
     }
 
     /** A label that is not full starts with hubs that have full ones, and ends with its own junction. */
@@ -140,24 +191,40 @@ final class SourceHubs {
         return used - width;
     }
 
+    /** Returns the end of the list in {@link #shared}. Blank rows follow it, to make up a last group of four. */
+    private int listShared(long label) {
+        int size = HubLabels.size(label);
+        if (shared.length < 2 * size + 8) {
+            shared = new int[4 * size + 8];
+        }
+        int[] list = shared;
+        int end = 0;
+        for (int i = 0; i < size; i++) {
+            long entry = labels.entry(label, i);
+            int row = rowOfHub[(int) entry];
+            list[end] = row;
+            list[end + 1] = length(entry);
+            end += -row >>> 31 << 1;
+        }
+        for (int i = 0; i < 6; i++) {
+            list[end + i] = BLANK;
+        }
+        return end;
+    }
+
     /** Four hubs at a time, through memory: the compiler may box a vector that is carried round a loop. */
-    private void meet(long label, int column) {
+    private void meet(int end, int column) {
         int[] all = cells;
+        int[] list = shared;
         int sums = width + column;
-        int last = HubLabels.size(label) - 1;
-        for (int i = 0; i <= last; i += 4) {
-            long a = labels.entry(label, i);
-            long b = labels.entry(label, Math.min(i + 1, last));
-            long c = labels.entry(label, Math.min(i + 2, last));
-            long d = labels.entry(label, Math.min(i + 3, last));
-            IntVector viaA =
-                    IntVector.fromArray(INTS, all, rowOfHub[(int) a] + column).add(length(a));
+        for (int i = 0; i < end; i += 8) {
+            IntVector viaA = IntVector.fromArray(INTS, all, list[i] + column).add(list[i + 1]);
             IntVector viaB =
-                    IntVector.fromArray(INTS, all, rowOfHub[(int) b] + column).add(length(b));
+                    IntVector.fromArray(INTS, all, list[i + 2] + column).add(list[i + 3]);
             IntVector viaC =
-                    IntVector.fromArray(INTS, all, rowOfHub[(int) c] + column).add(length(c));
+                    IntVector.fromArray(INTS, all, list[i + 4] + column).add(list[i + 5]);
             IntVector viaD =
-                    IntVector.fromArray(INTS, all, rowOfHub[(int) d] + column).add(length(d));
+                    IntVector.fromArray(INTS, all, list[i + 6] + column).add(list[i + 7]);
             viaA.min(viaB)
                     .min(viaC.min(viaD))
                     .min(IntVector.fromArray(INTS, all, sums))
@@ -169,9 +236,9 @@ final class SourceHubs {
     private void inherit(long label, int row) {
         int[] rows = memory.cells;
         for (int i = 0; standsForMore(label, i); i++) {
-            int above = memory.rowOf(~labels.hub(label, i));
+            int above = knownRow(byRank + labels.hub(label, i));
             int length = length(labels.entry(label, i));
-            for (int column = 0; column < memory.sources.size(); column++) {
+            for (int column = 0; column < memory.width; column++) {
                 rows[row + column] = Math.min(rows[row + column], rows[above + column] + length);
             }
         }
@@ -182,7 +249,7 @@ final class SourceHubs {
         return Math.min((int) (entry >>> 32), FAR);
     }
 
-    int labelsRead() {
+    long labelsRead() {
         return labelsRead;
     }
 }

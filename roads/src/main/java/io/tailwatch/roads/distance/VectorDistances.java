@@ -13,7 +13,7 @@ import jdk.incubator.vector.VectorSpecies;
  *
  * <p>Lookups are bound by cache misses, and a processor overlaps only those that are a few hundred instructions apart.
  * So the loads get tight loops of their own, and all the arithmetic between them is done on vectors. A <em>run</em> is
- * consecutive pairs on the same two edges, and is looked up once. Lanes past the end of a batch hold stale values, and
+ * consecutive pairs on the same two edges, and is looked up once. Elements past the end of a batch hold stale values, and
  * are never used as addresses or answers.
  */
 final class VectorDistances implements Distances {

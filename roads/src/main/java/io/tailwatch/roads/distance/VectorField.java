@@ -1,7 +1,6 @@
 package io.tailwatch.roads.distance;
 
 import io.tailwatch.roads.Point;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
  * A path's chains end at about a dozen junctions, its <em>sources</em>. A way to any other point goes through one of those
@@ -11,16 +10,15 @@ final class VectorField implements Field {
     /** The hubs' rows grow with the square of a path's length. */
     static final int MOST_TICKS = 256;
 
-    /** The points whose rows are found together. */
-    private static final int BATCH = 1024;
-
-    // A memory's rows are dropped when they take more than 16 MB, or more than 4 MB between two paths.
-    private static final int MOST_CELLS = 1 << 22;
+    // A memory's rows are dropped when they take more than 8 MB, or more than 4 MB between two paths.
+    private static final int MOST_CELLS = 1 << 21;
     private static final int MOST_KEPT_CELLS = 1 << 20;
 
     private final ChainTable chains;
     private final SourceHubs hubs;
     private FieldMemory memory = new FieldMemory();
+
+    private int ticks;
 
     // By tick: the path's chain, its ways to that chain's ends, and the ends' columns.
     private final long[] ends;
@@ -29,19 +27,25 @@ final class VectorField implements Field {
     private final int[] firstColumn;
     private final int[] lastColumn;
 
-    // By run of ticks on one chain: the tick after it, and the least, the most and the sum of their ways to its first
-    // end.
+    // By run of ticks on one chain: the tick after it, and the least, most and sum of the ways to its first end.
     private final int[] runEnds;
     private final int[] leastToFirst;
     private final int[] mostToFirst;
     private final long[] sumToFirst;
     private int runs;
 
-    // By other point: its chain, and the rows of that chain's ends.
+    // By found point: its chain and its span, and the rows of that chain's ends.
+    private final long[] found = new long[BATCH];
     private final long[] otherEnds = new long[BATCH];
     private final long[] otherSpans = new long[BATCH];
     private final int[] firstRow = new int[BATCH];
     private final int[] lastRow = new int[BATCH];
+
+    /** The found points that lack a row. */
+    private final int[] lacking = new int[BATCH];
+
+    /** For whole paths: where each stretch of points on one edge starts. Only that point is looked up. */
+    private final int[] stretchStarts = new int[BATCH + 1];
 
     @SuppressWarnings("UnusedVariable") // Writing it keeps the compiler from dropping the reads that fetch rows.
     private int touched;
@@ -63,7 +67,7 @@ final class VectorField implements Field {
     @Override
     public void centreOn(long[] path, FieldMemory known) {
         memory = known;
-        hubs.serve(known);
+        ticks = path.length;
         runs = 0;
         for (int i = 0; i < path.length; i++) {
             ends[i] = chains.ends(Point.edge(path[i]));
@@ -82,15 +86,16 @@ final class VectorField implements Field {
         }
         if (known.size() > MOST_KEPT_CELLS || !findColumns(false)) {
             known.dropRows();
-            known.sources.clear();
+            known.width = 0;
             findColumns(true);
         }
         touched += known.touch();
+        hubs.serve(known);
     }
 
     /** Says whether every source has one. */
     private boolean findColumns(boolean adding) {
-        for (int i = 0; i < ends.length; i++) {
+        for (int i = 0; i < ticks; i++) {
             boolean stays = i > 0 && ends[i] == ends[i - 1];
             firstColumn[i] = stays ? firstColumn[i - 1] : column(ChainTable.first(ends[i]), adding);
             lastColumn[i] = stays ? lastColumn[i - 1] : column(ChainTable.last(ends[i]), adding);
@@ -102,39 +107,67 @@ final class VectorField implements Field {
     }
 
     private int column(int handle, boolean adding) {
-        IntArrayList sources = memory.sources;
-        int column = sources.lastIndexOf(handle);
-        return column < 0 && adding && sources.add(handle) ? sources.size() - 1 : column;
+        int column = memory.columnOf(handle);
+        return column < 0 && adding ? memory.addSource(handle) : column;
     }
 
     @Override
     public void fromEachTick(long[] others, int count, long[] sums) {
-        int ticks = ends.length;
         for (int done = 0, size; done < count; done += size) {
             size = Math.min(BATCH / ticks, count - done);
-            findRows(others, done * ticks, size * ticks);
-            for (int i = 0; i < size; i++) {
+            int stretches = findStretches(others, done * ticks, size);
+            findRows(stretches);
+            for (int i = done, stretch = 0; i < done + size; i++) {
                 long sum = 0;
-                for (int tick = 0, place = i * ticks; tick < ticks; tick++, place++) {
-                    sum += distance(tick, others[done * ticks + place], place);
+                for (; stretchStarts[stretch] < (i + 1) * ticks; stretch++) {
+                    sum += sumOver(stretch, others, i * ticks);
                 }
-                sums[done + i] = sum;
+                sums[i] = sum;
             }
         }
+    }
+
+    private int findStretches(long[] points, int from, int paths) {
+        int count = 0;
+        for (int start = from; start < from + paths * ticks; start += ticks) {
+            long edge = -1;
+            for (int i = start; i < start + ticks; i++) {
+                stretchStarts[count] = i;
+                long next = points[i] >>> Integer.SIZE;
+                // One if they differ. A branch here would often be mispredicted.
+                count += (int) (((next - edge) | (edge - next)) >>> 63);
+                edge = next;
+            }
+        }
+        stretchStarts[count] = from + paths * ticks;
+        for (int i = 0; i < count; i++) {
+            found[i] = points[stretchStarts[i]];
+        }
+        return count;
+    }
+
+    private long sumOver(int stretch, long[] points, int pathStart) {
+        long sum = 0;
+        for (int i = stretchStarts[stretch], end = stretchStarts[stretch + 1]; i < end; i++) {
+            sum += distance(i - pathStart, points[i], stretch);
+        }
+        return sum;
     }
 
     @Override
-    public void fromTick(int tick, long[] points, int count, long[] distances) {
-        for (int done = 0; done < count; done += BATCH) {
-            int size = Math.min(BATCH, count - done);
-            findRows(points, done, size);
-            for (int i = 0; i < size; i++) {
-                distances[done + i] = distance(tick, points[done + i], i);
-            }
+    public void find(long[] points, int count) {
+        System.arraycopy(points, 0, found, 0, count);
+        findRows(count);
+    }
+
+    @Override
+    public void fromTick(int tick, int first, int count, long[] distances) {
+        for (int i = 0; i < count; i++) {
+            distances[i] = distance(tick, found[first + i], first + i);
         }
     }
 
-    /** For the point whose rows were found in this place. */
+    /** To a point on the same edge as the one that was found in this place. */
     private int distance(int tick, long point, int place) {
         int[] cells = memory.cells;
         int along = (int) ChainTable.toFirst(otherSpans[place], point);
@@ -152,13 +185,9 @@ final class VectorField implements Field {
     }
 
     @Override
-    public void fromAllTicks(long[] points, int count, long[] sums) {
-        for (int done = 0; done < count; done += BATCH) {
-            int size = Math.min(BATCH, count - done);
-            findRows(points, done, size);
-            for (int i = 0; i < size; i++) {
-                sums[done + i] = sumTo(points[done + i], i);
-            }
+    public void fromAllTicks(int count, long[] sums) {
+        for (int i = 0; i < count; i++) {
+            sums[i] = sumTo(found[i], i);
         }
     }
 
@@ -188,25 +217,61 @@ final class VectorField implements Field {
         return sum;
     }
 
-    /** Each loop takes one step towards the rows for all of the points, so that their cache misses overlap. */
-    private void findRows(long[] points, int from, int count) {
+    /** Each loop takes one step towards the rows for all of the found points, so that their cache misses overlap. */
+    private void findRows(int count) {
         if (memory.size() > MOST_CELLS) {
             memory.dropRows();
+            hubs.serve(memory);
         }
         for (int i = 0; i < count; i++) {
-            otherEnds[i] = chains.ends(Point.edge(points[from + i]));
-            otherSpans[i] = chains.span(Point.edge(points[from + i]));
+            otherEnds[i] = chains.ends(Point.edge(found[i]));
+            otherSpans[i] = chains.span(Point.edge(found[i]));
         }
+        int missing = 0;
         for (int i = 0; i < count; i++) {
-            boolean stays = i > 0 && otherEnds[i] == otherEnds[i - 1];
-            firstRow[i] = stays ? firstRow[i - 1] : hubs.row(ChainTable.first(otherEnds[i]));
-            lastRow[i] = stays ? lastRow[i - 1] : hubs.row(ChainTable.last(otherEnds[i]));
+            firstRow[i] = hubs.knownRow(ChainTable.first(otherEnds[i]));
+            lastRow[i] = hubs.knownRow(ChainTable.last(otherEnds[i]));
+            lacking[missing] = i;
+            missing += (firstRow[i] | lastRow[i]) >>> 31;
+        }
+        for (int n = 0; n < missing; n++) {
+            int i = lacking[n];
+            firstRow[i] = hubs.row(ChainTable.first(otherEnds[i]));
+            lastRow[i] = hubs.row(ChainTable.last(otherEnds[i]));
         }
         hubs.fill();
     }
 
+    /** A hint is the two chains, and the distances from each end of the first to both ends of the second. */
     @Override
-    public int labelsRead() {
+    public void hint(int tick, int place, long[] hints, int at) {
+        int[] cells = memory.cells;
+        hints[at] = ends[tick];
+        hints[at + 1] = otherEnds[place];
+        hints[at + 2] =
+                ChainTable.pack(cells[firstRow[place] + firstColumn[tick]], cells[lastRow[place] + firstColumn[tick]]);
+        hints[at + 3] =
+                ChainTable.pack(cells[firstRow[place] + lastColumn[tick]], cells[lastRow[place] + lastColumn[tick]]);
+    }
+
+    @Override
+    public long byHint(long point, long other, long[] hints, int at) {
+        if (chains.chainOf(point) != hints[at] || chains.chainOf(other) != hints[at + 1]) {
+            return -1;
+        }
+        long span = chains.span(Point.edge(point));
+        long otherSpan = chains.span(Point.edge(other));
+        long x = ChainTable.toFirst(span, point);
+        long y = ChainTable.toFirst(otherSpan, other);
+        long restY = ChainTable.length(otherSpan) - y;
+        long viaFirst = Math.min(ChainTable.first(hints[at + 2]) + y, ChainTable.last(hints[at + 2]) + restY);
+        long viaLast = Math.min(ChainTable.first(hints[at + 3]) + y, ChainTable.last(hints[at + 3]) + restY);
+        long round = Math.min(x + viaFirst, ChainTable.length(span) - x + viaLast);
+        return hints[at] == hints[at + 1] ? Math.min(round, Math.abs(x - y)) : round;
+    }
+
+    @Override
+    public long labelsRead() {
         return hubs.labelsRead();
     }
 }

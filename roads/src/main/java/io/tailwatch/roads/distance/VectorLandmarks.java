@@ -10,7 +10,7 @@ import jdk.incubator.vector.VectorSpecies;
 /** The vector twin of {@link LandmarkTable}. */
 final class VectorLandmarks implements Landmarks {
     private static final VectorSpecies<Integer> INTS =
-            IntVector.SPECIES_PREFERRED.length() >= LANES ? IntVector.SPECIES_256 : IntVector.SPECIES_PREFERRED;
+            IntVector.SPECIES_PREFERRED.length() >= LANDMARKS ? IntVector.SPECIES_256 : IntVector.SPECIES_PREFERRED;
 
     private final MemorySegment records;
     private final LandmarkTable scalar;
@@ -27,27 +27,27 @@ final class VectorLandmarks implements Landmarks {
 
     @Override
     public void sum(long[] points, int blocks, int ticks, int cap, int[] sums) {
-        Arrays.fill(sums, 0, blocks * LANES, 0);
+        Arrays.fill(sums, 0, blocks * LANDMARKS, 0);
         // One point of every block in turn, so that no addition waits for the one before it.
         for (int tick = 0; tick < ticks; tick++) {
             for (int block = 0; block < blocks; block++) {
-                add(points[block * ticks + tick], cap, sums, block * LANES);
+                add(points[block * ticks + tick], cap, sums, block * LANDMARKS);
             }
         }
     }
 
     private void add(long point, int cap, int[] sums, int at) {
         int offset = Math.min(Point.offset(point), LandmarkTable.CAP);
-        for (int lane = 0; lane < LANES; lane += INTS.length()) {
-            long address = Point.edge(point) * LandmarkTable.RECORD + (long) lane * Integer.BYTES;
+        for (int landmark = 0; landmark < LANDMARKS; landmark += INTS.length()) {
+            long address = Point.edge(point) * LandmarkTable.RECORD + (long) landmark * Integer.BYTES;
             IntVector viaFrom = IntVector.fromMemorySegment(INTS, records, address, ByteOrder.nativeOrder());
             IntVector viaTo =
                     IntVector.fromMemorySegment(INTS, records, address + LandmarkTable.HALF, ByteOrder.nativeOrder());
             viaFrom.add(offset)
                     .min(viaTo.sub(offset))
                     .min(cap)
-                    .add(IntVector.fromArray(INTS, sums, at + lane))
-                    .intoArray(sums, at + lane);
+                    .add(IntVector.fromArray(INTS, sums, at + landmark))
+                    .intoArray(sums, at + landmark);
         }
     }
 

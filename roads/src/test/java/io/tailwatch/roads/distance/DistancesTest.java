@@ -126,6 +126,26 @@ class DistancesTest {
         assertFieldExact(index, random);
     }
 
+    private static void assertHintsAndChainsHold(
+            RoadIndex index, Field field, long[] path, long[] found, SplittableRandom random) {
+        Distances distances = index.newDistances();
+        ChainBounds chains = index.chains();
+        long[] hint = new long[Field.HINT];
+        for (int i = 0; i < Math.min(found.length, 10); i++) {
+            int tick = random.nextInt(path.length);
+            field.hint(tick, i, hint, 0);
+            long point = TestGraphs.point(index.graph(), random, Point.edge(path[i % 3 == 0 ? 0 : tick]));
+            long other = TestGraphs.point(index.graph(), random, Point.edge(found[i]));
+            long distance = distances.between(point, other);
+            boolean applies = field instanceof VectorField && chains.chainOf(point) == chains.chainOf(path[tick]);
+            assertThat(field.byHint(point, other, hint, 0)).isEqualTo(applies ? distance : -1);
+            assertThat(chains.atMost(point, other)).isGreaterThanOrEqualTo(distance);
+            if (chains.chainOf(point) != chains.chainOf(other)) {
+                assertThat(chains.depth(point) + chains.depth(other)).isLessThanOrEqualTo(distance);
+            }
+        }
+    }
+
     /** One memory serves paths that repeat, that shrink to some of their junctions, and that have nothing in common. */
     private static void assertFieldExact(RoadIndex index, SplittableRandom random) {
         Distances distances = index.newDistances();
@@ -154,16 +174,18 @@ class DistancesTest {
                                     .mapToLong(i -> distances.between(path[i], others[each * ticks + i]))
                                     .sum());
                 }
-                long[] points = round == 1 ? lingering(index.graph(), random, 1100) : other;
+                long[] points = round == 1 ? lingering(index.graph(), random, Field.BATCH) : other;
                 long[] found = new long[points.length];
                 int tick = random.nextInt(ticks);
-                field.fromTick(tick, points, points.length, found);
+                field.find(points, points.length);
+                field.fromTick(tick, 0, points.length, found);
                 assertThat(found)
                         .isEqualTo(Arrays.stream(points)
                                 .map(point -> distances.between(path[tick], point))
                                 .toArray());
                 int count = ticks == 7 ? points.length : Math.min(3, points.length);
-                field.fromAllTicks(points, count, found);
+                assertHintsAndChainsHold(index, field, path, points, random);
+                field.fromAllTicks(count, found);
                 for (int i = 0; i < count; i++) {
                     long point = points[i];
                     assertThat(found[i])

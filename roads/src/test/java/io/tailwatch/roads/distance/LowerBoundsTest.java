@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class LowerBoundsTest {
     /** Functions that agree where edges meet and move by at most one a step can never exceed a road distance. */
     @Test
-    void everyLaneIsContinuousAndNoSteeperThanTheRoad() {
+    void everyReadingIsContinuousAndNoSteeperThanTheRoad() {
         for (int seed = 0; seed < 150; seed++) {
             RoadGraph graph = TestGraphs.random(seed, 1 + seed);
             RoadIndex index = RoadIndexes.build(graph);
@@ -22,14 +22,14 @@ class LowerBoundsTest {
             Map<Integer, long[]> atNode = new HashMap<>();
             for (int edge = 0; edge < graph.edgeCount(); edge++) {
                 int length = graph.lengthDm(edge);
-                long[] start = lanes(index, Point.of(edge, 0));
-                long[] end = lanes(index, Point.of(edge, length));
+                long[] start = readings(index, Point.of(edge, 0));
+                long[] end = readings(index, Point.of(edge, length));
                 assertThat(start).as("seed %d", seed).isEqualTo(atNode.computeIfAbsent(graph.from(edge), _ -> start));
                 assertThat(end).as("seed %d", seed).isEqualTo(atNode.computeIfAbsent(graph.to(edge), _ -> end));
                 assertThat(gap(start, end)).as("seed %d", seed).isLessThanOrEqualTo(length);
                 for (int sample = 0; sample < 4 && length > 0; sample++) {
                     long point = Point.of(edge, sample == 0 ? length - 1 : random.nextInt(length));
-                    assertThat(gap(lanes(index, point), lanes(index, point + 1)))
+                    assertThat(gap(readings(index, point), readings(index, point + 1)))
                             .as("seed %d", seed)
                             .isLessThanOrEqualTo(1);
                 }
@@ -38,7 +38,7 @@ class LowerBoundsTest {
     }
 
     @Test
-    void bothTwinsSumTheCappedLanes() {
+    void bothTwinsSumTheCappedReadings() {
         for (int seed = 0; seed < 60; seed++) {
             RoadGraph graph = TestGraphs.random(seed, 1 + seed);
             MemoryStore store = new MemoryStore();
@@ -49,13 +49,13 @@ class LowerBoundsTest {
                     .mapToLong(edge -> TestGraphs.point(graph, random, edge))
                     .toArray();
             int cap = Math.min(Integer.MAX_VALUE / 3, index.landmarks().greatest() / (1 + seed % 3));
-            int[] sums = random.ints(2 * Landmarks.LANES).toArray();
+            int[] sums = random.ints(2 * Landmarks.LANDMARKS).toArray();
             index.landmarks().sum(points, 2, 3, cap, sums);
-            for (int lane = 0; lane < Landmarks.LANES; lane++) {
-                int at = 2 + lane;
-                assertThat((long) sums[Landmarks.LANES + lane])
+            for (int landmark = 0; landmark < Landmarks.LANDMARKS; landmark++) {
+                int at = 2 + landmark;
+                assertThat((long) sums[Landmarks.LANDMARKS + landmark])
                         .isEqualTo(Arrays.stream(points, 3, 6)
-                                .map(point -> Math.min(cap, lanes(index, point)[at]))
+                                .map(point -> Math.min(cap, readings(index, point)[at]))
                                 .sum());
             }
         }
@@ -75,32 +75,32 @@ class LowerBoundsTest {
 
     private static double meanGapBetweenNeighbours(RoadIndex index) {
         return IntStream.range(0, index.graph().edgeCount())
-                .mapToLong(edge ->
-                        gap(Arrays.copyOf(lanes(index, Point.of(edge, 0)), 2), lanes(index, Point.of(edge, 1000))))
+                .mapToLong(edge -> gap(
+                        Arrays.copyOf(readings(index, Point.of(edge, 0)), 2), readings(index, Point.of(edge, 1000))))
                 .average()
                 .orElseThrow();
     }
 
     /** x, y, then the landmarks, each checked for its range. */
-    private static long[] lanes(RoadIndex index, long point) {
-        long[] lanes = new long[2 + Landmarks.LANES];
-        int[] narrow = new int[Landmarks.LANES];
+    private static long[] readings(RoadIndex index, long point) {
+        long[] readings = new long[2 + Landmarks.LANDMARKS];
+        int[] narrow = new int[Landmarks.LANDMARKS];
         index.landmarks().sum(new long[] {point}, 1, 1, Integer.MAX_VALUE, narrow);
-        Arrays.setAll(lanes, lane -> lane < 2 ? 0 : narrow[lane - 2]);
+        Arrays.setAll(readings, landmark -> landmark < 2 ? 0 : narrow[landmark - 2]);
         assertThat(Arrays.stream(narrow).max().orElseThrow())
                 .isLessThanOrEqualTo(index.landmarks().greatest());
         long located = index.plane().locate(point);
-        lanes[0] = Plane.x(located);
-        lanes[1] = Plane.y(located);
-        assertThat(Math.max(lanes[0], lanes[1])).isLessThan(index.plane().side());
-        assertThat(Arrays.stream(lanes).allMatch(lane -> lane >= 0 && lane <= 1 << 30))
+        readings[0] = Plane.x(located);
+        readings[1] = Plane.y(located);
+        assertThat(Math.max(readings[0], readings[1])).isLessThan(index.plane().side());
+        assertThat(Arrays.stream(readings).allMatch(landmark -> landmark >= 0 && landmark <= 1 << 30))
                 .isTrue();
-        return lanes;
+        return readings;
     }
 
     private static long gap(long[] first, long[] second) {
         return IntStream.range(0, first.length)
-                .mapToLong(lane -> Math.abs(first[lane] - second[lane]))
+                .mapToLong(landmark -> Math.abs(first[landmark] - second[landmark]))
                 .max()
                 .orElseThrow();
     }

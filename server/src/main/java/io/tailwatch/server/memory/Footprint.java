@@ -1,7 +1,7 @@
 package io.tailwatch.server.memory;
 
 import io.tailwatch.control.QueryLoad;
-import io.tailwatch.engine.PredictingEngine;
+import io.tailwatch.engine.search.PredictingEngine;
 import io.tailwatch.region.results.ResultSpace;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;

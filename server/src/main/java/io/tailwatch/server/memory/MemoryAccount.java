@@ -2,7 +2,7 @@ package io.tailwatch.server.memory;
 
 import io.tailwatch.control.QueryLimit;
 import io.tailwatch.control.QueryLoad;
-import io.tailwatch.engine.PredictingEngine;
+import io.tailwatch.engine.search.PredictingEngine;
 import io.tailwatch.log.VehicleRoom;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.wire.ByteReader;

@@ -1,0 +1,186 @@
+package io.tailwatch.engine.forest;
+
+import io.tailwatch.engine.store.PathStore;
+import io.tailwatch.engine.store.Pool;
+import io.tailwatch.paths.RadixSort;
+import io.tailwatch.paths.Workers;
+import io.tailwatch.roads.distance.Plane;
+import io.tailwatch.roads.distance.RoadIndex;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * The paths that stay near one point, in bunches that share that <em>centre</em>, in a tree. A path's {@link Slacks slack}
+ * is at least the sum of its distances to its centre. So by the triangle inequality it scores at least what a vehicle
+ * parked there would, less its slack. Every entry of the tree has a centre too, and a <em>reach</em> that does the same
+ * for all the paths under it. Unlike a floor from landmarks, this errs by no more for a rider that is far away.
+ */
+final class Bunches {
+    /** A bunch is the paths that pass through one square in the middle of the window. Its side is about 200 m. */
+    private static final int SQUARE_BITS = 11;
+
+    private static final int SLOTS_PER_TASK = 8192;
+    private static final int BUNCHES_PER_TASK = 256;
+
+    /** By entry: its centre, how far that is from its parent's, and the most slack and reach of any path under it. */
+    record Level(long[] centres, long[] toParents, int[] slacks, long[] reaches) {
+        Level(int size) {
+            this(new long[size], new long[size], new int[size], new long[size]);
+        }
+    }
+
+    final BoxTree tree;
+    final Slacks members;
+
+    private final RoadIndex roads;
+    private final PathStore paths;
+    private final Rows rows;
+    private final int window;
+    private final int middle;
+    private final Pool<Slacks.Meter> meters;
+    private Level[] levels = {};
+    private int[] firstMembers = {0};
+
+    /** A planting is meant to last for {@code life} ticks. */
+    Bunches(RoadIndex roads, PathStore paths, int life) {
+        this.roads = roads;
+        this.paths = paths;
+        window = paths.window();
+        rows = new Rows(window, 1);
+        tree = new BoxTree(rows);
+        middle = Math.min(window - 1, (window + life / 2) / 2 + life / 5);
+        members = new Slacks(paths);
+        meters = new Pool<>(() -> members.new Meter(roads.newDistances()));
+    }
+
+    /** Takes the slots, and lists those that stray too far for a bunch. */
+    void plant(int[] slots, IntArrayList strays, Workers workers) {
+        int[] starts = sortIntoSquares(slots, workers);
+        int count = starts.length - 1;
+        long[] centres = new long[count];
+        rows.reserve(count);
+        workers.inBatches(count, BUNCHES_PER_TASK, (from, to) -> {
+            CoarseReadings readings = new CoarseReadings(roads.landmarks(), to - from);
+            Arrays.setAll(
+                    readings.points, i -> paths.point(slots[(starts[from + i] + starts[from + i + 1]) / 2], middle));
+            readings.read(to - from);
+            for (int bunch = from; bunch < to; bunch++) {
+                centres[bunch] = readings.points[bunch - from];
+                rows.writeParked(bunch, readings.values, bunch - from);
+            }
+        });
+        tree.plant(IntStream.range(0, count).toArray(), workers);
+        levels = new Level[tree.height() + 1];
+        Arrays.setAll(levels, level -> new Level(tree.count(level)));
+        firstMembers = new int[count + 1];
+        members.reserve(slots.length);
+        for (int bunch = 0; bunch < count; bunch++) {
+            int square = tree.item(bunch);
+            levels[0].centres[bunch] = centres[square];
+            firstMembers[bunch + 1] = firstMembers[bunch] + starts[square + 1] - starts[square];
+            members.enter(firstMembers[bunch], slots, starts[square], starts[square + 1], centres[square]);
+        }
+        for (int level = 1; level < levels.length; level++) {
+            chooseCentres(level, workers);
+        }
+        measure(strays, workers, meter -> meter.measureWindow(middle));
+    }
+
+    /** Returns where each square's slots start, and then their end. */
+    private int[] sortIntoSquares(int[] slots, Workers workers) {
+        long[] keys = new long[slots.length];
+        workers.inBatches(slots.length, SLOTS_PER_TASK, (from, to) -> {
+            long[] points = new long[to - from];
+            long[] places = new long[to - from];
+            Arrays.setAll(points, i -> paths.point(slots[from + i], middle));
+            roads.plane().locate(points, points.length, places);
+            for (int i = 0; i < places.length; i++) {
+                keys[from + i] =
+                        (long) (Plane.x(places[i]) >> SQUARE_BITS) << Integer.SIZE | Plane.y(places[i]) >> SQUARE_BITS;
+            }
+        });
+        RadixSort.sort(keys, slots);
+        IntArrayList starts = new IntArrayList();
+        for (int i = 0; i <= keys.length; i++) {
+            if (i == 0 || i == keys.length || keys[i] != keys[i - 1]) {
+                starts.add(i);
+            }
+        }
+        return starts.toIntArray();
+    }
+
+    /** An entry's centre is that of its middle child. The one nearest to their mean place did no better. */
+    private void chooseCentres(int level, Workers workers) {
+        Level below = levels[level - 1];
+        workers.inBatches(
+                tree.count(level),
+                BUNCHES_PER_TASK,
+                (from, to) -> meters.lend(meter -> {
+                    for (int node = from; node < to; node++) {
+                        int first = node * BoxTree.FAN_OUT;
+                        int children = tree.children(level, node);
+                        long centre = below.centres[first + children / 2];
+                        levels[level].centres[node] = centre;
+                        for (int child = first; child < first + children; child++) {
+                            below.toParents[child] = meter.distances.between(centre, below.centres[child]) * window;
+                        }
+                    }
+                }));
+    }
+
+    /** Takes in the newest points, once for each tick, and lists the paths that have strayed. */
+    void advance(IntArrayList strays, Workers workers) {
+        measure(strays, workers, Slacks.Meter::measureNewest);
+    }
+
+    private void measure(IntArrayList strays, Workers workers, Consumer<Slacks.Meter> step) {
+        Level bunches = levels[0];
+        workers.inBatches(tree.count(0), BUNCHES_PER_TASK, (from, to) -> {
+            meters.lend(meter -> meter.forEachRun(firstMembers[from], firstMembers[to], step, strays));
+            for (int bunch = from; bunch < to; bunch++) {
+                bunches.slacks[bunch] = members.most(firstMembers[bunch], firstMembers[bunch + 1]);
+                bunches.reaches[bunch] = bunches.slacks[bunch];
+            }
+        });
+        for (int level = 1; level < levels.length; level++) {
+            enclose(levels[level - 1], levels[level]);
+        }
+    }
+
+    private static void enclose(Level children, Level parents) {
+        Arrays.fill(parents.slacks, Slacks.GONE);
+        Arrays.fill(parents.reaches, 0);
+        for (int child = 0; child < children.slacks.length; child++) {
+            int parent = child / BoxTree.FAN_OUT;
+            if (children.slacks[child] != Slacks.GONE) {
+                parents.slacks[parent] = Math.max(parents.slacks[parent], children.slacks[child]);
+                parents.reaches[parent] =
+                        Math.max(parents.reaches[parent], children.toParents[child] + children.reaches[child]);
+            }
+        }
+    }
+
+    /** Starts loading what opening an entry reads; see {@link Prefetch}. */
+    long touch(int level, int entry) {
+        if (level == 0) {
+            int last = firstMembers[entry + 1] - 1;
+            return (long) members.of(firstMembers[entry]) + members.of(last) + members.slot(last);
+        }
+        Level below = levels[level - 1];
+        int first = entry * BoxTree.FAN_OUT;
+        int last = first + tree.children(level, entry) - 1;
+        long words = below.toParents[first] + below.toParents[last] + below.reaches[first] + below.reaches[last];
+        return words + below.centres[first] + below.centres[last] + below.slacks[last] + tree.touch(level, entry);
+    }
+
+    Level level(int level) {
+        return levels[level];
+    }
+
+    /** A bunch's members end where the next one's begin. */
+    int firstMember(int bunch) {
+        return firstMembers[bunch];
+    }
+}

@@ -1,0 +1,54 @@
+package io.tailwatch.engine.forest;
+
+import static io.tailwatch.roads.distance.Landmarks.LANDMARKS;
+
+import io.tailwatch.engine.store.Prefetch;
+import io.tailwatch.roads.distance.Landmarks;
+
+/** Points' readings in units that fit 15 bits, as the {@link Forest} keeps them. One thread at a time. */
+final class CoarseReadings {
+    /** A unit is two to this power in decimetres. Rounding two readings down to it widens their gap by less than one. */
+    final int shift;
+
+    final long[] points;
+
+    /** By point, then landmark. */
+    final int[] values;
+
+    private final Landmarks landmarks;
+    private final Prefetch prefetch = new Prefetch();
+
+    CoarseReadings(Landmarks landmarks, int mostPoints) {
+        this.landmarks = landmarks;
+        shift = shiftFor(landmarks);
+        points = new long[mostPoints];
+        values = new int[mostPoints * LANDMARKS];
+    }
+
+    static int shiftFor(Landmarks landmarks) {
+        return Math.max(0, Short.SIZE + 1 - Integer.numberOfLeadingZeros(landmarks.greatest()));
+    }
+
+    /** Reads many at a time, so that their cache misses overlap. */
+    void read(int count) {
+        long words = 0;
+        for (int i = 0; i < count; i++) {
+            words += landmarks.touch(points[i]);
+        }
+        prefetch.keep(words);
+        landmarks.sum(points, count, 1, Integer.MAX_VALUE, values);
+        for (int i = 0; i < count * LANDMARKS; i++) {
+            values[i] >>= shift;
+        }
+    }
+
+    /** The widest gap in any reading between two of these arrays' points. */
+    static int gap(int[] readings, int point, int[] others, int other) {
+        return StayGaps.BEST.widest(readings, point, others, other);
+    }
+
+    /** A floor for the distance between one of these points and one of the others. */
+    long floorDm(int point, CoarseReadings others, int other) {
+        return Math.max(0L, gap(values, point, others.values, other) - 1) << shift;
+    }
+}

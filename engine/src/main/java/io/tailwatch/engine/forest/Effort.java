@@ -1,0 +1,49 @@
+package io.tailwatch.engine.forest;
+
+import io.tailwatch.engine.store.PathStore;
+import io.tailwatch.roads.distance.Field;
+
+/** Counts one thread's work in the forest. The engine reads no clock, so that a simulated run can be repeated. */
+final class Effort {
+    // Nanoseconds, from profiles of the city. Only their ratios to the other costs steer the partitioning.
+    static final int SEARCH = 6000;
+    static final int CHECK = 2000;
+    static final int NODE = 80;
+    static final int MEASURED_TICK = 20;
+    static final int TERM = 90;
+    static final int CENTRE = 60;
+    static final int LABEL = 700;
+
+    private final Field field;
+    private final PathStore paths;
+    private long nanos;
+    private long lookups;
+    private long labelsBefore;
+
+    Effort(Field field, PathStore paths) {
+        this.field = field;
+        this.paths = paths;
+    }
+
+    void spend(long someNanos) {
+        nanos += someNanos;
+    }
+
+    /** For so many exact distances. */
+    void lookUp(long count, int nanosEach) {
+        lookups += count;
+        nanos += count * nanosEach;
+    }
+
+    /** Returns the nanoseconds since the last call. */
+    long take() {
+        long taken = nanos + (field.labelsRead() - labelsBefore) * LABEL;
+        if (lookups > 0) {
+            paths.lookups.add(lookups);
+        }
+        labelsBefore = field.labelsRead();
+        nanos = 0;
+        lookups = 0;
+        return taken;
+    }
+}

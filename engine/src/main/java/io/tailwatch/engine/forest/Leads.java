@@ -1,0 +1,48 @@
+package io.tailwatch.engine.forest;
+
+import io.tailwatch.engine.store.PathStore;
+import io.tailwatch.engine.store.SlotKeys;
+import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
+
+/** The paths and the entries of the bunches' tree that a search has yet to look at, lowest floor first. One thread at a time. */
+final class Leads {
+    /** A lead is a slot with this bit, or an entry under its level. */
+    static final int PATH = 1 << 30;
+
+    private final LongHeapPriorityQueue queue = new LongHeapPriorityQueue();
+    private final Guards guards;
+
+    Leads(Guards guards) {
+        this.guards = guards;
+    }
+
+    static int of(int level, int entry) {
+        return level << PathStore.SLOT_BITS | entry;
+    }
+
+    static int level(int lead) {
+        return lead >>> PathStore.SLOT_BITS;
+    }
+
+    static int entry(int lead) {
+        return SlotKeys.slot(lead);
+    }
+
+    void clear() {
+        queue.clear();
+    }
+
+    /** The floor is cut to the range of an int. From above it is still a floor, and from below it makes the lead due. */
+    void add(long floor, int lead) {
+        queue.enqueue((long) Math.clamp(floor, Integer.MIN_VALUE, Integer.MAX_VALUE) << Integer.SIZE | lead);
+    }
+
+    /** Whether the lowest floor is at most the bar. */
+    boolean isDue() {
+        return !queue.isEmpty() && queue.firstLong() >> Integer.SIZE <= Math.max(guards.bar, Integer.MIN_VALUE);
+    }
+
+    int take() {
+        return (int) queue.dequeueLong();
+    }
+}

@@ -1,0 +1,164 @@
+package io.tailwatch.engine.forest;
+
+import static io.tailwatch.engine.forest.CoarseReadings.gap;
+import static io.tailwatch.roads.distance.Landmarks.LANDMARKS;
+
+import io.tailwatch.engine.store.Rider;
+import io.tailwatch.roads.distance.Landmarks;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+
+/**
+ * One path as the few places between which it leaps. A <em>stay</em> is a set of ticks and the mean of their {@link
+ * CoarseReadings}. The <em>slack</em> is the sum of every tick's gap from its stay. So by the triangle inequality two paths
+ * score at least the gaps between their stays, each times the ticks that the two share, less both slacks. One thread at a time.
+ */
+final class Stays {
+    static final int MOST = 12;
+
+    // A step that no vehicle makes: a kilometre, and a share of what it covers in a window.
+    private static final int LEAP_DM = 10_000;
+    private static final int SWAY_DM = 80;
+
+    /** Its points are the path's, oldest first. */
+    final CoarseReadings readings;
+
+    /** In units. It sorts paths and riders, and so decides only how long a search takes. */
+    final int leap;
+
+    /** A set of ticks is this many longs, in which a tick always has the same bit. */
+    final int words;
+
+    final int[] means = new int[MOST * LANDMARKS];
+    final int[] sizes = new int[MOST];
+    final long[] ticks;
+    int count;
+    int slack;
+
+    private final int window;
+    private final int[] firstPoints = new int[MOST];
+    final int[] stayOfPoint;
+
+    Stays(Landmarks landmarks, int window) {
+        this.window = window;
+        readings = new CoarseReadings(landmarks, window);
+        leap = ((LEAP_DM + SWAY_DM * window) >> readings.shift) + 1;
+        words = Math.ceilDiv(window, Long.SIZE);
+        ticks = new long[MOST * words];
+        stayOfPoint = new int[window];
+    }
+
+    /** Takes a rider's points and their readings, and leaves the stays as they are. */
+    void read(Rider rider) {
+        rider.copy(0, window, readings.points, 0);
+        readings.read(window);
+    }
+
+    void draw(Rider rider, long tick) {
+        rider.copy(0, window, readings.points, 0);
+        draw(tick);
+    }
+
+    /** Takes the window that ends at this tick from the {@link #readings}' points. */
+    void draw(long tick) {
+        readings.read(window);
+        Arrays.fill(means, 0);
+        Arrays.fill(sizes, 0);
+        Arrays.fill(ticks, 0);
+        count = 0;
+        int[] values = readings.values;
+        for (int point = 0, stay = 0, bit = Math.floorMod(tick + 1, window); point < window; point++) {
+            if (point == 0 || gap(values, point, values, firstPoints[stay]) > leap) {
+                stay = choose(point);
+            }
+            stayOfPoint[point] = stay;
+            sizes[stay]++;
+            ticks[stay * words + bit / Long.SIZE] |= 1L << bit;
+            bit = bit + 1 == window ? 0 : bit + 1;
+            for (int landmark = 0; landmark < LANDMARKS; landmark++) {
+                means[stay * LANDMARKS + landmark] += values[point * LANDMARKS + landmark];
+            }
+        }
+        for (int i = 0; i < count * LANDMARKS; i++) {
+            means[i] /= sizes[i / LANDMARKS];
+        }
+        slack = 0;
+        for (int point = 0; point < window; point++) {
+            slack += fromStay(point);
+        }
+    }
+
+    /** A point's gap from its stay, until they are {@link #reduce reduced}. */
+    int fromStay(int point) {
+        return gap(readings.values, point, means, stayOfPoint[point]);
+    }
+
+    /** About how far apart two of the points are. */
+    long gapDm(int point, int other) {
+        return (long) gap(readings.values, point, readings.values, other) << readings.shift;
+    }
+
+    /** The nearest stay, or a new one if that is a leap away and there is room. */
+    private int choose(int point) {
+        int chosen = count;
+        int least = count < MOST ? leap : Integer.MAX_VALUE;
+        for (int stay = 0; stay < count; stay++) {
+            int gap = gap(readings.values, point, readings.values, firstPoints[stay]);
+            chosen = gap <= least ? stay : chosen;
+            least = Math.min(least, gap);
+        }
+        if (chosen == count) {
+            firstPoints[count++] = point;
+        }
+        return chosen;
+    }
+
+    /** Keeps at most so many stays: the longest first, and then each time the one that would add the most slack. */
+    void reduce(int most) {
+        for (int kept = 0; kept < Math.min(most, count); kept++) {
+            int best = kept;
+            for (int stay = kept + 1; stay < count; stay++) {
+                best = weight(stay, kept) > weight(best, kept) ? stay : best;
+            }
+            swap(kept, best);
+        }
+        for (; count > most; count--) {
+            int into = nearest(count - 1, most);
+            slack += weight(count - 1, most);
+            sizes[into] += sizes[count - 1];
+            for (int word = 0; word < words; word++) {
+                ticks[into * words + word] |= ticks[(count - 1) * words + word];
+            }
+        }
+    }
+
+    private int weight(int stay, int kept) {
+        return sizes[stay] * (kept == 0 ? 1 : gap(means, stay, means, nearest(stay, kept)));
+    }
+
+    private int nearest(int stay, int among) {
+        int best = 0;
+        for (int other = 1; other < among; other++) {
+            best = gap(means, stay, means, other) < gap(means, stay, means, best) ? other : best;
+        }
+        return best;
+    }
+
+    private void swap(int one, int other) {
+        IntArrays.swap(sizes, one, other);
+        IntArrays.swap(means, one * LANDMARKS, other * LANDMARKS, LANDMARKS);
+        LongArrays.swap(ticks, one * words, other * words, words);
+    }
+
+    /** Whether this rider leaps from any point to the next. */
+    boolean leaps(Rider rider) {
+        read(rider);
+        for (int point = 1; point < window; point++) {
+            if (gap(readings.values, point - 1, readings.values, point) > leap) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

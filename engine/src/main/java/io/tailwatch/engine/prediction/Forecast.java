@@ -1,0 +1,138 @@
+package io.tailwatch.engine.prediction;
+
+import io.tailwatch.engine.prediction.Sketches.Sketch;
+import io.tailwatch.engine.store.Question;
+
+/**
+ * What a watch knows for one cycle. Every path in the grids it has seen is a pair, or a sleeper, or sure to score
+ * above the guard for the rest of the cycle.
+ */
+public final class Forecast {
+    public static final long UNKNOWN = -1;
+    /** The highest guess, guard or limit: above any score. */
+    public static final long HIGHEST = Pairs.NEVER - 1;
+
+    /** Margins stop growing with the score at this distance a tick: a far score moves no faster than a near one. */
+    private static final long MARGIN_BASE_DM = 5000;
+
+    private final long marginBase;
+    private final Indexes indexes;
+    public final Question question;
+    final Pairs pairs;
+    final Sleepers sleepers = new Sleepers();
+    final Sketch sketch;
+
+    /** The index that all this belongs to. */
+    PathIndex index;
+
+    /** The newest index when prediction last gave the rider up. */
+    private PathIndex givenUpIn;
+
+    private boolean givenUp;
+    int gridsSeen;
+    long guard = UNKNOWN;
+
+    /** The last k-th score, or the last limit if fewer than k were under it. Only ever a guess. */
+    public long expected = UNKNOWN;
+
+    /** Whether it needs more than its {@link #mostPairs} under this index. */
+    boolean crowded;
+
+    int examined;
+
+    public Forecast(Indexes indexes, Question question) {
+        this.indexes = indexes;
+        this.question = question;
+        index = indexes.none;
+        givenUpIn = indexes.none;
+        marginBase = MARGIN_BASE_DM * indexes.horizon.window();
+        pairs = new Pairs(indexes.horizon);
+        sketch = new Sketch(indexes.horizon);
+    }
+
+    /** Drops the predictions and the guesses, as when the rider's path does not continue the one that they were made for. */
+    public void forget() {
+        index = indexes.none;
+        givenUpIn = indexes.none;
+        expected = UNKNOWN;
+    }
+
+    /** A score raised by a share of itself. */
+    long above(long score, double share) {
+        return Math.min(HIGHEST, score + (long) (Math.clamp(score, 0, marginBase) * share));
+    }
+
+    /** Whether it has predictions that are worth going on with. Riders with neighbours have about four pairs a match. */
+    public boolean ordinary() {
+        return expected != UNKNOWN && expected < Pairs.MOST / 2 && !givenUp && !crowded;
+    }
+
+    /** Beyond this the forest is quicker. It also bounds the heap that one search takes. */
+    int mostPairs() {
+        return 1000 + 20 * question.k;
+    }
+
+    /** Whether the previous index still serves it. */
+    public boolean isBehind() {
+        return index != indexes.newest() && index.serves();
+    }
+
+    void giveUp() {
+        dropPredictions();
+        givenUp = true;
+        givenUpIn = indexes.newest();
+    }
+
+    /** Takes the k-th score that a prediction found. */
+    void succeed(long score) {
+        expected = score;
+        givenUp = false;
+    }
+
+    /** Whether prediction gave the rider up under an index that still serves. */
+    public boolean isGivenUp() {
+        return givenUp && givenUpIn.serves();
+    }
+
+    /** Whether it is not ordinary, and prediction has not been tried under the newest index. */
+    public boolean deservesAnotherTry() {
+        return expected != UNKNOWN && !ordinary() && (givenUp ? givenUpIn : index) != indexes.newest();
+    }
+
+    /** The heap that {@link #dropPredictions} would free. */
+    public long bytes() {
+        return pairs.bytes() + sleepers.bytes();
+    }
+
+    /** Frees the pairs and sleepers. The next prediction collects them again. */
+    public void dropPredictions() {
+        index = indexes.none;
+        guard = UNKNOWN;
+        crowded = false;
+        pairs.empty();
+        sleepers.empty();
+    }
+
+    public int pairCount() {
+        return pairs.size();
+    }
+
+    public int slotOfPair(int pair) {
+        return pairs.slot(pair);
+    }
+
+    /** How many sketches the last collection compared. */
+    public int examined() {
+        return examined;
+    }
+
+    /** Starts loading its state; see {@link Prefetch}. Safe while another thread searches. */
+    public long touch() {
+        return guard + question.k + sleepers.touch() + pairs.touchRow(0) + sketch.centre();
+    }
+
+    /** The next step after {@link #touch}, for a search so many ticks from now. */
+    public long touchPairs(int ticksAhead, boolean forTurn) {
+        return pairs.touch(Math.clamp(index.head(), 0, indexes.horizon.lastHead()) + ticksAhead, forTurn);
+    }
+}

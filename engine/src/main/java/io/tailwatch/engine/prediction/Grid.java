@@ -1,0 +1,99 @@
+package io.tailwatch.engine.prediction;
+
+import io.tailwatch.engine.store.PathStore;
+import io.tailwatch.engine.store.SlotKeys;
+import io.tailwatch.paths.Workers;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/** Slots by place: horizontal strips of equal height, each sorted by x. Never changed once it is in use. */
+final class Grid {
+    static final int SIDE = 1 << Short.SIZE;
+
+    private static final int STRIPS_PER_TASK = 4;
+
+    private final int stripShift;
+    private final int[] stripStart;
+    private final long[] entries;
+
+    Grid(long[] unsorted, Workers workers) {
+        int stripBits = Math.max(0, (Integer.SIZE - Integer.numberOfLeadingZeros(unsorted.length) + 1) / 2 - 2);
+        int strips = 1 << stripBits;
+        stripShift = Short.SIZE - stripBits;
+        stripStart = new int[strips + 1];
+        for (long entry : unsorted) {
+            stripStart[strip(y(placeOf(entry))) + 1]++;
+        }
+        for (int strip = 0; strip < strips; strip++) {
+            stripStart[strip + 1] += stripStart[strip];
+        }
+        entries = new long[stripStart[strips]];
+        int[] next = stripStart.clone();
+        for (long entry : unsorted) {
+            entries[next[strip(y(placeOf(entry)))]++] = entry;
+        }
+        workers.inBatches(strips, STRIPS_PER_TASK, (from, to) -> {
+            for (int strip = from; strip < to; strip++) {
+                Arrays.sort(entries, stripStart[strip], stripStart[strip + 1]);
+            }
+        });
+    }
+
+    static int place(int x, int y) {
+        return x << Short.SIZE | y;
+    }
+
+    static int x(int place) {
+        return place >>> Short.SIZE;
+    }
+
+    static int y(int place) {
+        return place & (SIDE - 1);
+    }
+
+    static long entry(int place, int slot) {
+        return Integer.toUnsignedLong(place) << PathStore.SLOT_BITS | slot;
+    }
+
+    static int placeOf(long entry) {
+        return (int) (entry >>> PathStore.SLOT_BITS);
+    }
+
+    /** The strip that holds this y, or the nearest one. */
+    int strip(int y) {
+        return Math.clamp(y, 0, SIDE - 1) >> stripShift;
+    }
+
+    /** The index of the strip's first entry at or beyond x. */
+    int seek(int strip, int x) {
+        long wanted = (long) x << (Short.SIZE + PathStore.SLOT_BITS);
+        int found = Arrays.binarySearch(entries, stripStart[strip], stripStart[strip + 1], wanted);
+        return found >= 0 ? found : -found - 1;
+    }
+
+    int[] slots(int from, int to) {
+        int[] slots = new int[to - from];
+        Arrays.setAll(slots, i -> SlotKeys.slot(entries[from + i]));
+        return slots;
+    }
+
+    int end(int strip) {
+        return stripStart[strip + 1];
+    }
+
+    long entry(int index) {
+        return entries[index];
+    }
+
+    int size() {
+        return entries.length;
+    }
+
+    Grid only(BitSet slots) {
+        return new Grid(
+                Arrays.stream(entries)
+                        .filter(entry -> slots.get(SlotKeys.slot(entry)))
+                        .toArray(),
+                Workers.INLINE);
+    }
+}

@@ -1,0 +1,144 @@
+package io.tailwatch.engine.prediction;
+
+import io.tailwatch.engine.store.Crowds;
+import io.tailwatch.engine.store.PathStore;
+import io.tailwatch.engine.store.Pool;
+import io.tailwatch.paths.Workers;
+import io.tailwatch.roads.distance.RoadIndex;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
+/**
+ * A region's {@link PathIndex}, and the <em>turn</em> from each to the next. A turn done at once would cost several usual ticks, so
+ * it is spread over the pauses in which both keys are in the window. The first pauses sketch the new block and build the next index,
+ * and in the others the watches move over, while the previous index serves those that have not.
+ */
+public final class Indexes {
+    private static final int SLOTS_PER_TASK = 2048;
+
+    /** Of the work of a turn, sketching is about a third and the grid a fifteenth. */
+    private static final double SKETCHING_SHARE = 0.35;
+
+    public final Horizon horizon;
+    final RoadIndex roads;
+    final PathStore paths;
+    final Sketches sketches;
+
+    /** An index that never serves. */
+    final PathIndex none;
+
+    private final Crowds crowds;
+    private final Pool<Sketcher> sketchers;
+    private PathIndex newest;
+    private PathIndex previous;
+
+    /** The slots under this have the block that follows the newest key. */
+    private int sketchedAhead;
+
+    public Indexes(RoadIndex roads, Horizon horizon, PathStore paths) {
+        this.roads = roads;
+        this.paths = paths;
+        this.horizon = horizon;
+        sketches = new Sketches(roads, horizon);
+        crowds = new Crowds(paths);
+        sketchers = new Pool<>(() -> new Sketcher(roads, sketches.scale, Sketches.BLOCKS_PER_PASS + horizon.blocks()));
+        none = new PathIndex(paths, horizon, sketches, 0, -1);
+        newest = new PathIndex(paths, horizon, sketches, 0, 0);
+        previous = none;
+    }
+
+    /** Takes in a load that added these slots. */
+    public void update(IntArrayList added, Workers workers) {
+        sketches.reserve(paths.slotCount());
+        crowds.reveal();
+        boolean afresh = added.size() == paths.pathCount();
+        boolean expired = !afresh && newest.head() > horizon.lastHead();
+        boolean rebuilds = afresh || !newest.canGoOn() || added.size() > paths.pathCount() / 2;
+        if (rebuilds || !previous.canGoOn()) {
+            previous.retire();
+        }
+        long cycle = afresh ? horizon.cycleFor(paths.tick()) : newest.cycle + (expired ? horizon.period() : 0);
+        if (expired) {
+            sketchAhead(paths.slotCount(), workers);
+        }
+        sketchWhole(added, previous.serves() ? previous.cycle : cycle, workers);
+        if (rebuilds) {
+            sketchedAhead = afresh ? 0 : sketchedAhead;
+            newest.retire();
+            build(cycle, workers);
+        } else {
+            addNewcomers(workers);
+        }
+    }
+
+    /** Sketches the key of a cycle, and the block after it if that is complete. */
+    private void sketchWhole(IntArrayList slots, long cycle, Workers workers) {
+        int blocks = horizon.blocks() + (paths.tick() + 1 - cycle >= horizon.period() ? 1 : 0);
+        workers.inBatches(
+                slots.size(),
+                SLOTS_PER_TASK / horizon.blocks(),
+                (from, to) -> sketchers.lend(sketcher ->
+                        sketches.draw(paths, i -> slots.getInt(from + i), to - from, cycle, 0, blocks, sketcher)));
+    }
+
+    /** Sketches the block after the newest key, for the slots under this. */
+    private void sketchAhead(int end, Workers workers) {
+        int first = sketchedAhead;
+        workers.inBatches(
+                end - first,
+                SLOTS_PER_TASK,
+                (from, to) -> sketchers.lend(sketcher -> sketches.draw(
+                        paths, i -> first + from + i, to - from, newest.cycle, horizon.blocks(), 1, sketcher)));
+        sketchedAhead = end;
+    }
+
+    private void build(long cycle, Workers workers) {
+        sketchedAhead = cycle == newest.cycle ? sketchedAhead : 0;
+        previous = newest;
+        newest = new PathIndex(paths, horizon, sketches, cycle, previous.generation + 1);
+        crowds.forget();
+        addNewcomers(workers);
+        paths.recycle();
+    }
+
+    private void addNewcomers(Workers workers) {
+        newest.addNewcomers(crowds, workers);
+        if (previous.serves()) {
+            previous.addNewcomers(null, workers);
+        }
+    }
+
+    /**
+     * Does this pause's share of building the next index. Returns how many pauses, this one included, are to share the watches that
+     * have yet to move to the newest; 0 if none should move now.
+     */
+    public int advance(Workers workers) {
+        int pause = newest.head() - horizon.period();
+        if (newest.serves() && pause >= 0) {
+            double sketchingPauses = SKETCHING_SHARE * (horizon.lastHead() - horizon.period() + 1);
+            double share = Math.min(1, (pause + 1) / sketchingPauses);
+            sketchAhead(Math.max(sketchedAhead, (int) (share * paths.slotCount())), workers);
+            if (share < 1) {
+                return 0;
+            }
+            build(newest.cycle + horizon.period(), workers);
+            if (previous.head() < horizon.lastHead()) {
+                return 0;
+            }
+        }
+        return previous.serves() ? horizon.lastHead() - previous.head() + 1 : 0;
+    }
+
+    /** Whether this pause is the first after a turn, and so has time for other work. */
+    public boolean hasJustTurned() {
+        return newest.head() == (horizon.lastHead() + 1) % horizon.period();
+    }
+
+    /** Starts loading a rider's sketch; see {@link Prefetch}. The slot may be {@link Engine#ABSENT}. */
+    public long touchSketch(int slot) {
+        return slot < 0 ? 0 : sketches.touchWhole(slot);
+    }
+
+    PathIndex newest() {
+        return newest;
+    }
+}

@@ -1,0 +1,58 @@
+package io.tailwatch.engine.search;
+
+import io.tailwatch.engine.Engine;
+import io.tailwatch.engine.forest.Forest;
+import io.tailwatch.engine.forest.ForestCursor;
+import io.tailwatch.engine.prediction.Forecast;
+import io.tailwatch.engine.prediction.Horizon;
+import io.tailwatch.engine.store.PathStore;
+
+/** Predicts each slot's CPU time a tick from what the watches' forecasts say will come due. */
+final class Costs {
+    // Nanoseconds, from profiles of the city. Only their ratios steer the partitioning.
+    private static final float PATH = 50;
+    private static final float PATH_IN_FOREST = 200;
+    private static final float WATCH = 2500;
+    private static final float PAIR = 120;
+    private static final float EXAMINED = 90;
+
+    /** Reading a probe and its rider's window, and writing the reply. */
+    private static final float PROBE = 2500;
+
+    private Costs() {}
+
+    static float[] predict(PathStore paths, Horizon horizon, Tracker[] trackers, Forest forest) {
+        float[] costs = new float[paths.slotCount()];
+        float shared = 0;
+        for (Tracker tracker : trackers) {
+            if (tracker.searchedTick >= paths.tick() - 1) {
+                shared += charge(tracker, horizon, costs);
+            }
+        }
+        float each = PATH + (forest.isAwake() ? PATH_IN_FOREST : 0) + shared / Math.max(1, paths.pathCount());
+        for (int slot = 0; slot < costs.length; slot++) {
+            costs[slot] = paths.holds(slot) ? costs[slot] + each : 0;
+        }
+        return costs;
+    }
+
+    /** A rider in another region leaves its upkeep to the paths that it came here for. Returns it if there are none. */
+    private static float charge(Tracker tracker, Horizon horizon, float[] costs) {
+        Forecast forecast = tracker.forecast;
+        ForestCursor cursor = tracker.cursor;
+        int count = cursor == null ? forecast.pairCount() : cursor.keptCount();
+        float upkeep = cursor == null ? WATCH + EXAMINED * forecast.examined() / horizon.period() : cursor.nanos();
+        float each = PAIR;
+        if (tracker.rider.slot() != Engine.ABSENT) {
+            costs[tracker.rider.slot()] += upkeep;
+        } else if (count == 0) {
+            return upkeep + PROBE;
+        } else {
+            each += (upkeep + PROBE) / count;
+        }
+        for (int i = 0; i < count; i++) {
+            costs[cursor == null ? forecast.slotOfPair(i) : cursor.keptSlot(i)] += each;
+        }
+        return 0;
+    }
+}

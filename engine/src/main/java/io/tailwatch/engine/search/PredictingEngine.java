@@ -1,0 +1,238 @@
+package io.tailwatch.engine.search;
+
+import io.tailwatch.engine.Engine;
+import io.tailwatch.engine.Matches;
+import io.tailwatch.engine.Watch;
+import io.tailwatch.engine.forest.Forest;
+import io.tailwatch.engine.forest.ForestCursor;
+import io.tailwatch.engine.prediction.Horizon;
+import io.tailwatch.engine.prediction.Indexes;
+import io.tailwatch.engine.prediction.Predictor;
+import io.tailwatch.engine.store.Crowds;
+import io.tailwatch.engine.store.PathStore;
+import io.tailwatch.engine.store.Rider;
+import io.tailwatch.model.Query;
+import io.tailwatch.paths.VehiclePath;
+import io.tailwatch.paths.Window;
+import io.tailwatch.paths.Workers;
+import io.tailwatch.roads.distance.RoadIndex;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Matches by lower-bound prediction. Once a cycle each watch collects the few paths that could enter its result
+ * before the next, each with a floor under its score. In each tick it reads distances only for those whose floor the
+ * k-th score has reached. Riders that this does not suit are searched for in a {@link Forest}.
+ * docs/matching.md has the whole argument.
+ */
+public final class PredictingEngine implements Engine {
+    /** Until it is told otherwise, its watches keep at most this share of the heap between ticks. */
+    public static final double HEAP_SHARE = 1.0 / 16;
+
+    /** The heap that an open watch takes if it keeps nothing, with its entry in a region. */
+    public static final int EMPTY_WATCH_BYTES = 1000;
+
+    private record WatchKey(int k, LongArrayList leftOut) {}
+
+    private final PathStore paths;
+    private final Indexes indexes;
+    private final Forest forest;
+    private final Planner planner;
+    private final MemoryBudget budget;
+    private final long farthestDm;
+
+    /** One for each distinct question of the open watches. */
+    private final Map<WatchKey, Tracker> trackers = Collections.synchronizedMap(new LinkedHashMap<>());
+
+    /** Not a ThreadLocal, through which a pool's threads would keep a dropped engine's paths in memory. */
+    private final Map<Thread, Searcher> searchers = new ConcurrentHashMap<>();
+
+    public PredictingEngine(RoadIndex roads, Window window) {
+        this(roads, window, Predictor.FARTHEST_DM, (long)
+                (HEAP_SHARE * Runtime.getRuntime().maxMemory()));
+    }
+
+    /** With a negative distance it predicts nothing, and searches the forest for every rider. */
+    PredictingEngine(RoadIndex roads, Window window, long farthestDm, long keptBytes) {
+        this.farthestDm = farthestDm;
+        paths = new PathStore(window.size());
+        indexes = new Indexes(roads, Horizon.of(window.size()), paths);
+        forest = new Forest(roads, paths, indexes.horizon.period());
+        planner = new Planner(paths, indexes, forest, this::ownSearcher);
+        budget = new MemoryBudget(keptBytes);
+    }
+
+    /** The heap that a path takes if it leaps. One that does not takes about 240 + 8 W. */
+    public static int mostBytesPerPath(int window) {
+        return 500 + Long.BYTES * window + 80 * Math.ceilDiv(window, Long.SIZE);
+    }
+
+    /** The heap that a query with neighbours keeps, in its own region and those that it probes. */
+    public static int usualBytesPerWatch(int k) {
+        return Tracker.usualBytes(k);
+    }
+
+    private Searcher ownSearcher() {
+        Searcher searcher = searchers.get(Thread.currentThread());
+        if (searcher == null) {
+            searcher = new Searcher(paths, indexes, forest, farthestDm);
+            searchers.put(Thread.currentThread(), searcher);
+        }
+        return searcher;
+    }
+
+    /** The trackers that have been searched since the last call. */
+    private Tracker[] takeSearched() {
+        List<Tracker> searched = new ArrayList<>();
+        for (Searcher searcher : searchers.values()) {
+            searched.addAll(searcher.searched);
+            searcher.searched.clear();
+        }
+        searchers.keySet().removeIf(thread -> !thread.isAlive());
+        searched.forEach(tracker -> tracker.awaitsPlan = false);
+        return searched.toArray(new Tracker[0]);
+    }
+
+    @Override
+    public void beginLoad(long tick, Workers workers) {
+        if (tick != paths.tick()) {
+            takeSearched();
+            forest.leaveTick(workers);
+        }
+        paths.moveTo(tick, workers);
+    }
+
+    @Override
+    public void remove(int slot) {
+        paths.remove(slot);
+        forest.removed(slot);
+    }
+
+    @Override
+    public int add(VehiclePath path) {
+        return paths.add(path);
+    }
+
+    @Override
+    public void append(int[] slots, long[] points, int count) {
+        paths.append(slots, points, count);
+    }
+
+    @Override
+    public void endLoad(Workers workers) {
+        indexes.update(paths.endLoad(), workers);
+        forest.loaded();
+    }
+
+    @Override
+    public void plan(Workers workers, BooleanSupplier hurry) {
+        planner.plan(takeSearched(), workers, hurry);
+    }
+
+    @Override
+    public void keepAtMost(long bytes) {
+        budget.setLimit(bytes);
+    }
+
+    @Override
+    public Watch watch(int k, long[] leftOut) {
+        if (k < 1 || k > Query.MAX_K || k + leftOut.length > Crowds.SHOWN) {
+            throw new IllegalArgumentException("Cannot watch for " + k + " matches leaving out " + leftOut.length);
+        }
+        WatchKey key = new WatchKey(k, new LongArrayList(leftOut));
+        return new SharedWatch(key, Objects.requireNonNull(trackers.compute(key, (_, known) -> {
+            Tracker tracker = known == null ? new Tracker(paths, indexes, budget, k, leftOut.clone()) : known;
+            tracker.watches++;
+            return tracker;
+        })));
+    }
+
+    @Override
+    public void expect(List<Watch> watches) {
+        ownSearcher()
+                .searchAhead(watches.stream()
+                        .map(watch -> ((SharedWatch) watch).tracker)
+                        .toArray(Tracker[]::new));
+    }
+
+    @Override
+    public int slotOf(long vehicle) {
+        return paths.slotOf(vehicle);
+    }
+
+    @Override
+    public VehiclePath path(int slot) {
+        return paths.path(slot);
+    }
+
+    @Override
+    public int silentTicks(int slot) {
+        return paths.silentTicks(slot);
+    }
+
+    @Override
+    public int pathCount() {
+        return paths.pathCount();
+    }
+
+    @Override
+    public float[] predictedCosts() {
+        return Costs.predict(paths, indexes.horizon, trackers.values().toArray(new Tracker[0]), forest);
+    }
+
+    @Override
+    public long lookups() {
+        return paths.lookups.sum();
+    }
+
+    private final class SharedWatch implements Watch {
+        private final WatchKey key;
+        private final Tracker tracker;
+        private boolean closed;
+
+        SharedWatch(WatchKey key, Tracker tracker) {
+            this.key = key;
+            this.tracker = tracker;
+        }
+
+        @Override
+        public Matches search(int riderSlot, long limitDm) {
+            return tracker.search(ownSearcher(), riderSlot, Rider.NO_POINTS, limitDm);
+        }
+
+        @Override
+        public Matches search(long[] riderPoints, long limitDm) {
+            return tracker.search(ownSearcher(), ABSENT, riderPoints, limitDm);
+        }
+
+        @Override
+        public boolean hasLeapt(int riderSlot) {
+            Rider rider = tracker.rider;
+            return !tracker.hasAnswer()
+                    && rider.slot() == riderSlot
+                    && ownSearcher().forest.leaps(rider);
+        }
+
+        @Override
+        public int extraNanos() {
+            ForestCursor cursor = tracker.cursor;
+            return cursor == null ? 0 : cursor.nextNanos();
+        }
+
+        @Override
+        public void close() {
+            if (!closed) {
+                closed = true;
+                trackers.compute(key, (_, _) -> --tracker.watches == 0 ? null : tracker);
+                tracker.closed();
+            }
+        }
+    }
+}

@@ -1,0 +1,174 @@
+package io.tailwatch.engine.search;
+
+import io.tailwatch.engine.Matches;
+import io.tailwatch.engine.forest.Forest;
+import io.tailwatch.engine.forest.ForestCursor;
+import io.tailwatch.engine.forest.ForestSearch;
+import io.tailwatch.engine.prediction.Forecast;
+import io.tailwatch.engine.prediction.Indexes;
+import io.tailwatch.engine.prediction.Predictor;
+import io.tailwatch.engine.store.PathStore;
+import io.tailwatch.engine.store.Prefetch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's means of searching and planning. It takes many trackers together where it can. Alone, each would wait for half a
+ * dozen cache misses, one after another. Together, each kind of miss is waited for once.
+ */
+final class Searcher {
+    final ForestSearch forest;
+
+    /** The trackers that this thread has searched since the last plan. Neighbours are searched in turn, so they are adjacent. */
+    final List<Tracker> searched = new ArrayList<>();
+
+    private final PathStore paths;
+    private final Indexes indexes;
+    private final Predictor predictor;
+    private final Prefetch prefetch = new Prefetch();
+
+    // The batch under way.
+    private final Tracker[] joined = new Tracker[Predictor.MOST_TOGETHER];
+    private final Forecast[] forecasts = new Forecast[Predictor.MOST_TOGETHER];
+    private final @Nullable Matches[] found = new Matches[Predictor.MOST_TOGETHER];
+    private int size;
+
+    Searcher(PathStore paths, Indexes indexes, Forest trees, long farthestDm) {
+        this.paths = paths;
+        this.indexes = indexes;
+        forest = new ForestSearch(trees);
+        predictor = new Predictor(indexes, farthestDm, forest::leaps);
+    }
+
+    /** A rider that prediction gave up stays in the forest to the end of the cycle. */
+    Matches search(Tracker tracker, long limitDm) {
+        Forecast forecast = tracker.forecast;
+        long limit = Math.min(limitDm, Forecast.HIGHEST);
+        ForestCursor cursor = tracker.cursor;
+        if (cursor == null || !forecast.isGivenUp()) {
+            Matches predicted = predictor.predict(forecast, limit);
+            if (predicted != null) {
+                tracker.cursor = null;
+                return predicted;
+            }
+            cursor = enterForest(tracker);
+        }
+        Matches matches = forest.run(cursor, limit);
+        forecast.expected = matches.bar(forecast.question.k, limit);
+        return matches;
+    }
+
+    private static ForestCursor enterForest(Tracker tracker) {
+        if (tracker.cursor == null) {
+            tracker.cursor = new ForestCursor(tracker.forecast.question, tracker.forecast.expected);
+        }
+        return tracker.cursor;
+    }
+
+    void listForPlan(Tracker tracker) {
+        if (!tracker.awaitsPlan) {
+            tracker.awaitsPlan = true;
+            searched.add(tracker);
+        }
+    }
+
+    /** Answers those that it can for the riders they had last, and leaves the answers with them. */
+    void searchAhead(Tracker[] trackers) {
+        int count = 0;
+        for (Tracker tracker : trackers) {
+            trackers[count] = tracker;
+            count += tracker.awaitsSearch() ? 1 : 0;
+        }
+        touch(trackers, 0, count, 0, false);
+        // A batch has one index, and those on the previous one go first.
+        for (int pass = 0; pass < 2; pass++) {
+            for (int i = 0; i < count; i++) {
+                if (trackers[i].joinBatch(pass == 0)) {
+                    add(trackers[i]);
+                }
+                if (size == joined.length || (size > 0 && i == count - 1)) {
+                    searchBatch();
+                }
+            }
+        }
+    }
+
+    private void add(Tracker tracker) {
+        joined[size] = tracker;
+        forecasts[size++] = tracker.forecast;
+    }
+
+    private void searchBatch() {
+        try {
+            predictor.runTogether(forecasts, size, found);
+        } finally {
+            for (int i = 0; i < size; i++) {
+                joined[i].leaveBatch(found[i]);
+            }
+            size = 0;
+        }
+    }
+
+    /**
+     * Between ticks, reads for ordinary riders what the next search will want of the ticks that are known.
+     *
+     * @param turns whether those on the previous index move to the newest now, which gives prediction another try at costly riders
+     */
+    void plan(Tracker[] trackers, int from, int to, boolean turns, BooleanSupplier hurry) {
+        touch(trackers, from, to, 1, turns);
+        for (int i = from; turns && i < to && !hurry.getAsBoolean(); i++) {
+            if (trackers[i].canBePlanned() && trackers[i].forecast.deservesAnotherTry()) {
+                tryPrediction(trackers[i]);
+            }
+        }
+        for (int pass = turns ? 1 : 0; pass < 2 && !hurry.getAsBoolean(); pass++) {
+            for (int i = from; i < to; i++) {
+                Forecast forecast = trackers[i].forecast;
+                boolean inPass = turns || forecast.isBehind() == (pass == 0);
+                if (inPass && forecast.ordinary() && trackers[i].canBePlanned()) {
+                    add(trackers[i]);
+                }
+                if (size == joined.length || (size > 0 && i == to - 1)) {
+                    planBatch(pass == 0);
+                }
+            }
+        }
+    }
+
+    private void tryPrediction(Tracker tracker) {
+        if (predictor.tryAgain(tracker.forecast)) {
+            tracker.cursor = null;
+        } else {
+            enterForest(tracker);
+        }
+        tracker.fitBudget();
+    }
+
+    private void planBatch(boolean behind) {
+        if (!behind) {
+            predictor.moveToNewest(forecasts, size);
+        }
+        predictor.prepareTogether(forecasts, size);
+        for (int i = 0; i < size; i++) {
+            joined[i].fitBudget();
+        }
+        size = 0;
+    }
+
+    /** Starts loading the trackers' state. Each loop follows one step of the way to it, for all of them. */
+    private void touch(Tracker[] trackers, int from, int to, int ticksAhead, boolean turns) {
+        long words = 0;
+        for (int i = from; i < to; i++) {
+            words += trackers[i].touch();
+        }
+        for (int i = from; i < to; i++) {
+            words += trackers[i].forecast.touchPairs(ticksAhead, turns) + paths.touchLatest(trackers[i].rider.slot());
+        }
+        for (int i = from; turns && i < to; i++) {
+            words += indexes.touchSketch(trackers[i].rider.slot());
+        }
+        prefetch.keep(words);
+    }
+}

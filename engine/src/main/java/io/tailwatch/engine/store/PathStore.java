@@ -1,0 +1,327 @@
+package io.tailwatch.engine.store;
+
+import io.tailwatch.engine.Engine;
+import io.tailwatch.paths.PathSink;
+import io.tailwatch.paths.VehiclePath;
+import io.tailwatch.paths.Workers;
+import io.tailwatch.roads.Point;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.concurrent.atomic.LongAdder;
+
+/** The paths themselves: for each slot a ring of points, in which a tick always has the same place. */
+public final class PathStore implements PathSink {
+    public static final int CHUNK_BITS = 13;
+    public static final int CHUNK_SLOTS = 1 << CHUNK_BITS;
+    public static final int SLOT_BITS = 26;
+    public static final int MAX_CHUNKS = 1 << (SLOT_BITS - CHUNK_BITS);
+
+    // The directories never grow, so that one thread can append while another adds.
+    private final long[][] points = new long[MAX_CHUNKS][];
+    private final long[][] vehicles = new long[MAX_CHUNKS][];
+    private final char[][] silences = new char[MAX_CHUNKS][];
+
+    /** The exact distances that searches of these paths have read. */
+    public final LongAdder lookups = new LongAdder();
+
+    private final int window;
+    private final Long2IntOpenHashMap slotByVehicle = new Long2IntOpenHashMap();
+    /**
+     * Each slot's newest point again, or {@link Point#NONE} if it is free. Most reads want only that, and find it
+     * sooner in one small array. It takes in a load's additions at the end, when it is safe to grow.
+     */
+    private long[] latest = {};
+
+    /** The slots in use, small enough to stay in the cache. */
+    private final BitSet held = new BitSet();
+
+    /** The paths that can be in no result; see {@link Crowds}. */
+    private final BitSet hidden = new BitSet();
+
+    private final IntArrayList free = new IntArrayList();
+    private final IntArrayList removedLately = new IntArrayList();
+    private final IntArrayList removedEarlier = new IntArrayList();
+    private IntArrayList added = new IntArrayList();
+
+    private int slotCount;
+    private long loads;
+    private long recyclings;
+
+    /** Whether the loaded tick's points are in {@link #latest} alone. Writing the rings can wait until after the search. */
+    private boolean ringsBehind;
+
+    private long tick;
+    private int newest;
+
+    public PathStore(int window) {
+        this.window = window;
+        slotByVehicle.defaultReturnValue(Engine.ABSENT);
+    }
+
+    public static int chunk(int slot) {
+        return slot >>> CHUNK_BITS;
+    }
+
+    public static int within(int slot) {
+        return slot & (CHUNK_SLOTS - 1);
+    }
+
+    public void moveTo(long next, Workers workers) {
+        if (pathCount() > 0 && next != tick && next != tick + 1) {
+            throw new IllegalArgumentException("Tick " + next + " cannot follow tick " + tick);
+        }
+        if (next != tick) {
+            fillRings(workers);
+            ringsBehind = true;
+        }
+        loads++;
+        tick = next;
+        newest = Math.floorMod(next, window);
+    }
+
+    /** Between ticks, or else before the next. */
+    public void fillRings(Workers workers) {
+        if (ringsBehind) {
+            ringsBehind = false;
+            workers.inBatches(slotCount, CHUNK_SLOTS, (from, to) -> {
+                long[] rings = points[chunk(from)];
+                for (int slot = from, at = newest; slot < to; slot++, at += window) {
+                    rings[at] = newestPoint(slot);
+                }
+            });
+        }
+    }
+
+    /** A removed path may still be read, and then any point will do. */
+    private long newestPoint(int slot) {
+        return Math.max(0, latest[slot]);
+    }
+
+    @Override
+    public void remove(int slot) {
+        slotByVehicle.remove(vehicle(slot));
+        latest[slot] = Point.NONE;
+        held.clear(slot);
+        hidden.clear(slot);
+        removedLately.add(slot);
+    }
+
+    @Override
+    public int add(VehiclePath path) {
+        int slot = claim(path.vehicle());
+        long[] rings = points[chunk(slot)];
+        int ring = within(slot) * window;
+        System.arraycopy(path.points(), 0, rings, ring + newest + 1, window - newest - 1);
+        System.arraycopy(path.points(), window - newest - 1, rings, ring, newest + 1);
+        vehicles[chunk(slot)][within(slot)] = path.vehicle();
+        silences[chunk(slot)][within(slot)] = (char) path.silentTicks();
+        return slot;
+    }
+
+    private synchronized int claim(long vehicle) {
+        int slot = free.isEmpty() ? slotCount++ : free.popInt();
+        if (points[chunk(slot)] == null) {
+            points[chunk(slot)] = new long[CHUNK_SLOTS * window];
+            vehicles[chunk(slot)] = new long[CHUNK_SLOTS];
+            silences[chunk(slot)] = new char[CHUNK_SLOTS];
+        }
+        slotByVehicle.put(vehicle, slot);
+
+        added.add(slot);
+        return slot;
+    }
+
+    @Override
+    public void append(int[] slots, long[] newPoints, int count) {
+        long[] latestPoints = latest;
+        for (int i = 0; i < count; i++) {
+            int slot = slots[i];
+            long point = newPoints[i];
+            silences[chunk(slot)][within(slot)] = (char) (point == Point.NONE ? silentTicks(slot) + 1 : 0);
+            if (point != Point.NONE) {
+                latestPoints[slot] = point;
+            }
+        }
+    }
+
+    /** Ends a load, and returns the slots that it added. */
+    public IntArrayList endLoad() {
+        if (slotCount > latest.length) {
+            latest = Arrays.copyOf(latest, slotCount + slotCount / 8);
+        }
+        for (int i = 0; i < added.size(); i++) {
+            int slot = added.getInt(i);
+            latest[slot] = points[chunk(slot)][within(slot) * window + newest];
+            held.set(slot);
+        }
+        IntArrayList taken = added;
+        added = new IntArrayList();
+        return taken;
+    }
+
+    /**
+     * Frees the slots removed before the previous call. It is called when the index is rebuilt, and a watch remembers
+     * slots across one rebuild at most, so no watch can take a slot's new path for its old one.
+     */
+    public void recycle() {
+        recyclings++;
+        free.addAll(removedEarlier);
+        removedEarlier.clear();
+        removedEarlier.addAll(removedLately);
+        removedLately.clear();
+    }
+
+    /** Copies {@code count} points of a path, starting at {@code from}, where 0 is the window's oldest tick. The oldest follows the newest. */
+    public void copy(int slot, int from, int count, long[] out, int at) {
+        long[] rings = points[chunk(slot)];
+        int ring = within(slot) * window;
+        int place = place(from);
+        int straight = Math.min(count, window - place);
+        System.arraycopy(rings, ring + place, out, at, straight);
+        if (straight < count) {
+            System.arraycopy(rings, ring, out, at + straight, count - straight);
+        }
+        int last = from < window ? window - 1 - from : window - 1;
+        if (ringsBehind && last < count) {
+            out[at + last] = newestPoint(slot);
+        }
+    }
+
+    public long point(int slot, int index) {
+        return index == window - 1 ? newestPoint(slot) : points[chunk(slot)][within(slot) * window + place(index)];
+    }
+
+    /** Copies the slots' points at one tick of the window. */
+    public void points(int[] slots, int count, int index, long[] out) {
+        int place = place(index);
+        for (int i = 0; i < count; i++) {
+            out[i] = place == newest
+                    ? newestPoint(slots[i])
+                    : points[chunk(slots[i])][within(slots[i]) * window + place];
+        }
+    }
+
+    /** Copies the slots' newest points, and after them their oldest. In a ring those are mostly in one cache line. */
+    public void ends(int[] slots, int count, long[] out) {
+        int oldest = place(0);
+        for (int i = 0; i < count; i++) {
+            long[] rings = points[chunk(slots[i])];
+            int ring = within(slots[i]) * window;
+            out[i] = ringsBehind ? newestPoint(slots[i]) : rings[ring + newest];
+            out[count + i] = window == 1 ? out[i] : rings[ring + oldest];
+        }
+    }
+
+    private int place(int index) {
+        int place = newest + 1 + index;
+        return place >= window ? place - window : place;
+    }
+
+    public VehiclePath path(int slot) {
+        long[] path = new long[window];
+        copy(slot, 0, window, path, 0);
+        return new VehiclePath(vehicle(slot), path, silentTicks(slot));
+    }
+
+    public int silentTicks(int slot) {
+        return silences[chunk(slot)][within(slot)];
+    }
+
+    public long vehicle(int slot) {
+        return vehicles[chunk(slot)][within(slot)];
+    }
+
+    public int slotOf(long vehicle) {
+        return slotByVehicle.get(vehicle);
+    }
+
+    public boolean holds(int slot) {
+        return held.get(slot);
+    }
+
+    /** A new set of the paths that can be in a result. */
+    public BitSet shown() {
+        BitSet shown = (BitSet) held.clone();
+        shown.andNot(hidden);
+        return shown;
+    }
+
+    BitSet hidden() {
+        return hidden;
+    }
+
+    /** Copies every slot's newest point. */
+    public void copyLatest(long[] out) {
+        System.arraycopy(latest, 0, out, 0, slotCount);
+    }
+
+    /** Copies the slots' newest points, {@link Point#NONE} for a removed path. */
+    public void latest(int[] slots, int count, long[] out) {
+        for (int i = 0; i < count; i++) {
+            out[i] = latest[slots[i]];
+        }
+    }
+
+    public long latest(int slot) {
+        return latest[slot];
+    }
+
+    /** See {@link Prefetch}. The slot may be {@link Engine#ABSENT}. */
+    public long touchLatest(int slot) {
+        return slot < 0 ? 0 : latest[slot];
+    }
+
+    /** Reads from every cache line of the slots' paths; see {@link Prefetch}. */
+    public long touchWhole(int[] slots, int count) {
+        long words = 0;
+        for (int i = 0; i < count; i++) {
+            long[] rings = points[chunk(slots[i])];
+            int ring = within(slots[i]) * window;
+            for (int at = ring + window - 1; at >= ring; at -= Prefetch.LONGS_PER_LINE) {
+                words += rings[at];
+            }
+            words += rings[ring];
+        }
+        return words;
+    }
+
+    /** Reads the slots' points at two ticks of the window; see {@link Prefetch}. */
+    public long touch(int[] slots, int count, int index, int otherIndex) {
+        int place = place(index);
+        int otherPlace = place(otherIndex);
+        long words = 0;
+        for (int i = 0; i < count; i++) {
+            long[] rings = points[chunk(slots[i])];
+            int ring = within(slots[i]) * window;
+            words += rings[ring + place] + rings[ring + otherPlace];
+        }
+        return words;
+    }
+
+    public int pathCount() {
+        return slotByVehicle.size();
+    }
+
+    /** One more than the highest slot ever used. */
+    public int slotCount() {
+        return slotCount;
+    }
+
+    public int window() {
+        return window;
+    }
+
+    public long recyclings() {
+        return recyclings;
+    }
+
+    public long loads() {
+        return loads;
+    }
+
+    public long tick() {
+        return tick;
+    }
+}

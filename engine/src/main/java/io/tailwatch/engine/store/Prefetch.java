@@ -1,0 +1,18 @@
+package io.tailwatch.engine.store;
+
+/**
+ * Java has no prefetch instruction, and matching is bound by cache misses. So before working through a list, code here
+ * reads one word from each cache line that it will need, in a loop so short that the processor has dozens of those
+ * reads under way at once. The sum of the words comes here, which keeps the compiler from dropping the loop.
+ */
+public final class Prefetch {
+    public static final int LONGS_PER_LINE = 8;
+    public static final int SHORTS_PER_LINE = 32;
+
+    @SuppressWarnings("UnusedVariable")
+    private long sum;
+
+    public void keep(long words) {
+        sum += words;
+    }
+}

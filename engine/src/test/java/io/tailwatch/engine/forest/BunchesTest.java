@@ -1,0 +1,93 @@
+package io.tailwatch.engine.forest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.engine.Seats;
+import io.tailwatch.engine.store.PathStore;
+import io.tailwatch.model.PositionBatch;
+import io.tailwatch.paths.VehiclePath;
+import io.tailwatch.paths.Workers;
+import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.roads.city.CityGenerator;
+import io.tailwatch.roads.distance.Distances;
+import io.tailwatch.roads.distance.RoadIndex;
+import io.tailwatch.roads.distance.RoadIndexes;
+import io.tailwatch.simulator.Scenario;
+import io.tailwatch.simulator.Traffic;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A search measures a node's centre only among many thousands of paths, so the bound itself is checked here. */
+class BunchesTest {
+    private static final int VEHICLES = 1500;
+    private static final int WINDOW = 30;
+
+    @Test
+    void everyEntryReachesEveryPathUnderItAndNoPathIsLost() {
+        RoadGraph graph = CityGenerator.generate(3000, 2);
+        RoadIndex roads = RoadIndexes.build(graph);
+        // Riders keep their ids.
+        Traffic traffic = new Traffic(graph, Scenario.FLICKER, VEHICLES, VEHICLES, 2);
+        Seats seats = new Seats(traffic.riders());
+        int[] slots = IntStream.range(0, VEHICLES).toArray();
+        PathStore paths = new PathStore(WINDOW);
+        Bunches bunches = new Bunches(roads, paths, 5);
+        IntArrayList strays = new IntArrayList();
+        Distances distances = roads.newDistances();
+        for (int tick = 0; tick < WINDOW + 12; tick++) {
+            PositionBatch batch = traffic.next(tick);
+            long[] points = new long[VEHICLES];
+            for (int i = 0; i < VEHICLES; i++) {
+                points[seats.of(batch, i)] = graph.point(batch.edgeIds()[i], batch.offsetsDm()[i]);
+            }
+            load(paths, tick, slots, points);
+            if (tick == WINDOW) {
+                bunches.plant(slots.clone(), strays, Workers.INLINE);
+            } else if (tick > WINDOW) {
+                bunches.advance(strays, Workers.INLINE);
+                assertThat(checkReaches(bunches, paths, distances) + strays.size())
+                        .isEqualTo(VEHICLES);
+            }
+        }
+        assertThat(bunches.tree.height()).isGreaterThan(2);
+        assertThat(strays.size()).isBetween(1, VEHICLES / 10);
+    }
+
+    private static void load(PathStore paths, int tick, int[] slots, long[] points) {
+        paths.moveTo(tick, Workers.INLINE);
+        for (int slot = 0; tick == 0 && slot < VEHICLES; slot++) {
+            long[] parked = new long[WINDOW];
+            Arrays.fill(parked, points[slot]);
+            paths.add(new VehiclePath(slot, parked, 0));
+        }
+        paths.append(slots, points, tick == 0 ? 0 : VEHICLES);
+        paths.endLoad();
+    }
+
+    /** Returns the number of members. */
+    private static int checkReaches(Bunches bunches, PathStore paths, Distances distances) {
+        int members = 0;
+        for (int bunch = 0; bunch < bunches.tree.count(0); bunch++) {
+            for (int member = bunches.firstMember(bunch); member < bunches.firstMember(bunch + 1); member++) {
+                if (bunches.members.of(member) == Slacks.GONE) {
+                    continue;
+                }
+                members++;
+                long[] path = paths.path(bunches.members.slot(member)).points();
+                for (int level = 0, entry = bunch; level <= bunches.tree.height(); level++, entry /= BoxTree.FAN_OUT) {
+                    long centre = bunches.level(level).centres()[entry];
+                    assertThat(Arrays.stream(path)
+                                    .map(point -> distances.between(centre, point))
+                                    .sum())
+                            .isLessThanOrEqualTo(
+                                    level == 0
+                                            ? bunches.members.of(member)
+                                            : bunches.level(level).reaches()[entry]);
+                }
+            }
+        }
+        return members;
+    }
+}

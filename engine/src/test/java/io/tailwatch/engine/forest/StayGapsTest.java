@@ -1,0 +1,60 @@
+package io.tailwatch.engine.forest;
+
+import static io.tailwatch.engine.forest.BoxTree.FAN_OUT;
+import static io.tailwatch.roads.distance.Landmarks.LANDMARKS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class StayGapsTest {
+    @Test
+    void theVectorLoopsEqualThePlainOnes() {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int round = 0; round < 3000; round++) {
+            Rows rows = new Rows(1 + round % 200, 2);
+            int[] lows = random.ints((long) rows.rowSize * FAN_OUT).toArray();
+            int[] highs = new int[lows.length];
+            boolean extreme = round % 2 == 0;
+            IntSupplier reading = () -> extreme ? random.nextInt(2) * Short.MAX_VALUE : random.nextInt(1 << 15);
+            for (int i = 0; i < 2 * Rows.TICKS * FAN_OUT; i++) {
+                int at = (Rows.FIRST_PAIR + i % 2 * rows.pairSize) * FAN_OUT + i / 2;
+                int[] values = IntStream.generate(reading).limit(4).toArray();
+                lows[at] = Math.min(values[0], values[1]) << 16 | Math.min(values[2], values[3]);
+                highs[at] = Math.max(values[0], values[1]) << 16 | Math.max(values[2], values[3]);
+            }
+            RiderParts rider = randomRider(rows.window, 1 + round % Stays.MOST, reading, random);
+            int bar = random.nextInt();
+            int[][] found = new int[2][];
+            List<StayGaps> twins = List.of(new VectorStayGaps(), new ScalarStayGaps());
+            for (int twin = 0; twin < 2; twin++) {
+                int[] floors = new int[2 * FAN_OUT];
+                floors[FAN_OUT] = round % 3 == 0
+                        ? twins.get(twin).siftRows(rider, lows, 0, rows.pairSize, bar, floors)
+                        : twins.get(twin).siftBoxes(rider, lows, highs, 0, bar, floors);
+                floors[FAN_OUT + 1] = twins.get(twin).widest(highs, 4, highs, 5);
+                found[twin] = floors;
+            }
+            assertThat(found[0]).isEqualTo(found[1]);
+        }
+    }
+
+    private static RiderParts randomRider(int window, int parts, IntSupplier reading, SplittableRandom random) {
+        RiderParts rider = new RiderParts(window, 0);
+        rider.openMask = random.nextInt(-1, 1);
+        rider.end = parts * RiderParts.PART;
+        rider.parts = random.ints(rider.end).toArray();
+        for (int part = 0; part < rider.end; part += RiderParts.PART) {
+            for (int landmark = 0; landmark < LANDMARKS; landmark++) {
+                rider.parts[part + landmark] = reading.getAsInt() * 0x1_0001;
+            }
+            rider.parts[part + RiderParts.SIZE] = random.nextInt(65);
+            rider.parts[part + RiderParts.FIELD] = Rows.TICKS + 4 * random.nextInt(Math.ceilDiv(window, Long.SIZE));
+            rider.parts[part + RiderParts.DISCOUNT] = random.nextInt(-1000, 1000);
+        }
+        return rider;
+    }
+}

@@ -1,0 +1,204 @@
+package io.tailwatch.engine.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.engine.Engine;
+import io.tailwatch.engine.Matches;
+import io.tailwatch.engine.Watch;
+import io.tailwatch.engine.forest.Forest;
+import io.tailwatch.engine.prediction.Horizon;
+import io.tailwatch.engine.prediction.Indexes;
+import io.tailwatch.engine.prediction.Predictor;
+import io.tailwatch.engine.store.PathStore;
+import io.tailwatch.engine.store.Rider;
+import io.tailwatch.model.PositionBatch;
+import io.tailwatch.paths.VehiclePath;
+import io.tailwatch.paths.Window;
+import io.tailwatch.paths.Workers;
+import io.tailwatch.roads.Point;
+import io.tailwatch.roads.city.CityGenerator;
+import io.tailwatch.roads.distance.RoadIndex;
+import io.tailwatch.roads.distance.RoadIndexes;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every phone leaps in every tick, which is valid load, and the engine holds no more than admission has counted on. */
+class LeapingFleetTest {
+    private static final RoadIndex ROADS = RoadIndexes.build(CityGenerator.generate(6000, 9));
+
+    @ParameterizedTest
+    @ValueSource(ints = {12, 60, 130})
+    void aPathTakesNoMoreThanItIsChargedFor(int window) throws IllegalAccessException {
+        int more = 4 * PathStore.CHUNK_SLOTS;
+        long growth = heapOf(window, PathStore.CHUNK_SLOTS + more, 1, 0) - heapOf(window, PathStore.CHUNK_SLOTS, 1, 0);
+        assertThat(growth / more).isBetween(8L * window, (long) PredictingEngine.mostBytesPerPath(window));
+    }
+
+    @Test
+    void ridersKeepNoMoreThanTheirShare() throws IllegalAccessException {
+        long share = 1 << 19;
+        long least = heapOf(30, 1000, 100, 0);
+        assertThat(heapOf(30, 1000, 100, Long.MAX_VALUE) - least).isGreaterThan(3 * share);
+        assertThat(heapOf(30, 1000, 100, share) - least).isBetween(share / 4, share);
+    }
+
+    /** Every rider has hundreds of neighbours that score nearly the same, and half of the watches are probes. */
+    @Test
+    void ridersInTrainsKeepNoMoreThanTheirShareAndAreExact() throws IllegalAccessException {
+        long share = 1 << 19;
+        List<List<Matches>> answers = new ArrayList<>();
+        long least = heapOfTrains(0, answers);
+        assertThat(heapOfTrains(Long.MAX_VALUE, answers) - least).isGreaterThan(8 * share);
+        // The thread's own arrays grow too, once it has a batch of riders to plan.
+        assertThat(heapOfTrains(share, answers) - least).isBetween(share / 4, share + share / 8);
+        assertThat(answers.get(0)).usingRecursiveComparison().isEqualTo(answers.get(1));
+        assertThat(answers.get(2)).usingRecursiveComparison().isEqualTo(answers.get(1));
+    }
+
+    private static long heapOfTrains(long keptBytes, List<List<Matches>> answers) throws IllegalAccessException {
+        TwoRegions regions = new TwoRegions(ROADS, 12, Predictor.FARTHEST_DM, keptBytes);
+        Engine engine = regions.engine(0);
+        List<Watch> watches = LongStream.range(0, 150)
+                .mapToObj(rider -> engine.watch(10, new long[] {rider}))
+                .toList();
+        SplittableRandom random = new SplittableRandom(1);
+        List<Matches> found = new ArrayList<>();
+        for (int tick = 0; tick < 6; tick++) {
+            PositionBatch.Builder batch = new PositionBatch.Builder(tick);
+            for (int vehicle = 0; vehicle < 1800; vehicle++) {
+                batch.add(vehicle, ROADS.graph().edgeId(vehicle % 3 * 1000), random.nextInt(3));
+            }
+            regions.advance(batch.build(), _ -> false);
+            for (int rider = 0; rider < watches.size(); rider++) {
+                int slot = engine.slotOf(rider);
+                found.add(
+                        rider % 2 == 0
+                                ? watches.get(rider).search(slot, Watch.NO_LIMIT)
+                                : watches.get(rider).search(engine.path(slot).points(), 1000));
+            }
+            engine.plan(Workers.INLINE, () -> false);
+        }
+        answers.add(found);
+        return arrayBytes(engine);
+    }
+
+    /** A region may close a watch whose id has gone to another query while a late probe still searches it. */
+    @Test
+    void aClosedWatchKeepsNothingThoughItIsSearchedAgain() {
+        PathStore paths = new PathStore(12);
+        Indexes indexes = new Indexes(ROADS, Horizon.of(12), paths);
+        SplittableRandom random = new SplittableRandom(1);
+        paths.moveTo(0, Workers.INLINE);
+        for (int vehicle = 0; vehicle < 100; vehicle++) {
+            long[] points = random.ints(12, 0, 5000)
+                    .mapToLong(edge -> Point.of(edge, 0))
+                    .toArray();
+            paths.add(new VehiclePath(vehicle, points, 0));
+        }
+        indexes.update(paths.endLoad(), Workers.INLINE);
+        MemoryBudget budget = new MemoryBudget(1 << 24);
+        Searcher search = new Searcher(paths, indexes, new Forest(ROADS, paths, 2), -1);
+        Tracker tracker = new Tracker(paths, indexes, budget, 3, new long[] {0});
+        tracker.watches = 1;
+        long[] found =
+                tracker.search(search, 0, Rider.NO_POINTS, Watch.NO_LIMIT).vehicles();
+        assertThat(budget.used()).isPositive();
+
+        tracker.watches = 0;
+        tracker.closed();
+        assertThat(budget.used()).isZero();
+        assertThat(tracker.search(search, 0, Rider.NO_POINTS, Watch.NO_LIMIT).vehicles())
+                .isEqualTo(found);
+        assertThat(budget.used()).isZero();
+    }
+
+    private static long heapOf(int window, int vehicles, int riders, long cursorBytes) throws IllegalAccessException {
+        Engine engine = new PredictingEngine(ROADS, new Window(window), Predictor.FARTHEST_DM, cursorBytes);
+        SplittableRandom random = new SplittableRandom(1);
+        long[] masts = random.ints(4L * vehicles, 0, ROADS.graph().edgeCount())
+                .mapToLong(edge -> Point.of(edge, 0))
+                .toArray();
+        int[] slots = IntStream.range(0, vehicles).toArray();
+        List<Watch> watches = LongStream.range(0, riders)
+                .mapToObj(rider -> engine.watch(10, new long[] {rider}))
+                .toList();
+        for (int tick = 0; tick <= window / 4; tick++) {
+            engine.beginLoad(tick, Workers.INLINE);
+            for (int slot = 0; tick == 0 && slot < vehicles; slot++) {
+                int first = 4 * slot;
+                long[] points = random.ints(window, first, first + 4)
+                        .mapToLong(mast -> masts[mast])
+                        .toArray();
+                engine.add(new VehiclePath(slot, points, 0));
+            }
+            long[] points = Arrays.stream(slots)
+                    .mapToLong(slot -> masts[4 * slot + random.nextInt(4)])
+                    .toArray();
+            engine.append(slots, points, tick == 0 ? 0 : vehicles);
+            engine.endLoad(Workers.INLINE);
+            for (int rider = 0; rider < riders; rider++) {
+                assertThat(watches.get(rider).search(rider, Watch.NO_LIMIT).size())
+                        .isEqualTo(10);
+            }
+            engine.plan(Workers.INLINE, () -> false);
+        }
+        return arrayBytes(engine);
+    }
+
+    /** Nearly all of an engine's heap is arrays of numbers. */
+    private static long arrayBytes(Engine engine) throws IllegalAccessException {
+        Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+        Queue<Object> queue = new ArrayDeque<>(List.of(engine));
+        long bytes = 0;
+        for (Object next = queue.poll(); next != null; next = queue.poll()) {
+            switch (seen.add(next) ? next : "") {
+                case long[] array -> bytes += 8L * array.length;
+                case int[] array -> bytes += 4L * array.length;
+                case short[] array -> bytes += 2L * array.length;
+                case char[] array -> bytes += 2L * array.length;
+                case byte[] array -> bytes += array.length;
+                case Object[] array ->
+                    Arrays.stream(array).filter(Objects::nonNull).forEach(queue::add);
+                case Collection<?> all when !isOpen(all.getClass()) -> queue.addAll(all);
+                case Map<?, ?> all when !isOpen(all.getClass()) -> queue.addAll(all.values());
+                default -> addFields(next, seen, queue);
+            }
+        }
+        return bytes;
+    }
+
+    private static void addFields(Object object, Set<Object> seen, Queue<Object> queue) throws IllegalAccessException {
+        for (Class<?> type = object.getClass(); isOpen(type); type = type.getSuperclass()) {
+            for (Field field : type.getDeclaredFields()) {
+                if (!Modifier.isStatic(field.getModifiers()) && !field.getType().isPrimitive()) {
+                    field.setAccessible(true);
+                    Object value = field.get(object);
+                    if (value != null && !seen.contains(value)) {
+                        queue.add(value);
+                    }
+                }
+            }
+        }
+    }
+
+    private static boolean isOpen(Class<?> type) {
+        return type.getName().startsWith("io.tailwatch") || type.getName().startsWith("it.unimi");
+    }
+}
