@@ -239,3 +239,17 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, instance: a}
             exp_annotations: {summary: 'A certificate of a expires within 3 days, and then it refuses every client'}
+  - name: one server is slow and another stops
+    interval: 1m
+    input_series:
+      - {series: 'tailwatch_draining{instance="a", cause="slow_disk"}', values: 0x2 1x5}
+      - {series: 'tailwatch_draining{instance="b", cause="stopping"}', values: 0x2 1x5}
+      - {series: 'tailwatch_problems{instance="b"}', values: 0x2 1x5}
+      - {series: 'tailwatch_problems_elsewhere{instance="b"}', values: 0x2 1x5}
+    alert_rule_test:
+      - {alertname: TailwatchNeedsAnOperator, eval_time: 7m}
+      - alertname: TailwatchServerSick
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, cause: slow_disk}
+            exp_annotations: {summary: 'a gives its work to the others: slow_disk'}

@@ -60,6 +60,10 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: '{{ $labels.instance }} is down or cannot reach another server'}
+      - alert: TailwatchServerSick
+        expr: tailwatch_draining{cause!~"stopping|retiring"} == 1
+        labels: {severity: warning}
+        annotations: {summary: '{{ $labels.instance }} gives its work to the others: {{ $labels.cause }}'}
       - alert: TailwatchNoMajority
         # Dead servers report nothing, so no other rule would page.
         expr: avg(up{job="tailwatch"}) <= 0.5
@@ -77,7 +81,8 @@ groups:
         labels: {severity: warning}
         annotations: {summary: '{{ $value }} shards have a replica that is missing or behind'}
       - alert: TailwatchNeedsAnOperator
-        expr: tailwatch_problems > 0
+        # Servers that are down and replicas that lag have rules of their own.
+        expr: tailwatch_problems > 0 unless tailwatch_problems == tailwatch_problems_elsewhere
         for: 2m
         labels: {severity: page}
         annotations: {summary: 'Read the problems in /v1/status of {{ $labels.instance }}'}

@@ -5,6 +5,7 @@ import io.tailwatch.server.Server;
 import io.tailwatch.server.ServerOptions;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -48,10 +49,25 @@ final class ServerCommand implements Callable<Integer> {
         PrivateFiles.fromNowOn();
         // Netty unpacks its libraries there for a moment. The temporary folder is often mounted noexec.
         System.getProperties().putIfAbsent("io.netty.native.workdir", data.toString());
-        Server server = Server.start(new ServerOptions(config, id, graph, data, threads.orElse(0), listen));
-        Runtime.getRuntime().addShutdownHook(new Thread(server::close));
+        var server = new CompletableFuture<Server>();
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopForSignal(server)));
+        try {
+            server.complete(Server.start(new ServerOptions(config, id, graph, data, threads.orElse(0), listen)));
+        } finally {
+            server.cancel(false);
+        }
         Thread.sleep(Long.MAX_VALUE);
         return 0;
+    }
+
+    /** The JVM would exit with 128 and the signal's number. A server that is still starting has no work to give away. */
+    private static void stopForSignal(CompletableFuture<Server> server) {
+        if (!server.isCancelled()) {
+            if (server.isDone()) {
+                server.join().stop();
+            }
+            Runtime.getRuntime().halt(0);
+        }
     }
 
     /** The cluster survives a crash, but not a server whose state is half changed. So no shutdown hook runs either. */

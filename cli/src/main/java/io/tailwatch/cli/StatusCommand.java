@@ -30,7 +30,7 @@ final class StatusCommand implements Callable<Integer> {
     private static final String REFUSAL = "refusal";
 
     private static final int RECENT_TICKS = 10;
-    private static final String ROW = "%-7s %-28s %-10s %-9s %6s %9s %12s %9s %11s %7s%n";
+    private static final String ROW = "%-7s %-28s %-10s %-10s %6s %9s %12s %9s %11s %7s%n";
 
     @Mixin
     private ConnectOptions connect;
@@ -135,7 +135,11 @@ final class StatusCommand implements Callable<Integer> {
                 server.path("zone").asText().isEmpty()
                         ? "-"
                         : server.path("zone").asText(),
-                own.has(REFUSAL) ? "REFUSES" : server.path("up").asBoolean() ? "up" : "DOWN",
+                own.has(REFUSAL)
+                        ? "REFUSES"
+                        : server.path("up").asBoolean()
+                                ? server.path("draining").asText("up")
+                                : "DOWN",
                 shards.stream()
                         .filter(shard -> shard.path("leader").asInt(-1) == id)
                         .count(),

@@ -11,6 +11,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -63,6 +64,7 @@ final class DiskRecord {
     private final Map<Integer, Mark> marks = new ConcurrentHashMap<>();
     private volatile @Nullable Map<Integer, Long> founding;
     private volatile long counter;
+    private volatile OptionalLong savingSince = OptionalLong.empty();
     private final Map<Integer, List<Integer>> indispensable = new ConcurrentHashMap<>();
     private final Map<Integer, List<UnprovenRestart>> restarts = new ConcurrentHashMap<>();
     private volatile Runnable onUrgent = () -> {};
@@ -179,17 +181,32 @@ final class DiskRecord {
 
     /** Saves with a new counter, which {@link #counter()} shows only once it is on disk. */
     synchronized void saveAt(long newCounter) throws IOException {
+        savingSince = OptionalLong.of(LocalServer.millis());
+        try {
+            write(newCounter);
+        } finally {
+            savingSince = OptionalLong.empty();
+        }
+    }
 
-        Path draft = DurableFiles.draft(file);
-        Files.deleteIfExists(draft);
-        Files.createFile(draft);
-        var born = Files.readAttributes(draft, BasicFileAttributes.class).creationTime();
+    /** How long each of the two syncs of the save under way has taken. This tries the disk even on a server with no replica. */
+    long syncWaitMillis() {
+        long now = LocalServer.millis();
+        return Math.max(0, now - savingSince.orElse(now)) / 2;
+    }
+
+    private void write(long newCounter) throws IOException {
+
+        Path temporary = DurableFiles.draft(file);
+        Files.deleteIfExists(temporary);
+        Files.createFile(temporary);
+        var born = Files.readAttributes(temporary, BasicFileAttributes.class).creationTime();
         Page page = new Page(
-                cluster, server, disk, birth(draft), founding, newCounter, seen, marks, indispensable, restarts);
-        Files.write(draft, DurableFiles.seal(Json.write(page)));
+                cluster, server, disk, birth(temporary), founding, newCounter, seen, marks, indispensable, restarts);
+        Files.write(temporary, DurableFiles.seal(Json.write(page)));
         // A file system without creation times reports the modification time instead.
-        Files.setLastModifiedTime(draft, born);
-        DurableFiles.publish(draft, file);
+        Files.setLastModifiedTime(temporary, born);
+        DurableFiles.publish(temporary, file);
         counter = newCounter;
     }
 

@@ -27,7 +27,6 @@ final class Group {
 
     private static final int HURRY_FOR_MILLIS = 3_000;
 
-    private final LocalServer local;
     private final ScheduledExecutorService timer;
     /** Held for each task, so that a network thread can do a quick one itself. */
     private final ReentrantLock turn = new ReentrantLock();
@@ -51,11 +50,10 @@ final class Group {
             int number,
             ReplicaKeeper keeper,
             LeaderDirectory directory,
-            TargetPlacement layout,
+            TargetPlacement placement,
             AtomicBoolean feeding,
             Path acceptLoss,
             ScheduledExecutorService timer) {
-        this.local = local;
         this.timer = timer;
         this.number = number;
         this.keeper = keeper;
@@ -68,9 +66,9 @@ final class Group {
                 new LinkedBlockingQueue<>(),
                 Thread.ofPlatform().daemon().name("group-" + number).factory());
         failures = new RepeatedFailure(Groups.name(number), LocalServer::millis);
-        fenceFinder = new FenceFinder(local, number, keeper, directory, layout, this::submit, failures, acceptLoss);
-        succession = new Succession(local, number, keeper, this::submit, failures, () -> layout.of(number));
-        mover = new ReplicaMover(local, number, layout, directory, feeding);
+        fenceFinder = new FenceFinder(local, number, keeper, directory, placement, this::submit, failures, acceptLoss);
+        succession = new Succession(local, number, keeper, this::submit, failures, () -> placement.of(number));
+        mover = new ReplicaMover(local, number, placement, directory, feeding);
     }
 
     ReplicaKeeper keeper() {
@@ -155,8 +153,7 @@ final class Group {
                 replica.keepAlive();
                 succession.tend(replica);
                 mover.tend(replica);
-                boolean led = replica.leader().stream().anyMatch(local.liveness()::isUp);
-                if (!led && keeper.gate().silentMillis() < HURRY_FOR_MILLIS) {
+                if (keeper.needsNewLeader(replica) && keeper.gate().silentMillis() < HURRY_FOR_MILLIS) {
                     hurry.cancel(false);
                     hurry = timer.schedule(this::poke, HURRY_MILLIS, TimeUnit.MILLISECONDS);
                 }

@@ -6,22 +6,19 @@ import java.util.function.IntFunction;
 
 /** The groups, for the server that hosts some of their replicas and has a say in where they are. */
 public interface HostedGroups extends Groups {
-    /**
-     * The servers that should be spared some work.
-     *
-     * @param retiring hold no replica
-     * @param avoided hold none either, or only lead none if three servers are all there is
-     * @param warmingUp are not handed a lead just to even the load, but can still win an election
-     */
-    record Spared(Set<Integer> retiring, Set<Integer> avoided, Set<Integer> warmingUp) {
-        public static final Spared NONE = new Spared(Set.of(), Set.of(), Set.of());
-    }
-
     /** Returns at once. A machine is made, on any thread, whenever this server opens a replica of a group. */
     void start(IntFunction<Machine> newMachine);
 
-    /** Every server must be told. */
-    void spare(Spared servers);
+    /**
+     * Tells what the control group knows, which every server must do. The rest is in each server's {@code Drain}.
+     *
+     * @param retiring hold no replica, whether or not they are up to say so
+     * @param withoutRegion are still warming up, and are not handed a lead just to even the load
+     */
+    void place(Set<Integer> retiring, Set<Integer> withoutRegion);
+
+    /** For how long the oldest write under way has waited for this server's disk. Never waits itself. */
+    long diskWaitMillis();
 
     /** False once every group's leader has said that the server is not one of its voters. */
     boolean holdsReplicas(int server);

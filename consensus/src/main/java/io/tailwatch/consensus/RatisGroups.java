@@ -3,6 +3,7 @@ package io.tailwatch.consensus;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.runtime.Futures;
 import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Peers;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -47,7 +49,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     private final List<ReplicaFolder> folders;
     private final DiskCheck diskCheck;
     private final LeaderDirectory directory;
-    private final TargetPlacement layout;
+    private final TargetPlacement placement;
     /** A thread for each chore that waits for the disk. */
     private final ScheduledExecutorService chores = threads(2, "groups-disk-");
 
@@ -86,7 +88,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
                 .toList();
         diskCheck = new DiskCheck(local, folders);
         directory = new LeaderDirectory(config, liveness);
-        layout = new TargetPlacement(local);
+        placement = new TargetPlacement(config, liveness, tuning.replaceAfter());
     }
 
     @Override
@@ -95,8 +97,13 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         Path acceptLoss = folder.resolve("accept-loss");
         groups = IntStream.range(0, local.groups())
                 .mapToObj(number -> {
-                    ReplicaKeeper keeper = new ReplicaKeeper(local, number, folders.get(number), newMachine);
-                    return new Group(local, number, keeper, directory, layout, feeding, acceptLoss, poker);
+                    ReplicaKeeper keeper = new ReplicaKeeper(
+                            local,
+                            number,
+                            folders.get(number),
+                            new Takeover(number, local.liveness(), directory),
+                            newMachine);
+                    return new Group(local, number, keeper, directory, placement, feeding, acceptLoss, poker);
                 })
                 .toList();
         peers.serve(Topic.REPLICAS, this::handle);
@@ -104,13 +111,24 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         repeat(poker, "tend the groups", POKE_MILLIS, this::poke);
         local.liveness().onVerdict(this::pokeSoon);
         local.liveness().onAnnouncement(LeaderDirectory.SUBJECT, this::pokeSoon);
+        local.liveness().onAnnouncement(Drain.SUBJECT, this::pokeSoon);
         chores.execute(this::enter);
         repeat(chores, "save checkpoints", local.tuning().checkpointEvery().toMillis(), this::checkpoint);
     }
 
     @Override
-    public void spare(Spared servers) {
-        layout.spare(servers);
+    public void place(Set<Integer> retiring, Set<Integer> withoutRegion) {
+        placement.place(retiring, withoutRegion);
+    }
+
+    @Override
+    public long diskWaitMillis() {
+        long longest = local.diskRecord().syncWaitMillis();
+        for (Group group : groups) {
+            Replica replica = group.keeper().replica();
+            longest = Math.max(longest, replica == null ? 0 : replica.flushWaitMillis());
+        }
+        return longest;
     }
 
     @Override
@@ -163,7 +181,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
 
     @Override
     public List<Integer> absentFrom(int group) {
-        return directory.absentFrom(group, layout.of(group));
+        return directory.absentFrom(group, placement.of(group));
     }
 
     @Override
@@ -215,7 +233,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         directory.refresh(
                 groups.stream().flatMap(group -> group.claim().stream()).toList());
         if (diskCheck.admitted()) {
-            layout.refresh();
+            placement.refresh(LocalServer.millis());
             groups.forEach(Group::poke);
         }
     }

@@ -5,9 +5,12 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
+import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 
 /** What Ratis has no public call for. The module's tests use each of these, so an upgrade that breaks one fails them. */
@@ -42,6 +45,22 @@ final class RatisInternals {
             }
         } catch (ReflectiveOperationException e) {
             throw new IOException("cannot close a segment of " + log, e);
+        }
+    }
+
+    /** Ratis's public call declines after a term without a leader, so a failed election would cost a second or more. */
+    static void standForElection(RaftServer.Division replica, long term) throws IOException {
+        synchronized (replica) {
+            DivisionInfo info = replica.getInfo();
+            if (info.isFollower()
+                    && info.getLifeCycleState() == LifeCycle.State.RUNNING
+                    && info.getCurrentTerm() == term) {
+                try {
+                    method(replica, "changeToCandidate", boolean.class).invoke(replica, true);
+                } catch (ReflectiveOperationException e) {
+                    throw new IOException("cannot start an election in " + replica, e);
+                }
+            }
         }
     }
 

@@ -16,7 +16,6 @@ import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -43,6 +42,8 @@ final class Replica implements AutoCloseable {
     private static final int MAX_UNNEEDED_ENTRIES = 128;
     private static final int MAX_UNAPPLIED_ENTRIES = 32;
 
+    private record Write(long index, long sinceMillis) {}
+
     private final int group;
     private final RaftGroupId groupId;
     private final HostedMachine machine;
@@ -55,6 +56,9 @@ final class Replica implements AutoCloseable {
     private final ArrayDeque<Long> checkpoints = new ArrayDeque<>();
     private long purgedFreelyAt = LocalServer.millis();
     private boolean closed;
+
+    /** One write is timed at a time. */
+    private volatile Write timed = new Write(-1, 0);
 
     /** Fails if the files cannot be loaded. */
     Replica(
@@ -159,6 +163,23 @@ final class Replica implements AutoCloseable {
         return log().getFlushIndex() >= last().getIndex();
     }
 
+    /** To be called when entries have been added to the log. */
+    void timeWrite() {
+        long last = log().getNextIndex() - 1;
+        // A truncation may have removed the entry that was being timed.
+        if (timed.index() <= log().getFlushIndex() || timed.index() > last) {
+            timed = new Write(last, LocalServer.millis());
+        }
+    }
+
+    /** For how long an entry has been waiting for the disk. It takes no lock, since a hung disk may hold any. */
+    long flushWaitMillis() {
+        Write write = timed;
+        return write.index() > log().getFlushIndex() && log().isOpened()
+                ? LocalServer.millis() - write.sinceMillis()
+                : 0;
+    }
+
     boolean holds(TermIndex committed) {
         return machine.snapshot().at().getIndex() >= committed.getIndex() || log().contains(committed);
     }
@@ -228,6 +249,7 @@ final class Replica implements AutoCloseable {
         } catch (IOException | RuntimeException e) {
             submitted = CompletableFuture.failedFuture(e);
         }
+        RatisRaces.tolerate(this::timeWrite);
         return submitted.handle((reply, thrown) -> {
             if (thrown == null && reply.isSuccess()) {
                 if (reply.getMessage() == HostedMachine.SKIPPED) {
@@ -255,12 +277,9 @@ final class Replica implements AutoCloseable {
                 client, server.getId(), groupId, calls.incrementAndGet(), to, TRANSFER_TIMEOUT_MILLIS));
     }
 
-    /** Stands for election now, as if the last leader had asked. Ratis declines after a term without a leader. */
-    void campaign() throws IOException {
-        server.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
-                .setServerRequest(fromLeaderOr(server.getId()))
-                .setLeaderLastEntry(last().toProto())
-                .build());
+    /** Stands for election now, unless the term has moved on. */
+    void campaign(long term) throws IOException {
+        RatisInternals.standForElection(division, term);
     }
 
     /**

@@ -22,6 +22,7 @@ final class ReplicaGate {
 
     private final LocalServer local;
     private final ReplicaFolder folder;
+    private final Takeover takeover;
     private final Predicate<List<UnprovenRestart>> undone;
     private volatile @Nullable Fence fence;
     private volatile long heardAt = LocalServer.millis();
@@ -29,7 +30,8 @@ final class ReplicaGate {
     private volatile CompletableFuture<?> writing = CompletableFuture.completedFuture(null);
 
     /** {@code undone} is asked before a leader's entries replace any here, and true refuses them. */
-    ReplicaGate(LocalServer local, ReplicaFolder folder, Predicate<List<UnprovenRestart>> undone) {
+    ReplicaGate(LocalServer local, ReplicaFolder folder, Takeover takeover, Predicate<List<UnprovenRestart>> undone) {
+        this.takeover = takeover;
         this.undone = undone;
         this.local = local;
         this.folder = folder;
@@ -125,7 +127,8 @@ final class ReplicaGate {
         if (current) {
             noteHeard();
             if (request.hasPreviousLog()
-                    && (!writing.isDone()
+                    && (takeover.isUnderWay(request.getLeaderTerm())
+                            || !writing.isDone()
                             || !replica.isFlushed()
                             || (!TermIndex.valueOf(request.getPreviousLog()).equals(replica.last())
                                     && undone.test(termsIn(request))))) {
@@ -145,6 +148,7 @@ final class ReplicaGate {
         CompletableFuture<AppendEntriesReplyProto> appended;
         try {
             appended = replica.server().appendEntriesAsync(withoutRepeats(replica, request));
+            replica.timeWrite();
         } catch (IOException | RuntimeException e) {
             appended = CompletableFuture.failedFuture(e);
         }

@@ -29,6 +29,7 @@ final class ReplicaKeeper {
     private final ReplicaFolder folder;
     private final IntFunction<Machine> newMachine;
     private final ReplicaGate gate;
+    private final Takeover takeover;
     private final IndispensableVoters indispensable;
 
     private volatile @Nullable Replica replica;
@@ -42,12 +43,14 @@ final class ReplicaKeeper {
     private long closedVotersIndex;
     private long failedAtIndex = -1;
 
-    ReplicaKeeper(LocalServer local, int group, ReplicaFolder folder, IntFunction<Machine> newMachine) {
+    ReplicaKeeper(
+            LocalServer local, int group, ReplicaFolder folder, Takeover takeover, IntFunction<Machine> newMachine) {
+        this.takeover = takeover;
         this.local = local;
         this.group = group;
         this.folder = folder;
         this.newMachine = newMachine;
-        this.gate = new ReplicaGate(local, folder, this::setAsideIfUndone);
+        this.gate = new ReplicaGate(local, folder, takeover, this::setAsideIfUndone);
         indispensable =
                 new IndispensableVoters(local.liveness(), local.diskRecord().indispensable(group));
     }
@@ -100,12 +103,19 @@ final class ReplicaKeeper {
                 local.diskRecord().restarts(group)));
     }
 
+    /** Whether the group is without a leader that this replica means to keep. */
+    boolean needsNewLeader(Replica open) {
+        return takeover.review(open, gate.caughtUp(open))
+                || open.leader().stream().noneMatch(local.liveness()::isUp);
+    }
+
     /** A leader whose server is up is left to Ratis's slower timer: it is most likely just short of CPU. */
     boolean wouldSucceed(Replica open) {
         OptionalInt leader = open.leader();
         return open.info().isFollower()
                 && (leader.isPresent()
                         ? !local.liveness().isUp(leader.getAsInt())
+                                || takeover.isUnderWay(open.info().getCurrentTerm())
                         : gate.silentMillis() >= ELECTION_MILLIS)
                 && local.liveness().hasMajority()
                 && gate.mayStand(open);

@@ -1,6 +1,7 @@
 package io.tailwatch.consensus;
 
 import io.tailwatch.runtime.Futures;
+import io.tailwatch.transport.Drain;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
@@ -24,7 +25,7 @@ final class ReplicaMover {
 
     private final LocalServer local;
     private final int group;
-    private final TargetPlacement layout;
+    private final TargetPlacement placement;
     private final LeaderDirectory directory;
     /** Shared by this server's groups, so that it feeds one new replica at a time. */
     private final AtomicBoolean feeding;
@@ -36,10 +37,10 @@ final class ReplicaMover {
     private long majorityAt = LocalServer.millis();
 
     ReplicaMover(
-            LocalServer local, int group, TargetPlacement layout, LeaderDirectory directory, AtomicBoolean feeding) {
+            LocalServer local, int group, TargetPlacement placement, LeaderDirectory directory, AtomicBoolean feeding) {
         this.local = local;
         this.group = group;
-        this.layout = layout;
+        this.placement = placement;
         this.directory = directory;
         this.feeding = feeding;
     }
@@ -65,19 +66,23 @@ final class ReplicaMover {
         if (!replica.leads() || !step.isDone() || now < retryAt || !replica.votersSettled()) {
             return;
         }
-        List<Integer> wanted = layout.of(group);
+        List<Integer> wanted = placement.of(group);
         List<Integer> voters = replica.voters();
         List<Integer> ready = ready(replica, voters);
-        long steady = local.tuning().steadyAfter().toMillis();
-        OptionalInt successor = Stream.concat(wanted.stream(), voters.stream())
-                .filter(server -> local.liveness().isUp(server) && replica.keptUpMillis(server) >= steady)
-                .mapToInt(server -> server)
-                .findFirst();
+        OptionalInt successor =
+                successor(replica, wanted, local.tuning().steadyAfter().toMillis());
         if (!local.liveness().hasMajority()) {
             if (now - majorityAt >= MINORITY_MILLIS && voters.size() > 1) {
                 begin(replica.handOver(successor));
             }
             return;
+        }
+        if (Drain.of(local.liveness(), local.self()).givesUp(Drain.Work.LEADS)) {
+            OptionalInt any = successor.isPresent() ? successor : successor(replica, wanted, 0);
+            if (any.isPresent()) {
+                begin(replica.handOver(any));
+                return;
+            }
         }
         Optional<Integer> missing = wanted.stream()
                 .filter(server -> !voters.contains(server) && local.liveness().isUp(server))
@@ -86,7 +91,7 @@ final class ReplicaMover {
         // The control group's leader has no more work than its followers, so it stays wherever it is elected.
         boolean misplaced = group != Groups.CONTROL
                 && successor.equals(OptionalInt.of(wanted.getFirst()))
-                && layout.wantsLeadMoved(local.self(), directory.shardsLedBy(local.self()), wanted.getFirst());
+                && placement.wantsLeadMoved(directory.shardsLedBy(local.self()), wanted.getFirst());
         boolean leaving = surplus.equals(Optional.of(local.self()));
         if (successor.isPresent() && (misplaced || leaving)) {
             begin(replica.handOver(successor));
@@ -98,6 +103,16 @@ final class ReplicaMover {
         } else if (missing.isPresent() && ready.size() > voters.size() / 2) {
             add(replica, voters, missing.get());
         }
+    }
+
+    /** The first follower that would lead, and has kept up for so long. */
+    private OptionalInt successor(Replica leader, List<Integer> wanted, long steadyMillis) {
+        return Stream.concat(wanted.stream(), leader.voters().stream())
+                .filter(server -> leader.voters().contains(server)
+                        && Drain.accepts(local.liveness(), server, Drain.Work.LEADS)
+                        && leader.keptUpMillis(server) >= steadyMillis)
+                .mapToInt(server -> server)
+                .findFirst();
     }
 
     /** A voter that can go without leaving the group with fewer voters, or fewer working ones, than it should have. */

@@ -1,6 +1,7 @@
 package io.tailwatch.consensus;
 
 import io.tailwatch.runtime.Futures;
+import io.tailwatch.transport.Drain;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
@@ -42,16 +43,19 @@ final class Succession {
 
     void tend(Replica replica) {
         if (asking.isDone() && keeper.wouldSucceed(replica)) {
-            List<Integer> others =
-                    replica.voters().stream().filter(local.liveness()::isUp).toList();
+            int leader = replica.leader().orElse(-1);
+            long term = replica.info().getCurrentTerm();
+            List<Integer> others = replica.voters().stream()
+                    .filter(voter -> voter != leader && local.liveness().isUp(voter))
+                    .toList();
             asking = Futures.after(
                     local.messenger().survey(others, Messenger.Kind.STATUS, group, ReplicaStatus.class),
                     thread,
-                    (statuses, _) -> failures.watch(() -> standIfChosen(replica, statuses)));
+                    (statuses, _) -> failures.watch(() -> standIfChosen(replica, term, statuses)));
         }
     }
 
-    private void standIfChosen(Replica replica, Map<Integer, ReplicaStatus> statuses) {
+    private void standIfChosen(Replica replica, long term, Map<Integer, ReplicaStatus> statuses) {
         keeper.status().ifPresent(own -> statuses.put(local.self(), own));
         statuses.values().removeIf(status -> !status.wouldSucceed());
         if (replica != keeper.replica() || statuses.size() <= replica.voters().size() / 2) {
@@ -60,13 +64,15 @@ final class Succession {
         TermIndex longest = Fence.newest(statuses.values()).last();
         Optional<Integer> chosen = Stream.concat(preferred.get().stream(), replica.voters().stream())
                 .filter(voter -> statusOf(voter, statuses).last().equals(longest))
-                .min(Comparator.comparing(voter -> statusOf(voter, statuses).replaying()));
+                .min(Comparator.<Integer, Boolean>comparing(
+                                voter -> Drain.of(local.liveness(), voter).givesUp(Drain.Work.LEADS))
+                        .thenComparing(voter -> statusOf(voter, statuses).replaying()));
         if (chosen.equals(Optional.of(local.self())) && replica.voters().contains(local.self())) {
             try {
                 keeper.gate().noteHeard();
-                replica.campaign();
-            } catch (IOException notRunningYet) {
-                // Ratis's own timer takes over.
+                replica.campaign(term);
+            } catch (IOException e) {
+                failures.note(e);
             }
         }
     }

@@ -1,27 +1,37 @@
 package io.tailwatch.consensus;
 
-import io.tailwatch.consensus.HostedGroups.Spared;
 import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Drain;
+import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Zones;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** The {@link Placement} for the servers that are available now. */
 final class TargetPlacement {
-    private final LocalServer local;
+    private final int shards;
+    private final Liveness liveness;
+    private final Duration replaceAfter;
     private final Map<Integer, Long> upAt = new HashMap<>();
     private List<Object> placedFor = List.of();
-    private volatile Spared spared = Spared.NONE;
+    private volatile Set<Integer> retiring = Set.of();
+    private volatile Set<Integer> withoutRegion = Set.of();
     private volatile List<List<Integer>> groups;
 
-    TargetPlacement(LocalServer local) {
-        this.local = local;
-        groups = founding(local.config());
+    /** @param replaceAfter how long a server may be down before its replicas move */
+    TargetPlacement(ClusterConfig config, Liveness liveness, Duration replaceAfter) {
+        this.liveness = liveness;
+        this.replaceAfter = replaceAfter;
+        shards = config.shards();
+        groups = founding(config);
     }
 
     static List<List<Integer>> founding(ClusterConfig config) {
@@ -32,16 +42,17 @@ final class TargetPlacement {
                 Zones.of(config.members()));
     }
 
-    void spare(Spared servers) {
-        spared = servers;
+    /** See {@link HostedGroups#place}. */
+    void place(Set<Integer> retiring, Set<Integer> withoutRegion) {
+        this.retiring = retiring;
+        this.withoutRegion = withoutRegion;
     }
 
     /** Whether a server that leads so many shards should give one to another. Every change of leader costs a little, so few do. */
-    boolean wantsLeadMoved(int from, long leads, int to) {
+    boolean wantsLeadMoved(long leads, int to) {
         Map<Integer, Long> wanted =
                 groups.stream().skip(1).collect(Collectors.groupingBy(List::getFirst, Collectors.counting()));
-        return !spared.warmingUp().contains(to)
-                && (spared.avoided().contains(from) || leads > Collections.max(wanted.values()));
+        return !withoutRegion.contains(to) && leads > Collections.max(wanted.values());
     }
 
     /** The servers that should hold the group, with its leader first. */
@@ -49,30 +60,41 @@ final class TargetPlacement {
         return groups.get(group);
     }
 
-    void refresh() {
-        long now = LocalServer.millis();
+    void refresh(long nowMillis) {
         List<Integer> up = new ArrayList<>();
         List<Integer> down = new ArrayList<>();
-        for (int server : local.members()) {
+        for (Member member : liveness.members()) {
+            int server = member.id();
             // Without a majority, this server cannot tell who is down.
-            if (local.liveness().isUp(server) || !local.liveness().hasMajority()) {
-                upAt.put(server, now);
+            if (liveness.isUp(server) || !liveness.hasMajority()) {
+                upAt.put(server, nowMillis);
             }
-            long silent = now - upAt.computeIfAbsent(server, _ -> now);
-            if (!spared.retiring().contains(server)) {
-                (silent < local.tuning().replaceAfter().toMillis() ? up : down).add(server);
+            long silent = nowMillis - upAt.computeIfAbsent(server, _ -> nowMillis);
+            if (!retiring.contains(server)) {
+                (silent < replaceAfter.toMillis() ? up : down).add(server);
             }
         }
-        List<Integer> unwanted = up.stream().filter(spared.avoided()::contains).toList();
-        // Among three they keep their replicas, but give up the lead. Among more, all shards would crowd onto one.
-        if (up.size() - unwanted.size() >= (up.size() > Placement.SHARD_REPLICAS ? Placement.SHARD_REPLICAS : 1)) {
-            up.removeAll(unwanted);
-            down.addAll(0, unwanted);
-        }
-        Zones zones = Zones.of(local.liveness().members());
+        List<Integer> drained = drained(up);
+        up.removeAll(drained);
+        down.addAll(0, drained);
+        Zones zones = Zones.of(liveness.members());
         if (!up.isEmpty() && !placedFor.equals(List.of(up, down, zones))) {
             placedFor = List.of(up, down, zones);
-            groups = Placement.of(local.config().shards(), up, down, zones);
+            groups = Placement.of(shards, up, down, zones);
         }
+    }
+
+    /** As many of those that want no replicas as leaves a place for each of a shard's. Those that are well again come last. */
+    private List<Integer> drained(List<Integer> up) {
+        Map<Integer, Drain> drains =
+                up.stream().collect(Collectors.toMap(server -> server, server -> Drain.of(liveness, server)));
+        return drains.entrySet().stream()
+                .filter(server -> server.getValue().givesUp(Drain.Work.REPLICAS))
+                .sorted(Comparator.<Map.Entry<Integer, Drain>, Boolean>comparing(
+                                server -> server.getValue().cause() == Drain.Cause.NONE)
+                        .thenComparing(Map.Entry::getKey))
+                .map(Map.Entry::getKey)
+                .limit(Math.max(0, up.size() - Placement.SHARD_REPLICAS))
+                .toList();
     }
 }

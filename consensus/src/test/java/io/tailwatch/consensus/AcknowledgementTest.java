@@ -7,6 +7,7 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.runtime.disk.Syncs;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Member;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -48,13 +49,15 @@ class AcknowledgementTest {
         cluster = disk.toString();
         var allUp = (Liveness)
                 Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Liveness.class}, (_, _, _) -> true);
-        var config = new ClusterConfig(ClusterConfig.FORMAT, cluster, List.of(), 1, 60, Schedule.WALL, "cost");
+        var config = new ClusterConfig(
+                ClusterConfig.FORMAT, cluster, List.of(new Member(0, "", 0, 0)), 1, 60, Schedule.WALL, "cost");
         var tuning = TestCluster.tuning(Duration.ofHours(1), Duration.ofHours(1));
         var record = new DiskRecord(disk, cluster, SELF);
         local = new LocalServer(config, SELF, allUp, new Messenger(new NoPeers(SELF), allUp), record, tuning, () -> {});
         folder = new ReplicaFolder(disk, cluster, 1);
         folder.install(Snapshot.founding(List.of(1, 2, SELF)), false);
-        keeper = new ReplicaKeeper(local, 1, folder, _ -> new Tally());
+        keeper = new ReplicaKeeper(
+                local, 1, folder, new Takeover(1, allUp, new LeaderDirectory(config, allUp)), _ -> new Tally());
         open();
     }
 

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
-import io.tailwatch.consensus.HostedGroups.Spared;
+import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.Zones;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -48,9 +48,11 @@ class ReplicationTest {
                 await(
                         "all know of group " + group,
                         () -> cluster.all().stream()
-                                .allMatch(server -> server.leader(shard).equals(OptionalInt.of(holders.getFirst()))
+                                .allMatch(server -> server.leader(shard).equals(OptionalInt.of(cluster.leader(shard)))
                                         && server.replicas(shard).containsAll(holders)));
             }
+            // Two servers that won each other's shards keep them, since neither has more than its share.
+            await("one lead each", () -> IntStream.range(0, 4).allMatch(server -> shardsLedBy(cluster, server) == 1));
             commitWithoutWaiting(cluster, 500);
 
             RatisGroups leader = cluster.get(cluster.leader(SHARD));
@@ -58,7 +60,11 @@ class ReplicationTest {
             cluster.awaitWhole(Groups.CONTROL, 0, 1, 2);
             assertThatThrownBy(leader.propose(SHARD, new byte[Groups.MAX_ENTRY_BYTES + 1])::join)
                     .hasCauseInstanceOf(Groups.NotProposedException.class);
-            assertThatThrownBy(cluster.get(layout.get(SHARD).getLast()).propose(SHARD, new byte[8])::join)
+            assertThatThrownBy(cluster.get(layout.get(SHARD).stream()
+                                    .filter(server -> server != cluster.leader(SHARD))
+                                    .findFirst()
+                                    .orElseThrow())
+                            .propose(SHARD, new byte[8])::join)
                     .hasCauseInstanceOf(Groups.NotProposedException.class);
         }
     }
@@ -243,7 +249,7 @@ class ReplicationTest {
             cluster.stop(1);
             awaitLayout(cluster, List.of(0, 2, 3, 4), List.of(1));
             cluster.start(1);
-            cluster.all().forEach(server -> server.spare(new Spared(Set.of(0), Set.of(), Set.of())));
+            cluster.all().forEach(server -> server.place(Set.of(0), Set.of()));
             awaitLayout(cluster, List.of(1, 2, 3, 4), List.of());
             await("server 0 is drained", () -> !cluster.get(1).holdsReplicas(0));
             await(
@@ -316,18 +322,18 @@ class ReplicationTest {
 
     @Test
     @Execution(CONCURRENT)
-    void avoidedServersGiveUpTheirReplicasOnlyIfThreeOthersRemain() {
+    void drainedServersGiveUpTheirReplicasOnlyIfThreeOthersRemain() {
         try (var cluster = new TestCluster(folder, 4, 3, TestCluster.WHOLE_LOG)) {
             cluster.startAll();
             awaitLayout(cluster, List.of(0, 1, 2, 3), List.of());
 
-            IntStream.range(0, 4)
-                    .forEach(server -> cluster.get(server).spare(new Spared(Set.of(), Set.of(1), Set.of())));
+            new Drain(Drain.Cause.NONE, Set.of(Drain.Work.REPLICAS))
+                    .announce(cluster.networks.get(1).liveness());
             awaitLayout(cluster, List.of(0, 2, 3), List.of(1));
 
-            IntStream.range(0, 4)
-                    .forEach(server -> cluster.get(server).spare(new Spared(Set.of(), Set.of(1, 2), Set.of())));
-            awaitLayout(cluster, List.of(0, 1, 2, 3), List.of());
+            new Drain(Drain.Cause.FULL_DISK, Set.of(Drain.Work.REPLICAS))
+                    .announce(cluster.networks.get(2).liveness());
+            awaitLayout(cluster, List.of(0, 1, 3), List.of(2));
         }
     }
 

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -66,7 +67,12 @@ public final class SoleVoter implements HostedGroups {
     }
 
     @Override
-    public void spare(Spared servers) {}
+    public void place(Set<Integer> retiring, Set<Integer> withoutRegion) {}
+
+    @Override
+    public long diskWaitMillis() {
+        return 0;
+    }
 
     @Override
     public boolean holdsReplicas(int server) {

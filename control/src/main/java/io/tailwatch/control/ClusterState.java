@@ -26,6 +26,9 @@ public record ClusterState(
         List<MapPlan> plans,
         @Nullable Long rewoundTo,
         Membership membership) {
+    /** Regions may be this far behind, under the map of that time. */
+    public static final int LAGGING_TICKS = 3;
+
     /** Regions only run the last few ticks, and a map lasts several. */
     private static final int KEPT_PLANS = 3;
 
@@ -62,6 +65,14 @@ public record ClusterState(
     /** Whether no plan has that map any more, as after a recovery or a rewind. */
     public boolean isSuperseded(long map) {
         return !plans.isEmpty() && map < plans.getFirst().map().number();
+    }
+
+    /** Whether the server has a region that anyone may still probe, or is about to have one. */
+    public boolean usesRegionOf(int server, long publishedTick) {
+        long oldestInUse = planFor(publishedTick - LAGGING_TICKS)
+                .map(plan -> plan.map().number())
+                .orElse(0L);
+        return plans.stream().anyMatch(plan -> plan.map().number() >= oldestInUse && plan.includes(server));
     }
 
     /** The members that have no region, and none that is about to start. */

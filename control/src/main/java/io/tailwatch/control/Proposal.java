@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * Seeking  -> Sent       a leader is up
- * Sent     -> Seeking    it was not the leader, the call failed, or it went down
+ * Sent     -> Seeking    it was not the leader, the call failed, or it went down or was replaced
  * Sent     -> Committed  it took effect
  * Committed -> success   this server's view shows it
  * any      -> failure    a refusal, no majority, or no leader in time
@@ -60,7 +60,8 @@ final class Proposal {
         switch (stage) {
             case Seeking _ -> seek();
             case Sent sent -> {
-                if (!here.liveness().isUp(sent.leader())) {
+                if (!here.liveness().isUp(sent.leader())
+                        || here.groups().leader(Groups.CONTROL).orElse(sent.leader()) != sent.leader()) {
                     sent.call().cancel(false);
                 }
             }

@@ -84,10 +84,12 @@ final class LeaderCalls {
                 own -> copied.get() ? own.stream().map(Outcomes.HIDDEN::then).toList() : own);
     }
 
-    /** A paused or cut-off server breaks no connection, so its silence is the only sign. */
+    /** A paused or cut-off server breaks no connection, so its silence is the only sign. A slow one may have lost the lead. */
     private void checkAfter(Duration pause, int leader, SaveRequest request, CompletableFuture<List<Outcomes>> reply) {
         Loop.Timer check = parts.loop().after(pause, () -> {
-            if (shards.liveness().isUp(leader) && shards.canCommit(shard)) {
+            int known = shards.leader(shard);
+            boolean replaced = known != leader && known != Shards.NOBODY;
+            if (shards.liveness().isUp(leader) && shards.canCommit(shard) && !replaced) {
                 parts.peers().suspect(leader);
                 checkAfter(Rounds.POLL, leader, request, reply);
             } else {

@@ -16,7 +16,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -82,7 +81,7 @@ public final class ShardedLog implements PositionLog {
         shards = new Shards(config.shards(), groups, liveness);
         Loop loop = platform.newLoop("log");
         parts = new LogParts(shards, clock, replicas, peers, platform, loop, platform.newLoop("log-refusals"));
-        disks = new DiskWatch(shards, storage.disk(), platform::nanos);
+        disks = new DiskWatch(shards, storage.disk());
         forwarder = new Forwarder(parts);
         leaders = IntStream.range(0, config.shards())
                 .mapToObj(shard -> new ShardLeader(
@@ -209,8 +208,8 @@ public final class ShardedLog implements PositionLog {
                 .toList();
     }
 
-    /** Servers whose disks are nearly full or lately were, and so should hold no replicas. */
-    public Set<Integer> serversShortOfDisk() {
-        return disks.serversShortOfDisk();
+    /** Whether this server's disk is nearly full. */
+    public boolean isShortOfDisk() {
+        return disks.isShort();
     }
 }

@@ -20,7 +20,6 @@ import io.tailwatch.transport.Failures;
 import io.tailwatch.transport.Liveness;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -142,14 +141,12 @@ class ShardedLogTest {
             var vehicle = new AtomicLong();
             ShardedLog log = cluster.log(follower);
             int other = (follower + 1) % 3;
-            await(
-                    "the news",
-                    () -> !cluster.log(cluster.leader(0)).serversShortOfDisk().isEmpty());
+            await("the news", () -> hasHeardOfShortDisk(cluster, cluster.leader(0), follower));
             for (int i = 0; i < 100; i++) {
                 assertThat(save(log, 0, new long[] {vehicle.incrementAndGet()}, HERE))
                         .containsExactly(ACCEPTED);
             }
-            assertThat(log.serversShortOfDisk()).containsExactly(follower);
+            assertThat(cluster.log(follower).isShortOfDisk()).isTrue();
 
             cluster.stop(other);
             await("a refusal", () -> refused(log, 0, vehicle.incrementAndGet()));
@@ -182,7 +179,7 @@ class ShardedLogTest {
             await(
                     "the news",
                     () -> !refused(log, 0, vehicle.incrementAndGet())
-                            && !log.serversShortOfDisk().isEmpty());
+                            && hasHeardOfShortDisk(cluster, leader, followers.getFirst()));
             for (int i = 0; i < 100; i++) {
                 assertThat(refused(log, 0, vehicle.incrementAndGet())).isFalse();
             }
@@ -192,10 +189,11 @@ class ShardedLogTest {
 
             followers.forEach(server -> cluster.server(server).freeBytes().set(LogCluster.DISK_BYTES));
             await("room again", () -> !refused(log, 0, vehicle.incrementAndGet()));
-            // Avoiding both would leave two servers for three replicas.
-            Set<Integer> avoided = Set.of(Collections.min(followers));
-            await("one avoided", () -> log.serversShortOfDisk().equals(avoided));
         }
+    }
+
+    private static boolean hasHeardOfShortDisk(LogCluster cluster, int hearer, int server) {
+        return cluster.server(hearer).liveness().announced(server, "room").isPresent();
     }
 
     @Test

@@ -24,6 +24,16 @@ public interface Platform extends AutoCloseable {
     /** CPU nanoseconds that the calling thread has used. */
     long threadCpuNanos();
 
+    /** The CPU nanoseconds that workers above the background would have used, had a core been free for each task. */
+    default long wantedCpuNanos() {
+        return 0;
+    }
+
+    /** CPU nanoseconds that the whole process has used. */
+    default long processCpuNanos() {
+        return 0;
+    }
+
     /** The most that the heap may grow to. */
     default long heapBytes() {
         return Runtime.getRuntime().maxMemory();

@@ -1,5 +1,7 @@
 package io.tailwatch.runtime;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.InstantSource;
 import java.util.EnumMap;
 import java.util.List;
@@ -15,6 +17,9 @@ import java.util.function.IntConsumer;
  * starter's level and may not rise above it, so all are started at once, and this and its loops must be made on an ordinary thread.
  */
 public final class ThreadPlatform implements Platform {
+    private static final OperatingSystemMXBean SYSTEM =
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+
     private final Map<Priority, ThreadPool> pools = new EnumMap<>(Priority.class);
     private final List<ThreadLoop> loops = new CopyOnWriteArrayList<>();
 
@@ -55,6 +60,18 @@ public final class ThreadPlatform implements Platform {
     @Override
     public long threadCpuNanos() {
         return ThreadPool.THREADS.getCurrentThreadCpuTime();
+    }
+
+    @Override
+    public long wantedCpuNanos() {
+        return pool(Priority.SAVING).wantedNanos()
+                + pool(Priority.LIVE).wantedNanos()
+                + pool(Priority.MATCHING).wantedNanos();
+    }
+
+    @Override
+    public long processCpuNanos() {
+        return SYSTEM.getProcessCpuTime();
     }
 
     @Override

@@ -23,6 +23,9 @@ final class ThreadPool implements Executor {
     private final int size;
     private final List<Thread> threads = new CopyOnWriteArrayList<>();
     private final ThreadPoolExecutor pool;
+    private int unfinishedTasks;
+    private long countedAt;
+    private long wantedNanos;
 
     ThreadPool(String name, int size, int threadPriority) {
         this.size = size;
@@ -50,7 +53,27 @@ final class ThreadPool implements Executor {
 
     @Override
     public void execute(Runnable task) {
-        pool.execute(task);
+        countTasks(1);
+        pool.execute(() -> {
+            try {
+                task.run();
+            } finally {
+                countTasks(-1);
+            }
+        });
+    }
+
+    /** See {@link Platform#wantedCpuNanos}. */
+    long wantedNanos() {
+        return countTasks(0);
+    }
+
+    private synchronized long countTasks(int change) {
+        long now = System.nanoTime();
+        wantedNanos += (now - countedAt) * Math.min(unfinishedTasks, size);
+        countedAt = now;
+        unfinishedTasks += change;
+        return wantedNanos;
     }
 
     /** The caller takes tasks too, so this ends even when it is called from the pool and the pool is busy. */
@@ -72,7 +95,7 @@ final class ThreadPool implements Executor {
             }
         };
         for (int helper = 1; helper < Math.min(count, size); helper++) {
-            pool.execute(drain);
+            execute(drain);
         }
         drain.run();
         if (count > 0) {

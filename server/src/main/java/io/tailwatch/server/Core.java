@@ -30,6 +30,7 @@ import io.tailwatch.region.tick.TickParts;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
+import io.tailwatch.server.drain.Drainer;
 import io.tailwatch.server.memory.MemoryAccount;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Liveness;
@@ -55,6 +56,7 @@ public final class Core implements Admin {
     private final MemoryAccount memory;
     private final Loop accounting;
     private final Absences absences;
+    private final Drainer drainer;
     private final PathRent rent = new PathRent();
     private final ShardedLog log;
     private final Steering steering;
@@ -117,6 +119,16 @@ public final class Core implements Admin {
         ResultCollector collector =
                 new ResultCollector(delivery, config.schedule(), peers, liveness, view::published, steering::rewind);
         streams = new Streams(platform, delivery, config.schedule(), liveness, queries, collector, registry);
+        drainer = new Drainer(new Drainer.Parts(
+                peers.self(),
+                config.shards(),
+                platform,
+                liveness,
+                groups,
+                clock,
+                view::layout,
+                log::isShortOfDisk,
+                streams::moveClients));
     }
 
     public void start() {
@@ -125,8 +137,14 @@ public final class Core implements Admin {
         log.start();
         steering.start();
         ticks.start();
+        drainer.start();
         liveness.onVerdict(this::ready);
         accounting.every(ACCOUNTING_PAUSE, this::review);
+    }
+
+    /** Gives this server's work to the others, and completes when it may stop. */
+    public CompletableFuture<Void> leave() {
+        return drainer.leave();
     }
 
     public PositionLog log() {
@@ -173,10 +191,20 @@ public final class Core implements Admin {
     }
 
     public List<String> problems() {
-        return Stream.of(groups.problems(), absences.problems(), log.problems(), memory.problems(), results.problems())
+        return Stream.of(
+                        groups.problems(),
+                        sharedProblems().toList(),
+                        log.problems(),
+                        memory.problems(),
+                        results.problems())
                 .flatMap(List::stream)
                 .distinct()
                 .toList();
+    }
+
+    /** The lines that every server shows. Each begins with the server or the group that it is about. */
+    Stream<String> sharedProblems() {
+        return Stream.concat(drainer.problems().stream(), absences.problems().stream());
     }
 
     @Override
@@ -208,7 +236,7 @@ public final class Core implements Admin {
         ClusterState layout = view.layout();
         Set<Integer> retiring = layout.membership().retiring();
         memory.update(log.fullestShard(), view.queryLoad(), retiring);
-        groups.spare(new HostedGroups.Spared(retiring, log.serversShortOfDisk(), layout.withoutRegion()));
+        groups.place(retiring, layout.withoutRegion());
         absences.review(ready());
     }
 }

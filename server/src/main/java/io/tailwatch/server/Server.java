@@ -17,6 +17,7 @@ import io.tailwatch.runtime.ThreadPlatform;
 import io.tailwatch.server.memory.FirstTouch;
 import io.tailwatch.server.memory.MemoryAccount;
 import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Network;
@@ -39,6 +40,8 @@ public final class Server implements AutoCloseable {
 
     /** A new server is ready after this much of its warm-up, which has by then compiled what matters most. */
     private static final int WARM_UP_SECONDS = 5;
+
+    private static final int STOP_SECONDS = 22;
 
     /** What has been started, newest first. */
     private final ArrayDeque<AutoCloseable> started = new ArrayDeque<>();
@@ -115,7 +118,7 @@ public final class Server implements AutoCloseable {
         own(platform);
 
         Supplier<ServerStatus> status = () -> ServerStatus.of(identity, liveness, groups, parts, secrets, graph);
-        ServerGauges.register(registry, status);
+        ServerGauges.register(registry, status, parts, liveness, self.id());
         own(Gateway.start(new Gateway.Parts(
                 platform,
                 self,
@@ -125,7 +128,9 @@ public final class Server implements AutoCloseable {
                 parts.log(),
                 parts.queries(),
                 parts.streams(),
-                () -> warm.isDone() && parts.ready(),
+                () -> warm.isDone()
+                        && parts.ready()
+                        && !Drain.of(liveness, self.id()).givesUp(Drain.Work.CLIENTS),
                 status::get,
                 parts,
                 registry,
@@ -135,6 +140,14 @@ public final class Server implements AutoCloseable {
 
         secrets.followKeys(network, platform);
         LOG.info("Server {} listens on {}", self.id(), identity.urlOf(self));
+    }
+
+    /** Gives this server's work to the others, and closes it. Returns in time to exit within 25 s, even if its disk hangs. */
+    public void stop() {
+        core().leave()
+                .thenRunAsync(this::close, Thread::startVirtualThread)
+                .completeOnTimeout(null, STOP_SECONDS, TimeUnit.SECONDS)
+                .join();
     }
 
     /** For tests that give orders of their own. */
@@ -147,6 +160,7 @@ public final class Server implements AutoCloseable {
         return part;
     }
 
+    /** Stops at once, which the others take for a crash. */
     @Override
     public synchronized void close() {
         while (!started.isEmpty()) {

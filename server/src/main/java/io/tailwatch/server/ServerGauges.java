@@ -6,7 +6,10 @@ import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.tailwatch.region.tick.TickStats;
 import io.tailwatch.runtime.Build;
+import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.KeyFiles;
+import io.tailwatch.transport.Liveness;
+import java.util.EnumSet;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 
@@ -23,7 +26,8 @@ final class ServerGauges {
         this.status = status;
     }
 
-    static void register(MeterRegistry registry, Supplier<ServerStatus> status) {
+    static void register(
+            MeterRegistry registry, Supplier<ServerStatus> status, Core core, Liveness liveness, int self) {
         new JvmMemoryMetrics().bindTo(registry);
         new ProcessorMetrics().bindTo(registry);
         Gauge.builder("tailwatch.build.info", () -> 1)
@@ -70,6 +74,20 @@ final class ServerGauges {
                         .mapToDouble(certificate -> (certificate.expiresMs() - now.nowMs()) / 1000.0)
                         .min()
                         .orElse(Double.POSITIVE_INFINITY));
+        Gauge.builder(
+                        "tailwatch.problems.elsewhere",
+                        () -> core.sharedProblems()
+                                .filter(line -> !line.startsWith("server " + self + " "))
+                                .count())
+                .description(
+                        "Those lines in the problems list that every server shows, and that are not about this one")
+                .register(registry);
+        for (Drain.Cause cause : EnumSet.complementOf(EnumSet.of(Drain.Cause.NONE))) {
+            Gauge.builder("tailwatch.draining", () -> Drain.of(liveness, self).cause() == cause ? 1 : 0)
+                    .description("1 while this server gives its work to the others for that cause")
+                    .tag("cause", cause.label())
+                    .register(registry);
+        }
         gauges.add("queries", "Standing queries", now -> now.headroom().queries());
         gauges.add(
                 "room.vehicles",

@@ -8,6 +8,7 @@ import io.tailwatch.region.tick.TickStats;
 import io.tailwatch.runtime.Build;
 import io.tailwatch.server.memory.Headroom;
 import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.KeyFiles;
 import io.tailwatch.transport.Liveness;
 import java.io.IOException;
@@ -45,7 +46,14 @@ record ServerStatus(
         long rssBytes,
         Headroom headroom,
         List<TickStats> ticks) {
-    record Peer(int id, String url, String zone, boolean up, boolean retiring) {}
+    /** @param draining why it is giving work to the others, if it is */
+    record Peer(
+            int id,
+            String url,
+            String zone,
+            boolean up,
+            boolean retiring,
+            @Nullable String draining) {}
 
     record Shard(int shard, @Nullable Integer leader, List<Integer> replicas) {}
 
@@ -70,7 +78,8 @@ record ServerStatus(
                                 member.zone(),
                                 liveness.isUp(member.id())
                                         || member.id() == identity.self().id(),
-                                layout.membership().retiring().contains(member.id())))
+                                layout.membership().retiring().contains(member.id()),
+                                draining(liveness, member.id())))
                         .toList(),
                 config.schedule().manual() ? "manual" : "wall",
                 config.schedule().tickMillis(),
@@ -93,6 +102,11 @@ record ServerStatus(
                 residentBytes(),
                 core.memory().headroom(),
                 core.ticks().recentTicks());
+    }
+
+    private static @Nullable String draining(Liveness liveness, int server) {
+        Drain.Cause cause = Drain.of(liveness, server).cause();
+        return cause == Drain.Cause.NONE || !liveness.isUp(server) ? null : cause.label();
     }
 
     private static @Nullable Integer leader(Groups groups, int group) {

@@ -27,6 +27,8 @@ final class Reign {
 
     long majorityMillis;
 
+    boolean replicating;
+
     private final SimulatedGroup group;
     private final SimulatedReplica replica;
     private final long firstIndex;

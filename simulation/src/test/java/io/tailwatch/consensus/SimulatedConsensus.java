@@ -5,7 +5,6 @@ import io.tailwatch.simulation.world.Wires;
 import io.tailwatch.simulation.world.World;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Liveness;
-import io.tailwatch.transport.Zones;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +22,6 @@ public final class SimulatedConsensus {
     final double replaceAfterMillis;
     final double steadyMillis;
     private final Map<Integer, SimulatedGroups> servers = new HashMap<>();
-    private final Map<List<List<Integer>>, List<List<Integer>>> placements = new HashMap<>();
 
     public SimulatedConsensus(World world, Wires wires, ClusterConfig config) {
         this.world = world;
@@ -74,9 +72,10 @@ public final class SimulatedConsensus {
         return isAwake(one) && isAwake(other) && wires.joins(one, other);
     }
 
-    List<List<Integer>> placement(List<Integer> up, List<Integer> down) {
-        return placements.computeIfAbsent(
-                List.of(up, down), _ -> Placement.of(config.shards(), up, down, Zones.of(config.members())));
+    /** How much later than usual the server has an entry on disk and has said so. */
+    double slownessMillis(int server) {
+        SimulatedGroups found = servers.get(server);
+        return found == null ? 0 : found.jvm.host.syncMillis() + wires.slowLinkMillis(server);
     }
 
     private boolean isAwake(int server) {

@@ -1,6 +1,8 @@
 package io.tailwatch.consensus;
 
 import io.tailwatch.simulation.world.World;
+import io.tailwatch.transport.Drain;
+import io.tailwatch.transport.Liveness;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -33,7 +35,6 @@ final class SimulatedGroup {
     private final List<Reign> deposed = new ArrayList<>();
     private Reign reign;
     private double electionMillis;
-    private boolean replicating;
 
     SimulatedGroup(SimulatedConsensus consensus, int number, List<Integer> founders) {
         this.consensus = consensus;
@@ -95,7 +96,9 @@ final class SimulatedGroup {
             reign.quorumMillis = now;
             electionMillis = 0;
             replicate(0, 1);
-            move(now);
+            if (!replaceDrainedLeader()) {
+                move(now);
+            }
             return;
         }
         if (reign != null) {
@@ -114,17 +117,61 @@ final class SimulatedGroup {
     }
 
     void replicateSoon(Reign proposer) {
-        if (proposer.equals(reign) && !replicating) {
-            replicating = true;
+        if (proposer.equals(reign) && !proposer.replicating) {
+            proposer.replicating = true;
             int entries = reign.uncommitted.size();
-            double diskMillis = world.between(0.3, 4);
-            world.after(diskMillis + 2 * consensus.wires.delayMillis(), () -> {
-                replicating = false;
-                if (canCommit(reign)) {
-                    replicate(proposer.equals(reign) ? entries : 0, 0.5);
-                }
-            });
+            long since = world.millis();
+            world.after(
+                    world.between(0.3, 4) + 2 * consensus.wires.delayMillis(), () -> commit(proposer, entries, since));
         }
+    }
+
+    private void commit(Reign proposer, int entries, long sinceMillis) {
+        if (proposer.equals(reign)
+                && !reign.isOver()
+                && world.millis() - sinceMillis < slownessMillis(reign.server.id())) {
+            world.after(10, () -> commit(proposer, entries, sinceMillis));
+            return;
+        }
+        proposer.replicating = false;
+        if (canCommit(reign)) {
+            replicate(proposer.equals(reign) ? entries : 0, 0.5);
+        }
+    }
+
+    /** A commit waits for the leader's own disk and link, and for the quickest followers that make a majority with it. */
+    private double slownessMillis(int leader) {
+        double followers = voters.keySet().stream()
+                .filter(server -> server != leader && consensus.areInTouch(leader, server))
+                .mapToDouble(consensus::slownessMillis)
+                .sorted()
+                .limit(voters.size() / 2)
+                .max()
+                .orElse(0);
+        return Math.max(consensus.slownessMillis(leader), followers);
+    }
+
+    /** Stands in for a handover or a {@link Takeover}. Neither needs the old leader's disk. */
+    private boolean replaceDrainedLeader() {
+        Liveness liveness = reign.server.liveness;
+        Drain drain = Drain.of(liveness, reign.server.id());
+        Optional<Integer> successor = !drain.givesUp(Drain.Work.LEADS)
+                ? Optional.empty()
+                : Stream.concat(reign.server.wanted(number).stream(), voters.keySet().stream())
+                        .filter(server -> voters.containsKey(server) && isWhole(server) && hasQuorum(server))
+                        .filter(server -> Drain.accepts(liveness, server, Drain.Work.LEADS))
+                        .findFirst();
+        if (successor.isEmpty()
+                || !reign.server.jvm.isAwake()
+                || !world.chance(drain.cause().isUrgent() ? 0.3 : 0.9)) {
+            return false;
+        }
+        if (drain.cause().isOrdered() && slownessMillis(reign.server.id()) == 0) {
+            replicate(reign.uncommitted.size(), 1);
+        }
+        reign.stepDown();
+        elect(successor.get());
+        return true;
     }
 
     private void doubt(Reign leader) {
@@ -229,7 +276,7 @@ final class SimulatedGroup {
             return;
         }
         Optional<Integer> successor = others.stream()
-                .filter(server -> leader.liveness.isUp(server)
+                .filter(server -> Drain.accepts(leader.liveness, server, Drain.Work.LEADS)
                         && now - voters.get(server).steadySinceMillis > consensus.steadyMillis)
                 .findFirst();
         Optional<Integer> surplus = voters.keySet().stream()

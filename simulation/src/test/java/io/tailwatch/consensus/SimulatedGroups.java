@@ -3,13 +3,12 @@ package io.tailwatch.consensus;
 import io.tailwatch.simulation.world.Jvm;
 import io.tailwatch.simulation.world.Lane;
 import io.tailwatch.transport.Liveness;
-import io.tailwatch.transport.Member;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -25,10 +24,9 @@ final class SimulatedGroups implements HostedGroups {
 
     private final SimulatedConsensus consensus;
     private final LeaderDirectory directory;
-    private final Map<Integer, Long> upMillis = new HashMap<>();
+    private final TargetPlacement placement;
     private IntFunction<Machine> newMachine;
-    private Spared spared = Spared.NONE;
-    private List<List<Integer>> placement;
+    private Set<Integer> withoutRegion = Set.of();
 
     SimulatedGroups(SimulatedConsensus consensus, Jvm jvm, Liveness liveness) {
         this.consensus = consensus;
@@ -36,7 +34,8 @@ final class SimulatedGroups implements HostedGroups {
         this.liveness = liveness;
         thread = jvm.newLoop("groups");
         directory = new LeaderDirectory(consensus.config, liveness);
-        placement = TargetPlacement.founding(consensus.config);
+        placement =
+                new TargetPlacement(consensus.config, liveness, Duration.ofMillis((long) consensus.replaceAfterMillis));
     }
 
     @Override
@@ -44,7 +43,7 @@ final class SimulatedGroups implements HostedGroups {
         this.newMachine = newMachine;
         consensus.groups.forEach(group -> group.reopen(this));
         thread.every(Duration.ofMillis(SimulatedConsensus.HEARTBEAT_MILLIS), this::announce);
-        thread.every(Duration.ofMillis(500), this::place);
+        thread.every(Duration.ofMillis(500), () -> placement.refresh(jvm.world.millis()));
         thread.every(
                 Duration.ofMillis((long) consensus.checkpointMillis),
                 () -> consensus.groups.forEach(group -> group.checkpoint(id())));
@@ -82,8 +81,14 @@ final class SimulatedGroups implements HostedGroups {
     }
 
     @Override
-    public void spare(Spared servers) {
-        spared = servers;
+    public void place(Set<Integer> retiring, Set<Integer> withoutRegion) {
+        this.withoutRegion = withoutRegion;
+        placement.place(retiring, withoutRegion);
+    }
+
+    @Override
+    public long diskWaitMillis() {
+        return jvm.host.diskWaitMillis();
     }
 
     @Override
@@ -115,12 +120,12 @@ final class SimulatedGroups implements HostedGroups {
     }
 
     boolean isWarmingUp(int server) {
-        return spared.warmingUp().contains(server);
+        return withoutRegion.contains(server);
     }
 
     /** The servers that should hold the group, with its leader first. */
     List<Integer> wanted(int group) {
-        return placement.get(group);
+        return placement.of(group);
     }
 
     void announce() {
@@ -131,23 +136,5 @@ final class SimulatedGroups implements HostedGroups {
             }
         }
         directory.refresh(claims);
-    }
-
-    private void place() {
-        long now = jvm.world.millis();
-        List<Integer> up = new ArrayList<>();
-        List<Integer> down = new ArrayList<>();
-        for (Member member : liveness.members()) {
-            if (liveness.isUp(member.id()) || !liveness.hasMajority()) {
-                upMillis.put(member.id(), now);
-            }
-            boolean gone = now - upMillis.computeIfAbsent(member.id(), _ -> now) > consensus.replaceAfterMillis;
-            if (!spared.retiring().contains(member.id())) {
-                (gone || spared.avoided().contains(member.id()) ? down : up).add(member.id());
-            }
-        }
-        if (!up.isEmpty()) {
-            placement = consensus.placement(up, down);
-        }
     }
 }

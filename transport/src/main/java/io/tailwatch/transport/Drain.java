@@ -3,6 +3,7 @@ package io.tailwatch.transport;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import java.util.EnumSet;
+import java.util.Locale;
 import java.util.Set;
 
 /**
@@ -36,6 +37,21 @@ public record Drain(Cause cause, Set<Work> givenUp) {
             this.symptom = symptom;
         }
 
+        /** Whether it slows all that the server does. */
+        public boolean isUrgent() {
+            return this == SLOW_LINK || this == SLOW_CORES;
+        }
+
+        /** Whether an operator asked for it. */
+        public boolean isOrdered() {
+            return this == STOPPING || this == RETIRING;
+        }
+
+        /** Its name in the status and the metrics. */
+        public String label() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+
         /** Ends a sentence that begins with the server. */
         public String symptom() {
             return symptom;
@@ -55,13 +71,18 @@ public record Drain(Cause cause, Set<Work> givenUp) {
         return liveness.announced(server, SUBJECT).map(Drain::read).orElse(NONE);
     }
 
+    /** Whether that server is up, and willing to do the work. */
+    public static boolean accepts(Liveness liveness, int server, Work work) {
+        return liveness.isUp(server) && !of(liveness, server).givesUp(work);
+    }
+
     public boolean givesUp(Work work) {
         return givenUp.contains(work);
     }
 
-    /** Whether the server is too slow to hand its work over, so that the others take it as they would a lost server's. */
+    /** Whether the server is too slow to hand its region over, so that the others take it as they would a lost server's. */
     public boolean isUrgent() {
-        return cause == Cause.SLOW_LINK || cause == Cause.SLOW_CORES;
+        return cause.isUrgent() && givesUp(Work.REGION);
     }
 
     @SuppressWarnings("EnumOrdinal")

@@ -40,6 +40,7 @@ public final class FailureDetector implements Liveness {
     private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
     private static final byte[] NOTHING = {};
     private static final int STEPS_PER_TURN = 4;
+    private static final long LATE_STEP = 3 * STEP;
     private static final int NEIGHBOURS = 6;
     private static final long AGE_UNIT = 5 * MILLI;
     private static final int UNKNOWN_AGE = 255;
@@ -59,7 +60,9 @@ public final class FailureDetector implements Liveness {
     private MemberList list = new MemberList(-1, List.of());
     private List<PeerWatch> peers = List.of();
     private SelfReport report = SelfReport.NONE;
+    private volatile long roundTripMillis;
     private long lastStep;
+    private long listeningSince;
     private long awake;
     private long steps;
     private long stall;
@@ -79,6 +82,7 @@ public final class FailureDetector implements Liveness {
         announcements = new Announcements(self, run);
         verdicts = new Verdicts(self, setup.links());
         lastStep = nanos.getAsLong();
+        listeningSince = lastStep;
         majorityUntil = lastStep;
         wallOffset = clock.ownOffset();
     }
@@ -131,6 +135,11 @@ public final class FailureDetector implements Liveness {
     public boolean hasEnded(int server) {
         PeerWatch peer = byId.get(server);
         return peer != null && peer.ended;
+    }
+
+    @Override
+    public long roundTripMillis() {
+        return roundTripMillis;
     }
 
     @Override
@@ -191,6 +200,7 @@ public final class FailureDetector implements Liveness {
             announcements.restarted(sender, beat.run());
         }
         boolean answer = peer.hear(beat, run, now, awake);
+        peer.timeRoundTrip(now - lastStep > LATE_STEP ? now : listeningSince);
         announcements.read(beat.news());
         for (int i = 0; i < beat.ages().length && beat.membersVersion() == list.version(); i++) {
             PeerWatch other = byId.get(list.members().get(i).id());
@@ -207,7 +217,9 @@ public final class FailureDetector implements Liveness {
     void step() {
         long now = nanos.getAsLong();
         noteStall(now - lastStep);
+        listeningSince = now - lastStep > LATE_STEP ? now : listeningSince;
         lastStep = now;
+        roundTripMillis = quickRoundTrip() / MILLI;
         boolean turn = ++steps % STEPS_PER_TURN == 0;
         followMembers(now);
         wallOffset = clock.ownOffset();
@@ -247,6 +259,16 @@ public final class FailureDetector implements Liveness {
             verdicts.stalled(awake);
         }
         expectStall(sinceLastStep);
+    }
+
+    /** A slow link of this server's own lengthens them all, while two thirds of its neighbours may be slow themselves. */
+    private long quickRoundTrip() {
+        long[] trips = peers.stream()
+                .filter(peer -> peer.neighbour && peer.verdict == Verdict.UP)
+                .mapToLong(peer -> peer.roundTrip)
+                .sorted()
+                .toArray();
+        return trips.length == 0 ? 0 : trips[(trips.length - 1) / 3];
     }
 
     private void expectStall(long length) {

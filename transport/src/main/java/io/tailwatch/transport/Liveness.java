@@ -38,6 +38,11 @@ public interface Liveness {
         return false;
     }
 
+    /** How long a heartbeat now takes to go to this server's quicker neighbours and back. */
+    default long roundTripMillis() {
+        return 0;
+    }
+
     /** The majority's Unix time. To be trusted only while {@link #hasMajority()}. */
     long nowMillis();
 

@@ -24,6 +24,9 @@ final class PeerWatch {
 
     boolean wasUp;
 
+    /** The latest that no stall of this server's own has lengthened, without the time that the peer held it. */
+    long roundTrip;
+
     private byte[] reportBytes = {};
     private @Nullable Beat latest;
     private PeerClock clock = new PeerClock(0);
@@ -78,6 +81,17 @@ final class PeerWatch {
             clock.roundTrip(beat.sent(), beat.echo(), now);
         }
         return beat.asks() && (!asking || before == null || !before.asks());
+    }
+
+    /** Times the round trip that the latest beat ended, unless it began before that. */
+    void timeRoundTrip(long listeningSince) {
+        if (latest != null
+                && echoed
+                && latest.echo().sent() == roundTripStart
+                && roundTripStart - listeningSince >= 0) {
+            roundTrip =
+                    received - roundTripStart - (latest.sent() - latest.echo().received());
+        }
     }
 
     /** Any reply shows that both directions work, however long the beats are queued. */

@@ -26,9 +26,6 @@ final class MapPlanner {
     /** The drawing of a map that has been decided on, for a worker. It may find the present one good enough. */
     interface Making extends Supplier<Optional<Command.Plan>> {}
 
-    /** Regions may be this far behind, under the map of that time. */
-    static final int LAGGING_TICKS = 3;
-
     /** A server that keeps coming and going must not drag paths to and fro. */
     static final Duration JOIN_AFTER = Duration.ofSeconds(2);
 
@@ -98,9 +95,7 @@ final class MapPlanner {
     private Optional<Making> move(ClusterState state, long tick, int[] up, long nowNanos) {
         MapPlan latest = state.latestPlan().orElseThrow();
         int[] wanted = Arrays.stream(up)
-                .filter(server -> !state.membership().retiring().contains(server)
-                        && !Drain.of(liveness, server).givesUp(Drain.Work.REGION)
-                        && !isTooSlow(server)
+                .filter(server -> !Drain.of(liveness, server).givesUp(Drain.Work.REGION)
                         && (latest.includes(server) || canJoin(server, latest, tick, nowNanos)))
                 .toArray();
         if (wanted.length == 0 || !isTimeToMove(state, tick, wanted)) {
@@ -157,7 +152,7 @@ final class MapPlanner {
     /** The servers of every map that some region may be using, or is about to. */
     private static int[] regionsInUse(ClusterState state, long tick) {
         long oldestInUse =
-                state.planFor(tick - LAGGING_TICKS).orElseThrow().map().number();
+                state.planFor(tick - ClusterState.LAGGING_TICKS).orElseThrow().map().number();
         return state.plans().stream()
                 .filter(plan -> plan.map().number() >= oldestInUse)
                 .flatMapToInt(plan -> Arrays.stream(plan.map().servers()))

@@ -193,11 +193,8 @@ public final class Steering {
     private Optional<Command> retired(ClusterState state) {
         return state.membership().retiring().stream()
                 .sorted()
-                .filter(server -> !parts.groups.holdsReplicas(server)
-                        && state.planFor(parts.clock.published() - MapPlanner.LAGGING_TICKS)
-                                .filter(plan -> !plan.includes(server))
-                                .isPresent()
-                        && !state.plans().getLast().includes(server))
+                .filter(server ->
+                        !parts.groups.holdsReplicas(server) && !state.usesRegionOf(server, parts.clock.published()))
                 .findFirst()
                 .map(Command.RemoveMember::new);
     }

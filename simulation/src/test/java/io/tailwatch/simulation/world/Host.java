@@ -22,6 +22,11 @@ public final class Host {
     /** How many times as long as usual matching takes. */
     public double overload = 1;
 
+    /** The share of its cores that its server gets. */
+    public double coreShare = 1;
+
+    private double syncMillis;
+    private long slowDiskSince;
     private Jvm jvm;
 
     public Host(World world, int id) {
@@ -29,6 +34,21 @@ public final class Host {
         this.id = id;
         cores = world.random().nextInt(1, 5);
         skewMillis = world.between(-40, 40);
+    }
+
+    /** How long a sync takes on top of the usual time. A disk that hangs takes for ever, until this is set again. */
+    public void setSyncMillis(double millis) {
+        syncMillis = millis;
+        slowDiskSince = world.millis();
+    }
+
+    public double syncMillis() {
+        return syncMillis;
+    }
+
+    /** How long the write under way has waited, if one has followed another since the disk became slow. */
+    public long diskWaitMillis() {
+        return syncMillis == 0 ? 0 : (long) ((double) (world.millis() - slowDiskSince) % syncMillis);
     }
 
     public Jvm launch() {

@@ -21,6 +21,9 @@ public final class Jvm implements Platform {
     private final Map<Priority, Pool> pools = new EnumMap<>(Priority.class);
     private boolean alive = true;
     private boolean paused;
+    private long countedNanos;
+    private long wantedCpuNanos;
+    private long processCpuNanos;
 
     Jvm(Host host) {
         this.host = host;
@@ -98,6 +101,18 @@ public final class Jvm implements Platform {
     }
 
     @Override
+    public long wantedCpuNanos() {
+        countCpu();
+        return wantedCpuNanos;
+    }
+
+    @Override
+    public long processCpuNanos() {
+        countCpu();
+        return processCpuNanos;
+    }
+
+    @Override
     public long heapBytes() {
         return 4L << 30;
     }
@@ -111,6 +126,14 @@ public final class Jvm implements Platform {
     public InstantSource wall() {
         return () -> Instant.ofEpochMilli(World.START_MILLIS)
                 .plusNanos(world.nanos() + (long) (1e6 * (host.skewMillis + host.clockErrorMillis)));
+    }
+
+    /** To be called before the number of running workers changes. */
+    void countCpu() {
+        long wanted = (world.nanos() - countedNanos) * Math.min(host.cores, busyAbove(Priority.BACKGROUND));
+        countedNanos = world.nanos();
+        wantedCpuNanos += wanted;
+        processCpuNanos += (long) (wanted * host.coreShare);
     }
 
     int busyAbove(Priority priority) {

@@ -29,11 +29,13 @@ final class Pool implements Executor {
         while (running < jvm.width(priority) && !waiting.isEmpty()) {
             Runnable task = waiting.remove();
             double millis = cpuMillis();
+            jvm.countCpu();
             running++;
             // More urgent work takes most of a core that it shares.
-            ends.later(millis * (1 + 2.0 * jvm.busyAbove(priority) / jvm.host.cores), () -> {
+            ends.later(millis * (1 + 2.0 * jvm.busyAbove(priority) / jvm.host.cores) / jvm.host.coreShare, () -> {
                 cpuNanos += (long) (millis * 1e6);
                 task.run();
+                jvm.countCpu();
                 running--;
                 startWaiting();
             });

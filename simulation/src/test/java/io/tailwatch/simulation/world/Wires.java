@@ -2,6 +2,8 @@ package io.tailwatch.simulation.world;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** What lies between the machines: delays, losses and cuts. No two messages keep their order. */
 public final class Wires {
@@ -20,6 +22,9 @@ public final class Wires {
 
     /** The share of messages that are lost, with their connection if they are calls. */
     public double lostShare;
+
+    /** By server, how much longer all that it sends takes. */
+    public final Map<Integer, Double> slowLinks = new TreeMap<>();
 
     private final World world;
     private final double usualMillis;
@@ -64,10 +69,14 @@ public final class Wires {
         return world.between(0.05, held ? longestDelayMillis : usualMillis);
     }
 
+    public double slowLinkMillis(int from) {
+        return slowLinks.getOrDefault(from, 0.0);
+    }
+
     /** What meets a cut arrives once that is mended, however late. */
     public void carry(int from, int to, Runnable arrival) {
         if (passes(from, to)) {
-            world.after(delayMillis(), arrival);
+            world.after(delayMillis() + slowLinkMillis(from), arrival);
         } else {
             stalled.add(() -> carry(from, to, arrival));
         }

@@ -1,0 +1,89 @@
+package io.tailwatch.server.drain;
+
+import io.tailwatch.consensus.HostedGroups;
+import io.tailwatch.log.TickClock;
+import io.tailwatch.transport.Drain;
+import io.tailwatch.transport.Drain.Cause;
+import io.tailwatch.transport.Drain.Work;
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Member;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** A server that has been told to stop, from then until nothing depends on it. It keeps its replicas, to come back to. */
+final class Departure {
+    /** Leaves time to close, within the 25 s that are promised. */
+    private static final Duration LONGEST = Duration.ofSeconds(18);
+
+    /** With long ticks, the leads do not wait for the best moment. */
+    private static final Duration LONGEST_FOR_LEADS = Duration.ofSeconds(1);
+
+    private final Drainer.Parts parts;
+    private final long startNanos;
+    private final CompletableFuture<Void> done = new CompletableFuture<>();
+    private final Set<Work> work = EnumSet.of(Work.REGION, Work.CLIENTS);
+
+    Departure(Drainer.Parts parts) {
+        this.parts = parts;
+        startNanos = parts.platform().nanos();
+    }
+
+    CompletableFuture<Void> done() {
+        return done;
+    }
+
+    /** @param sick what the server would give up if it stayed */
+    Drain review(Drain sick) {
+        if (sick.givesUp(Work.LEADS) || isBetweenTicks() || hasTaken(LONGEST_FOR_LEADS)) {
+            work.add(Work.LEADS);
+        }
+        if (!majorityStays() || (work.contains(Work.LEADS) && !isNeeded()) || hasTaken(LONGEST)) {
+            done.complete(null);
+        }
+        return sick.isUrgent() ? sick : new Drain(Cause.STOPPING, EnumSet.copyOf(work));
+    }
+
+    /** The last tick has been read, and a new leader has time to get ready for the next. */
+    private boolean isBetweenTicks() {
+        TickClock clock = parts.clock();
+        double share = (double) clock.millisSinceClose(clock.closed())
+                / (double) clock.schedule().tickMillis();
+        return clock.manual() || (share >= 0.3 && share < 0.5);
+    }
+
+    /** Otherwise the whole cluster is stopping, or stops with this server, and nobody can take its work. */
+    private boolean majorityStays() {
+        Liveness liveness = parts.liveness();
+        long staying = liveness.members().stream()
+                .mapToInt(Member::id)
+                .filter(server -> server != parts.self()
+                        && liveness.isUp(server)
+                        && Drain.of(liveness, server).cause() != Cause.STOPPING)
+                .count();
+        return staying > liveness.members().size() / 2;
+    }
+
+    /** On the manual clock a lost region costs nothing but time, and no tick may come in which to move it. */
+    private boolean isNeeded() {
+        return IntStream.rangeClosed(0, parts.shards()).anyMatch(this::isNeededBy)
+                || (!parts.clock().manual()
+                        && parts.layout()
+                                .get()
+                                .usesRegionOf(parts.self(), parts.clock().published()));
+    }
+
+    /** A replica that is catching up, as after the restart before this one, cannot yet stand in for the one here. */
+    private boolean isNeededBy(int group) {
+        HostedGroups groups = parts.groups();
+        return groups.leads(group)
+                || (groups.replicas(group).contains(parts.self())
+                        && groups.absentFrom(group).stream().anyMatch(parts.liveness()::isUp));
+    }
+
+    private boolean hasTaken(Duration time) {
+        return parts.platform().nanos() - startNanos >= time.toNanos();
+    }
+}

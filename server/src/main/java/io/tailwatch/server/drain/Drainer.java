@@ -1,0 +1,160 @@
+package io.tailwatch.server.drain;
+
+import io.tailwatch.consensus.HostedGroups;
+import io.tailwatch.control.ClusterState;
+import io.tailwatch.log.TickClock;
+import io.tailwatch.runtime.Loop;
+import io.tailwatch.runtime.Platform;
+import io.tailwatch.transport.Drain;
+import io.tailwatch.transport.Drain.Cause;
+import io.tailwatch.transport.Drain.Work;
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Member;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/**
+ * Decides this server's {@link Drain}, and announces it. That is the one way to give up work: the groups, the control
+ * leader and the gateway each read the announcement, and move their own part.
+ */
+public final class Drainer {
+    /** {@code moveClients} is run each time that this server begins to give up its clients. */
+    public record Parts(
+            int self,
+            int shards,
+            Platform platform,
+            Liveness liveness,
+            HostedGroups groups,
+            TickClock clock,
+            Supplier<ClusterState> layout,
+            BooleanSupplier isShortOfDisk,
+            Supplier<CompletableFuture<Void>> moveClients) {}
+
+    private static final Logger LOG = LoggerFactory.getLogger(Drainer.class);
+    private static final Duration STEP = Duration.ofMillis(25);
+
+    private final Parts parts;
+    private final Loop loop;
+
+    /** The log may be on the disk that hangs. */
+    private final Loop logging;
+
+    private final Slowness slowness;
+    private final Sickness sickness;
+    private Drain announced = Drain.NONE;
+    private @Nullable Departure departure;
+
+    public Drainer(Parts parts) {
+        this.parts = parts;
+        loop = parts.platform.newLoop("drain");
+        logging = parts.platform.newLoop("drain-log");
+        slowness = new Slowness(parts.self, parts.platform, parts.liveness, parts.groups::diskWaitMillis);
+        sickness = new Sickness(millis());
+    }
+
+    public void start() {
+        loop.every(STEP, this::step);
+    }
+
+    /** Gives up all work, and completes when the process may end. From any thread. */
+    public CompletableFuture<Void> leave() {
+        return loop.call(() -> {
+            if (departure == null) {
+                departure = new Departure(parts);
+            }
+            return departure.done();
+        });
+    }
+
+    /** A line for each server that is giving up work which nobody told it to. From any thread. */
+    public List<String> problems() {
+        return ids().filter(parts.liveness::isUp)
+                .boxed()
+                .<String>mapMulti((server, lines) -> {
+                    Drain drain = Drain.of(parts.liveness, server);
+                    if (drain.cause() != Cause.NONE && !drain.cause().isOrdered()) {
+                        lines.accept("server " + server + " " + describe(drain));
+                    }
+                })
+                .toList();
+    }
+
+    private static String describe(Drain drain) {
+        List<String> work = drain.givenUp().stream()
+                .sorted()
+                .map(each -> each.name().toLowerCase(Locale.ROOT))
+                .toList();
+        return drain.cause().symptom() + (work.isEmpty() ? "" : ", and gives up its " + String.join(", ", work));
+    }
+
+    private void step() {
+        Drain drain = decide();
+        if (!drain.equals(announced)) {
+            drain.announce(parts.liveness);
+            if (drain.givesUp(Work.CLIENTS) && !announced.givesUp(Work.CLIENTS)) {
+                var _ = parts.moveClients.get();
+            }
+            announced = drain;
+            boolean sick = drain.cause() != Cause.NONE && !drain.cause().isOrdered();
+            logging.execute(() -> LOG.atLevel(sick ? Level.WARN : Level.INFO).log("This server {}", describe(drain)));
+        }
+    }
+
+    private Drain decide() {
+        Cause seen = slowness.review()
+                .map(symptom -> symptom.cause)
+                .orElse(parts.isShortOfDisk.getAsBoolean() ? Cause.FULL_DISK : Cause.NONE);
+        Drain sick = sickness.review(seen, millis());
+        if (parts.layout.get().membership().retiring().contains(parts.self) && departure == null) {
+            return new Drain(Cause.RETIRING, EnumSet.allOf(Work.class));
+        }
+        // A server that was needed while it was slow gives up nothing more once it is well.
+        boolean wanted = seen != Cause.NONE || announced.givesUp(Work.REGION);
+        if (sick.givesUp(Work.REGION) && !(wanted && canBeSpared())) {
+            Set<Work> work = EnumSet.copyOf(sick.givenUp());
+            work.removeAll(Set.of(Work.REGION, Work.CLIENTS));
+            sick = new Drain(sick.cause(), work);
+        }
+        return departure == null ? sick : departure.review(sick);
+    }
+
+    /**
+     * Whether the others can take this server's region and clients. Those that were ordered to go come first, and then the
+     * lower ids, so that two which fall sick together do not both change their minds.
+     */
+    private boolean canBeSpared() {
+        int servers = parts.liveness.members().size();
+        int working = 0;
+        int sick = 0;
+        for (int server :
+                ids().filter(id -> id != parts.self && parts.liveness.isUp(id)).toArray()) {
+            Drain drain = Drain.of(parts.liveness, server);
+            if (!drain.givesUp(Work.REGION) || (!drain.cause().isOrdered() && server > parts.self)) {
+                working++;
+            } else if (!drain.cause().isOrdered()) {
+                sick++;
+            }
+        }
+        // Without a majority this server cannot tell who is up, and the others take it for down anyway.
+        return !parts.liveness.hasMajority() || (working > servers / 2 && sick < Slowness.mostAtOnce(servers));
+    }
+
+    private IntStream ids() {
+        return parts.liveness.members().stream().mapToInt(Member::id);
+    }
+
+    private long millis() {
+        return parts.platform.nanos() / 1_000_000;
+    }
+}

@@ -1,0 +1,125 @@
+package io.tailwatch.server.drain;
+
+import io.tailwatch.runtime.Platform;
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Member;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * Whether this server is far slower than the others. Every server measures its own waits, and tells the rest the worst of
+ * the last few seconds. One is slow when its waits are long and also several times those that the others tell of. So when
+ * all are slow, none is. On one loop.
+ */
+final class Slowness {
+    private static final String SUBJECT = "waits";
+    private static final List<Symptom> SYMPTOMS = List.of(Symptom.values());
+    private static final int SLOWER_BY = 4;
+
+    /** A process that stands still for longer is a matter for the failure detector. */
+    private static final double PAUSE_MILLIS = 350;
+
+    /** The others need this long to measure a slow link and to announce it, besides the time on the way. */
+    private static final double NEWS_MILLIS = 150;
+
+    private static final double LONGEST_WAY_MILLIS = 300;
+
+    private final int self;
+    private final Platform platform;
+    private final Liveness liveness;
+    private final LongSupplier diskWaitMillis;
+    private final CoreWait coreWait;
+    private final List<Waits> waits = SYMPTOMS.stream().map(_ -> new Waits()).toList();
+    private byte[] told = new byte[SYMPTOMS.size()];
+    private long sampledNanos;
+    private double diskWait;
+
+    Slowness(int self, Platform platform, Liveness liveness, LongSupplier diskWaitMillis) {
+        this.self = self;
+        this.platform = platform;
+        this.liveness = liveness;
+        this.diskWaitMillis = diskWaitMillis;
+        coreWait = new CoreWait(platform);
+        sampledNanos = platform.nanos();
+    }
+
+    /** How many servers can count as slow at once. With more, it is the cluster that is slow. */
+    static int mostAtOnce(int servers) {
+        return servers < 5 ? 1 : Math.max(2, servers / 8);
+    }
+
+    /** Called every few milliseconds. */
+    Optional<Symptom> review() {
+        sample();
+        tell();
+        return liveness.hasMajority()
+                ? IntStream.range(0, SYMPTOMS.size())
+                        .filter(this::isSlow)
+                        .mapToObj(SYMPTOMS::get)
+                        .findFirst()
+                : Optional.empty();
+    }
+
+    private void sample() {
+        long now = platform.nanos();
+        double elapsed = (double) (now - sampledNanos) / 1e6;
+        sampledNanos = now;
+        if (elapsed > PAUSE_MILLIS) {
+            coreWait.skip();
+        } else if (elapsed > 0) {
+            // A write that was under way when this process stood still has not waited that long for the disk.
+            diskWait = Math.min((double) diskWaitMillis.getAsLong(), diskWait + Math.min(elapsed, Waits.SLOW_MILLIS));
+            for (int i = 0; i < SYMPTOMS.size(); i++) {
+                double wait = switch (SYMPTOMS.get(i)) {
+                    case LINK -> Math.min((double) liveness.roundTripMillis(), 2 * LONGEST_WAY_MILLIS);
+                    case CORES -> coreWait.sample(elapsed);
+                    case DISK -> diskWait;
+                };
+                waits.get(i).add(wait, elapsed);
+            }
+        }
+    }
+
+    /** A rise is told at once, since it may keep another server from taking itself for the only slow one. */
+    private void tell() {
+        byte[] levels = new byte[SYMPTOMS.size()];
+        boolean risen = false;
+        for (int i = 0; i < levels.length; i++) {
+            levels[i] = waits.get(i).level();
+            risen |= levels[i] > told[i];
+        }
+        if (risen) {
+            liveness.announce(SUBJECT, levels);
+        } else if (!Arrays.equals(levels, told)) {
+            liveness.mention(SUBJECT, levels);
+        }
+        told = levels;
+    }
+
+    private boolean isSlow(int symptom) {
+        Waits own = waits.get(symptom);
+        // If every link has become slow, so has the news of that.
+        boolean informed = SYMPTOMS.get(symptom) != Symptom.LINK
+                || own.slowForMillis() >= NEWS_MILLIS + Math.min(own.latest(), LONGEST_WAY_MILLIS);
+        return own.mean() >= Waits.SLOW_MILLIS && informed && own.mean() >= SLOWER_BY * usualMillis(symptom);
+    }
+
+    /** A bound on the waits of all other servers but the few that may be slow too. */
+    private double usualMillis(int symptom) {
+        List<Member> members = liveness.members();
+        return members.stream()
+                .filter(member -> member.id() != self && liveness.isUp(member.id()))
+                .map(member -> liveness.announced(member.id(), SUBJECT)
+                        .map(levels -> (int) levels[symptom])
+                        .orElse(0))
+                .sorted(Comparator.reverseOrder())
+                .skip(mostAtOnce(members.size()) - 1)
+                .findFirst()
+                .map(level -> Math.scalb(1.0, level))
+                .orElse(Double.POSITIVE_INFINITY);
+    }
+}

@@ -1,0 +1,19 @@
+package io.tailwatch.server.drain;
+
+import io.tailwatch.transport.Drain;
+
+/** What a server can be slow at. Each is measured as a wait in milliseconds, so that one rule judges them all. */
+enum Symptom {
+    /** The round trip of a heartbeat. */
+    LINK(Drain.Cause.SLOW_LINK),
+    /** See {@link CoreWait}. */
+    CORES(Drain.Cause.SLOW_CORES),
+    /** The age of the oldest write that is not yet on disk. */
+    DISK(Drain.Cause.SLOW_DISK);
+
+    final Drain.Cause cause;
+
+    Symptom(Drain.Cause cause) {
+        this.cause = cause;
+    }
+}
