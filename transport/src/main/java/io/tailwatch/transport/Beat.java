@@ -13,6 +13,7 @@ import java.util.OptionalLong;
  * @param wallOffset what the sender adds to its monotonic clock to get its own wall clock
  * @param agreedOffset the same for the majority's time, if it knows that
  * @param asks whether the sender wants an answer
+ * @param hurries whether it wants that at once
  * @param echo the latest beat that the sender has had from the receiver
  * @param ages for each member in order, how long ago it was in touch; empty unless the receiver is a neighbour
  * @param newsAfter {@code news} leaves out what the sender had learnt by this count
@@ -27,6 +28,7 @@ record Beat(
         long wallOffset,
         OptionalLong agreedOffset,
         boolean asks,
+        boolean hurries,
         Echo echo,
         byte[] ages,
         long newsAfter,
@@ -49,6 +51,7 @@ record Beat(
                 in.signed(),
                 in.unsigned() == 1 ? OptionalLong.of(in.signed()) : OptionalLong.empty(),
                 in.unsigned() == 1,
+                in.unsigned() == 1,
                 new Echo(in.unsigned(), in.signed(), in.signed(), in.unsigned()),
                 in.block(),
                 in.unsigned(),
@@ -61,7 +64,7 @@ record Beat(
         out.unsigned(run).signed(membersVersion).block(members).signed(sent).signed(wallOffset);
         out.unsigned(agreedOffset.isPresent() ? 1 : 0);
         agreedOffset.ifPresent(out::signed);
-        out.unsigned(asks ? 1 : 0);
+        out.unsigned(asks ? 1 : 0).unsigned(hurries ? 1 : 0);
         out.unsigned(echo.run()).signed(echo.sent()).signed(echo.received()).unsigned(echo.newsCount());
         return out.block(ages)
                 .unsigned(newsAfter)

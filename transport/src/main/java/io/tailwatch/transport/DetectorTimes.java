@@ -20,5 +20,8 @@ final class DetectorTimes {
     /** A round trip counts towards a majority for this long from its start, so no pause can stretch it. */
     static final long LEASE = 1_000 * MILLI;
 
+    /** Two clocks that have moved this far against each other put the time in doubt. */
+    static final long CLOCK_SLIP = 50 * MILLI;
+
     private DetectorTimes() {}
 }

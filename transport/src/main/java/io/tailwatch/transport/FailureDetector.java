@@ -1,5 +1,6 @@
 package io.tailwatch.transport;
 
+import java.util.Set;
 import static io.tailwatch.transport.DetectorTimes.LEASE;
 import static io.tailwatch.transport.DetectorTimes.MEMORY;
 import static io.tailwatch.transport.DetectorTimes.MILLI;
@@ -40,8 +41,6 @@ public final class FailureDetector implements Liveness {
     private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
     private static final byte[] NOTHING = {};
     private static final int STEPS_PER_TURN = 4;
-    private static final long LATE_STEP = 3 * STEP;
-    private static final int NEIGHBOURS = 6;
     private static final long AGE_UNIT = 5 * MILLI;
     private static final int UNKNOWN_AGE = 255;
 
@@ -50,7 +49,8 @@ public final class FailureDetector implements Liveness {
     private final LongSupplier nanos;
     private final long run;
     private final AtomicReference<MemberList> newestList;
-    private final MajorityClock clock;
+    private final Timekeeper time;
+    private final Stalls stalls;
     private final Announcements announcements;
     private final Verdicts verdicts;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -61,13 +61,7 @@ public final class FailureDetector implements Liveness {
     private List<PeerWatch> peers = List.of();
     private SelfReport report = SelfReport.NONE;
     private volatile long roundTripMillis;
-    private long lastStep;
-    private long listeningSince;
-    private long awake;
     private long steps;
-    private long stall;
-    private long stallAwake;
-    private long wallOffset;
     private long toldWallOffset;
     private long toldNews = -1;
     private long toldStep = -STEPS_PER_TURN;
@@ -78,13 +72,11 @@ public final class FailureDetector implements Liveness {
         this.run = run;
         self = setup.self();
         newestList = new AtomicReference<>(setup.members());
-        clock = new MajorityClock(nanos, wall);
+        time = new Timekeeper(nanos, wall);
         announcements = new Announcements(self, run);
         verdicts = new Verdicts(self, setup.links());
-        lastStep = nanos.getAsLong();
-        listeningSince = lastStep;
-        majorityUntil = lastStep;
-        wallOffset = clock.ownOffset();
+        majorityUntil = nanos.getAsLong();
+        stalls = new Stalls(majorityUntil);
     }
 
     public static FailureDetector start(Platform platform, Loop loop, Setup setup) {
@@ -144,7 +136,17 @@ public final class FailureDetector implements Liveness {
 
     @Override
     public long nowMillis() {
-        return clock.nowMillis();
+        return time.nowMillis();
+    }
+
+    @Override
+    public boolean isSureOfTime() {
+        return !setup.needsTime() || time.isSure();
+    }
+
+    @Override
+    public long latestMillis() {
+        return time.latestMillis();
     }
 
     @Override
@@ -174,12 +176,12 @@ public final class FailureDetector implements Liveness {
 
     /** The server has replied to a call. */
     public void answered(int server) {
-        Optional.ofNullable(byId.get(server)).ifPresent(peer -> peer.answered(awake));
+        Optional.ofNullable(byId.get(server)).ifPresent(peer -> peer.answered(stalls.awake()));
     }
 
     /** This server has no core to spare. Its first stall may then be a long one, so it asks for patience beforehand. */
     public void saturated() {
-        expectStall(2 * SILENCE / 3 + STEP);
+        stalls.expect(2 * SILENCE / 3 + STEP);
     }
 
     public void receive(int sender, byte[] note) {
@@ -199,8 +201,9 @@ public final class FailureDetector implements Liveness {
         if (!peer.isOfRun(beat.run())) {
             announcements.restarted(sender, beat.run());
         }
-        boolean answer = peer.hear(beat, run, now, awake);
-        peer.timeRoundTrip(now - lastStep > LATE_STEP ? now : listeningSince);
+        boolean answer = peer.hear(beat, run, now, stalls.awake());
+        peer.timeRoundTrip(stalls.listeningSince(now));
+        time.hear(peer, now);
         announcements.read(beat.news());
         for (int i = 0; i < beat.ages().length && beat.membersVersion() == list.version(); i++) {
             PeerWatch other = byId.get(list.members().get(i).id());
@@ -210,24 +213,27 @@ public final class FailureDetector implements Liveness {
             }
         }
         if (answer) {
-            beat(peer, now);
+            beat(peer, now, false);
         }
     }
 
     void step() {
         long now = nanos.getAsLong();
-        noteStall(now - lastStep);
-        listeningSince = now - lastStep > LATE_STEP ? now : listeningSince;
-        lastStep = now;
-        roundTripMillis = quickRoundTrip() / MILLI;
+        long sinceLastStep = stalls.step(now);
+        long awake = stalls.awake();
+        if (sinceLastStep > SILENCE) {
+            LOG.warn("This server stood still for {} ms", sinceLastStep / MILLI);
+            verdicts.stalled(awake);
+        }
+        roundTripMillis = Neighbours.quickRoundTrip(peers) / MILLI;
         boolean turn = ++steps % STEPS_PER_TURN == 0;
         followMembers(now);
-        wallOffset = clock.ownOffset();
+        boolean askAll = time.step(now, !peers.isEmpty());
         BitSet accused = readReports();
         boolean changed = judge();
         changed |= countMajority(now, turn, accused);
         if (changed) {
-            chooseNeighbours();
+            Neighbours.choose(self, peers);
         }
         if (steps % (2 * STEPS_PER_TURN) == 0 && !peers.isEmpty()) {
             // Every link, and every clock, is tried now and then.
@@ -237,8 +243,11 @@ public final class FailureDetector implements Liveness {
         boolean tellAll = takeNews();
         boolean beats = turn || (peers.size() <= STEPS_PER_TURN && steps % 2 == 0);
         for (PeerWatch peer : peers) {
-            if (peer.review(accused.get(peer.id), now, awake) || tellAll || (beats && peer.isAsked())) {
-                beat(peer, now);
+            if (time.awaits(peer)) {
+                peer.doubt();
+            }
+            if (peer.review(accused.get(peer.id), now, awake) || tellAll || askAll || (beats && peer.isAsked())) {
+                beat(peer, now, askAll);
             }
         }
         if (changed) {
@@ -251,33 +260,6 @@ public final class FailureDetector implements Liveness {
         byId = Map.of();
     }
 
-    /** A step that comes late means that this server was not listening, and may soon be as slow to speak. */
-    private void noteStall(long sinceLastStep) {
-        awake += Math.min(sinceLastStep, 2 * STEP);
-        if (sinceLastStep > SILENCE) {
-            LOG.warn("This server stood still for {} ms", sinceLastStep / MILLI);
-            verdicts.stalled(awake);
-        }
-        expectStall(sinceLastStep);
-    }
-
-    /** A slow link of this server's own lengthens them all, while two thirds of its neighbours may be slow themselves. */
-    private long quickRoundTrip() {
-        long[] trips = peers.stream()
-                .filter(peer -> peer.neighbour && peer.verdict == Verdict.UP)
-                .mapToLong(peer -> peer.roundTrip)
-                .sorted()
-                .toArray();
-        return trips.length == 0 ? 0 : trips[(trips.length - 1) / 3];
-    }
-
-    private void expectStall(long length) {
-        if (length >= stall || awake - stallAwake > MEMORY) {
-            stall = length;
-            stallAwake = awake;
-        }
-    }
-
     private void followMembers(long now) {
         MemberList newest = newestList();
         if (newest.version() != list.version()) {
@@ -286,27 +268,16 @@ public final class FailureDetector implements Liveness {
                     .filter(member -> member.id() != self)
                     .map(member -> Objects.requireNonNullElseGet(byId.get(member.id()), () -> {
                         var peer = new PeerWatch(member.id(), now);
-                        peer.upAwake = awake;
+                        peer.upAwake = stalls.awake();
                         return peer;
                     }))
                     .toList();
             Map<Integer, PeerWatch> index = new HashMap<>();
             peers.forEach(peer -> index.put(peer.id, peer));
             byId = index;
-            chooseNeighbours();
-        }
-    }
-
-    /** On the ring of those that are up, 1, k and k² places away in each direction, with k³ about their number. */
-    private void chooseNeighbours() {
-        List<PeerWatch> ring =
-                peers.stream().filter(peer -> peer.verdict == Verdict.UP).toList();
-        peers.forEach(peer -> peer.neighbour = peers.size() <= NEIGHBOURS);
-        int next = (int) ring.stream().filter(peer -> peer.id < self).count();
-        int k = Math.max(2, (int) Math.round(Math.cbrt(ring.size())));
-        for (int away = 1; away <= k * k && !ring.isEmpty(); away *= k) {
-            ring.get(Math.floorMod(next + away - 1, ring.size())).neighbour = true;
-            ring.get(Math.floorMod(next - away, ring.size())).neighbour = true;
+            Zones zones = Zones.of(list.members());
+            peers.forEach(peer -> peer.zone = zones.nameOf(peer.id));
+            Neighbours.choose(self, peers);
         }
     }
 
@@ -325,8 +296,10 @@ public final class FailureDetector implements Liveness {
     private boolean judge() {
         boolean changed = false;
         boolean hasMajority = hasMajority();
+        long awake = stalls.awake();
+        Set<Integer> lostWithZone = hasMajority ? SilentZone.lost(peers, awake) : Set.of();
         for (PeerWatch peer : peers) {
-            Verdict verdict = verdicts.next(peer, peers, hasMajority, awake);
+            Verdict verdict = lostWithZone.contains(peer.id) ? Verdict.LOST : verdicts.next(peer, peers, hasMajority, awake);
             if (verdict != peer.verdict) {
                 peer.verdict = verdict;
                 changed = true;
@@ -343,6 +316,7 @@ public final class FailureDetector implements Liveness {
 
     /** Renews the lease and this server's report. Says whether it has gained or lost its majority. */
     private boolean countMajority(long now, boolean turn, BitSet accused) {
+        long awake = stalls.awake();
         long[] ages = new long[peers.size() + 1];
         BitSet missed = new BitSet();
         boolean alarm = false;
@@ -355,10 +329,10 @@ public final class FailureDetector implements Liveness {
         Arrays.sort(ages);
         long age = ages[Math.min(list.majority() - 1, peers.size())];
         boolean enough = age < LEASE && peers.size() < list.members().size();
-        if (enough && (turn || !report.hasMajority())) {
-            updateClock(now);
+        if (enough) {
+            time.update(now, peers, list.majority(), turn || !report.hasMajority());
         }
-        enough &= !setup.needsTime() || clock.agreedOffset().isPresent();
+        enough &= !setup.needsTime() || time.isKnown(now);
         boolean aside = verdicts.mustStandAside(peers, list.majority(), awake) && enough;
         enough &= !aside;
         // A cluster of one needs no lease.
@@ -366,7 +340,7 @@ public final class FailureDetector implements Liveness {
 
         boolean changed = enough != report.hasMajority();
 
-        var fresh = new SelfReport(enough, Math.clamp(3 * stall, SILENCE, PATIENCE), missed);
+        var fresh = new SelfReport(enough, stalls.allowedSilence(), missed);
         if (!fresh.equals(report)) {
             report = fresh;
             announcements.say(SelfReport.SUBJECT, report.write(), changed || alarm);
@@ -381,33 +355,21 @@ public final class FailureDetector implements Liveness {
         return changed;
     }
 
-    private void updateClock(long now) {
-        List<Span> clocks = new ArrayList<>(List.of(new Span(wallOffset, wallOffset)));
-        Optional<Span> learned = Optional.empty();
-        for (PeerWatch peer : peers) {
-            if (now - peer.inTouchAt(now) < LEASE) {
-                peer.wallOffset().ifPresent(clocks::add);
-                learned = learned.or(peer::agreedOffset);
-            }
-        }
-        clock.update(wallOffset, clocks, learned);
-    }
-
     /** Whether every peer is owed a beat: for an announcement, new members or a step of the clock. Once a turn at most. */
     private boolean takeNews() {
         // Neither part ever falls, so the sum changes with each.
         long news = announcements.urgent() + list.version();
-        if (steps - toldStep < STEPS_PER_TURN || (news == toldNews && Math.abs(wallOffset - toldWallOffset) < STEP)) {
+        if (steps - toldStep < STEPS_PER_TURN || (news == toldNews && Math.abs(time.wallOffset() - toldWallOffset) < STEP)) {
             return false;
         }
         toldStep = steps;
         toldNews = news;
-        toldWallOffset = wallOffset;
+        toldWallOffset = time.wallOffset();
         return true;
     }
 
-    private void beat(PeerWatch peer, long now) {
-        boolean relays = peer.neighbour && peers.size() > NEIGHBOURS;
+    private void beat(PeerWatch peer, long now, boolean hurries) {
+        boolean relays = peer.neighbour && peers.size() > Neighbours.MOST;
         byte[] ages = new byte[relays ? list.members().size() : 0];
         for (int i = 0; i < ages.length; i++) {
             PeerWatch other = byId.get(list.members().get(i).id());
@@ -420,9 +382,10 @@ public final class FailureDetector implements Liveness {
                 list.version(),
                 peer.hasMembers(list.version()) ? NOTHING : Json.write(list),
                 now,
-                wallOffset,
-                clock.agreedOffset(),
+                time.wallOffset(),
+                time.agreedOffset(),
                 peer.isAsked(),
+                hurries,
                 peer.echo(),
                 ages,
                 confirmed,

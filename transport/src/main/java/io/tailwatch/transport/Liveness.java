@@ -46,6 +46,19 @@ public interface Liveness {
     /** The majority's Unix time. To be trusted only while {@link #hasMajority()}. */
     long nowMillis();
 
+    /**
+     * False for a round trip after any sign that this server's clocks have been suspended, or have drifted or leapt. No tick
+     * is closed meanwhile, and no event is begun.
+     */
+    default boolean isSureOfTime() {
+        return true;
+    }
+
+    /** {@link #nowMillis()}, or a later time if the machine may just have been suspended. Lateness is judged by this. */
+    default long latestMillis() {
+        return nowMillis();
+    }
+
     /** Tells every server a few bytes at once, which costs a message to each. */
     void announce(String subject, byte[] value);
 

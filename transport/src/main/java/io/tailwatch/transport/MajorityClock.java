@@ -16,7 +16,11 @@ import org.slf4j.LoggerFactory;
  */
 final class MajorityClock {
     private static final Logger LOG = LoggerFactory.getLogger(MajorityClock.class);
-    private static final long TOLERANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    static final long TOLERANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** Less than the tolerance, since a drift goes on while it is being found. */
+    private static final long DISPUTED_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     private static final long READING_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
     private static final int READING_ATTEMPTS = 5;
 
@@ -25,6 +29,7 @@ final class MajorityClock {
     private volatile long offset;
     private volatile boolean known;
     private boolean shownByClocks;
+    private boolean disputed;
     private boolean warned;
 
     MajorityClock(LongSupplier nanos, InstantSource wall) {
@@ -39,6 +44,11 @@ final class MajorityClock {
 
     OptionalLong agreedOffset() {
         return known ? OptionalLong.of(offset) : OptionalLong.empty();
+    }
+
+    /** Whether the only other server with a say keeps another time. Neither can tell whose monotonic clock went wrong. */
+    boolean isDisputed() {
+        return disputed;
     }
 
     /** This server's wall clock minus its monotonic clock. A reading split by a pause is taken again. */
@@ -60,7 +70,7 @@ final class MajorityClock {
      * edge of its bounds, so only narrow ones count, and every later round trip corrects it.
      *
      * @param clocks a majority's wall clocks, this server's among them
-     * @param learned the majority's time according to a peer, for when the clocks alone cannot tell
+     * @param learned the majority's time according to the peer that agrees best, for when the clocks alone cannot tell
      */
     void update(long own, List<Span> clocks, Optional<Span> learned) {
         long[] lows = clocks.stream().mapToLong(Span::low).sorted().toArray();
@@ -75,13 +85,15 @@ final class MajorityClock {
             offset = median.nearestTo(learned.get().nearestTo(before));
             known = true;
         }
+        disputed = known && !median.isWithin(DISPUTED_NANOS) && learned.filter(theirs -> theirs.distanceTo(offset) > DISPUTED_NANOS).isPresent();
         warnOfDisagreement(own, lows[lows.length - 1] - highs[0]);
     }
 
     private void warnOfDisagreement(long own, long provenSpread) {
-        boolean wrong = (known ? Math.abs(own - offset) : provenSpread) > TOLERANCE_NANOS;
+        boolean follows = known && !disputed;
+        boolean wrong = (follows ? Math.abs(own - offset) : provenSpread) > TOLERANCE_NANOS;
         if (wrong && !warned) {
-            if (known) {
+            if (follows) {
                 LOG.warn(
                         "This server's clock is {} ms from the majority's; following theirs",
                         (own - offset) / 1_000_000);

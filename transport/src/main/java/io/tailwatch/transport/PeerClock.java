@@ -13,6 +13,9 @@ final class PeerClock {
     private Span aheadBefore = Span.ANY;
     private long periodStart;
 
+    /** The tightest bounds since the clocks last slipped. */
+    private Span settled = Span.ANY;
+
     PeerClock(long now) {
         periodStart = now;
     }
@@ -34,6 +37,23 @@ final class PeerClock {
             ahead = shown;
             aheadBefore = Span.ANY;
         }
+    }
+
+    /** Whether the clocks have moved against each other since this last said so. The beat need not have ended a round trip. */
+    boolean takeSlip(long sent, long now) {
+        settled = settled.intersect(bounds()).intersect(new Span(sent - now, Long.MAX_VALUE));
+        boolean slipped = settled.high() != Long.MAX_VALUE && settled.low() - settled.high() > DetectorTimes.CLOCK_SLIP;
+        if (slipped) {
+            settled = Span.ANY;
+            ahead = Span.ANY;
+            aheadBefore = Span.ANY;
+        }
+        return slipped;
+    }
+
+    /** Whether there has been a round trip since the last slip. */
+    boolean isKnown() {
+        return !bounds().equals(Span.ANY);
     }
 
     Span bounds() {

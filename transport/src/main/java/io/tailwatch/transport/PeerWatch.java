@@ -18,6 +18,7 @@ final class PeerWatch {
     volatile boolean ended;
     SelfReport report = SelfReport.NONE;
     boolean neighbour;
+    String zone = "";
 
     /** The awake time at which it was last up, if it ever was. */
     long upAwake;
@@ -80,7 +81,7 @@ final class PeerWatch {
             answered(awake);
             clock.roundTrip(beat.sent(), beat.echo(), now);
         }
-        return beat.asks() && (!asking || before == null || !before.asks());
+        return beat.hurries() || (beat.asks() && (!asking || before == null || !before.asks()));
     }
 
     /** Times the round trip that the latest beat ended, unless it began before that. */
@@ -92,6 +93,16 @@ final class PeerWatch {
             roundTrip =
                     received - roundTripStart - (latest.sent() - latest.echo().received());
         }
+    }
+
+    /** See {@link PeerClock#takeSlip}. */
+    boolean takeClockSlip() {
+        return latest != null && clock.takeSlip(latest.sent(), received);
+    }
+
+    /** Whether a round trip that began then or later has ended. */
+    boolean hasAnsweredSince(long time) {
+        return echoed && roundTripStart - time >= 0;
     }
 
     /** Any reply shows that both directions work, however long the beats are queued. */
@@ -133,6 +144,11 @@ final class PeerWatch {
         return !echoed || silence(awake) >= allowed || deafness(awake) >= allowed + SILENCE;
     }
 
+    /** For how long it has not answered although asked, whatever silence it has asked to be excused. */
+    long unansweredFor(long awake) {
+        return asking ? awake - Math.max(heardAwake, Math.min(askedAwake, accusedAwake - (SILENCE - ASKING))) : 0;
+    }
+
     /** Longer than a lost packet stalls a connection for. */
     boolean isCutOff(long awake) {
         return deafness(awake) > LEASE + report.allowedSilence() - SILENCE;
@@ -156,7 +172,7 @@ final class PeerWatch {
 
     /** That peer's word that this one was in touch at a time on its clock. Old beats read after a pause give old times. */
     void relayed(PeerWatch by, long itsTime) {
-        if (by.echoed) {
+        if (by.clock.isKnown()) {
             long at =
                     by.roundTripStart + Math.min(0, itsTime - by.clock.bounds().high() - by.roundTripStart);
             relayedAt = at - relayedAt > 0 ? at : relayedAt;
@@ -178,12 +194,12 @@ final class PeerWatch {
 
     /** The peer's wall clock minus our monotonic clock. */
     Optional<Span> wallOffset() {
-        return latest != null && echoed ? Optional.of(clock.bounds().plus(latest.wallOffset())) : Optional.empty();
+        return latest != null && clock.isKnown() ? Optional.of(clock.bounds().plus(latest.wallOffset())) : Optional.empty();
     }
 
     /** The same for the majority's time, as the peer knows it. */
     Optional<Span> agreedOffset() {
-        return latest != null && echoed && latest.agreedOffset().isPresent()
+        return latest != null && clock.isKnown() && latest.agreedOffset().isPresent()
                 ? Optional.of(clock.bounds().plus(latest.agreedOffset().getAsLong()))
                 : Optional.empty();
     }

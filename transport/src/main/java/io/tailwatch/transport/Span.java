@@ -16,6 +16,10 @@ record Span(long low, long high) {
         return high - low <= width;
     }
 
+    long distanceTo(long value) {
+        return Math.abs(nearestTo(value) - value);
+    }
+
     long nearestTo(long value) {
         return Math.min(Math.max(value, low), high);
     }

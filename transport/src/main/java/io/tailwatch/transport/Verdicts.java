@@ -1,5 +1,6 @@
 package io.tailwatch.transport;
 
+import static io.tailwatch.transport.DetectorTimes.ASKING;
 import static io.tailwatch.transport.DetectorTimes.LEASE;
 import static io.tailwatch.transport.DetectorTimes.MEMORY;
 import static io.tailwatch.transport.DetectorTimes.PATIENCE;
@@ -36,7 +37,9 @@ final class Verdicts {
             // Overload never closes a port.
             return Verdict.LOST;
         }
-        if (peer.report.hasMajority() && (detoured || !peer.isSilent(awake))) {
+        // One that was lost with its zone may still be within the silence that it had asked for.
+        boolean back = peer.verdict != Verdict.LOST || peer.unansweredFor(awake) < ASKING;
+        if (peer.report.hasMajority() && (detoured || (back && !peer.isSilent(awake)))) {
             peer.upAwake = awake;
             peer.wasUp = true;
             return Verdict.UP;

@@ -1,5 +1,6 @@
 package io.tailwatch.transport;
 
+import java.util.function.IntFunction;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.testkit.SimulatedTime;
 import io.tailwatch.transport.Liveness.Verdict;
@@ -21,6 +22,8 @@ final class SteppedDetectors {
     final List<FailureDetector> all = new ArrayList<>();
     final Set<Integer> ended = new HashSet<>();
     final long[] pausedUntil;
+    final long[] monotonicErrors;
+    final long[] wallErrors;
 
     /** Every server that some other has judged so since the start was over. */
     final Set<Integer> suspected = new HashSet<>();
@@ -33,6 +36,12 @@ final class SteppedDetectors {
     private final Loop loop;
 
     SteppedDetectors(int servers, long seed) {
+        this(servers, seed, _ -> "");
+    }
+
+    SteppedDetectors(int servers, long seed, IntFunction<String> zoneOf) {
+        monotonicErrors = new long[servers];
+        wallErrors = new long[servers];
         time = new SimulatedTime(seed, Instant.parse("2027-01-01T00:00:00Z"));
         random = new SplittableRandom(seed);
         loop = time.newLoop("all");
@@ -40,13 +49,13 @@ final class SteppedDetectors {
         var members = new MemberList(
                 0,
                 IntStream.range(0, servers)
-                        .mapToObj(id -> new Member(id, "", 0, 0))
+                        .mapToObj(id -> new Member(id, "", 0, 0, zoneOf.apply(id)))
                         .toList());
         for (int id = 0; id < servers; id++) {
             int self = id;
             long offset = random.nextLong();
             var setup = new FailureDetector.Setup(self, true, members, _ -> {}, linksOf(self));
-            var detector = new FailureDetector(setup, () -> time.nanos() + offset, time.wall(), self + 1);
+            var detector = new FailureDetector(setup, () -> time.nanos() + offset + monotonicErrors[self], () -> time.wall().instant().plusNanos(wallErrors[self]), self + 1);
             all.add(detector);
             detector.onVerdict(() -> IntStream.range(0, servers).forEach(other -> {
                 if (detector.verdict(other) != Verdict.UP && other != self) {

@@ -20,6 +20,8 @@ final class Outbox {
     /** The ends of writes are picked up together, rather than each waking the loop. */
     private static final Duration PICK_UP = Duration.ofMillis(1);
 
+    private static final Duration ASK_AGAIN = Duration.ofMillis(10);
+
     /** How long a subscriber may take nothing. */
     private static final long STALL_MILLIS = 30_000;
 
@@ -56,11 +58,22 @@ final class Outbox {
                     writes.put(stream, write);
                     count(events, 1, events.holders++ == 0);
                     unbegun.incrementAndGet();
-                    stream.sink.write(write);
+                    handOver(write);
                 }
             }
         }
         begun.run();
+    }
+
+    /** A result is neither exact nor late until the time is certain again, which takes a round trip. */
+    private void handOver(Write write) {
+        if (write.stream.ended) {
+            write.begun.run();
+        } else if (parts.liveness().isSureOfTime() || !parts.liveness().hasMajority()) {
+            write.stream.sink.write(write);
+        } else {
+            parts.loop().after(ASK_AGAIN, () -> handOver(write));
+        }
     }
 
     boolean isWriting(Subscriber stream) {
@@ -141,16 +154,16 @@ final class Outbox {
         public byte @Nullable [] begin() {
             begun.run();
             EncodedEvents.Encoding encoding;
-            long now = parts.liveness().nowMillis();
+            long now = parts.liveness().latestMillis();
             do {
                 encoding = events.at(now);
-                now = parts.liveness().nowMillis();
+                now = parts.liveness().latestMillis();
             } while (now > encoding.trueUntilMillis());
             if (!parts.liveness().hasMajority()) {
                 parts.loop().execute(() -> streams.end(stream, Ending.NO_MAJORITY));
                 return null;
             }
-            progressMillis = now;
+            progressMillis = parts.liveness().nowMillis();
             hasBegun = true;
             parts.meters().delivered(stream.sink, encoding, now);
             return encoding.bytes();

@@ -1,0 +1,145 @@
+package io.tailwatch.transport;
+
+import static io.tailwatch.transport.DetectorTimes.CLOCK_SLIP;
+import static io.tailwatch.transport.DetectorTimes.LEASE;
+import static io.tailwatch.transport.DetectorTimes.MILLI;
+
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.LongSupplier;
+
+/**
+ * Keeps the {@link MajorityClock}, and knows when it cannot be relied on. It runs on this server's monotonic clock, which
+ * stops while the machine is suspended, and can drift or leap on a virtual one. Any sign of that puts the time in doubt, until
+ * round trips with a majority have set it again. The signs are:
+ *
+ * <ul>
+ *   <li>The wall clock has moved against the monotonic one.
+ *   <li>A peer's monotonic clock has.
+ *   <li>No beat has come for a while. A leap looks just like that.
+ * </ul>
+ *
+ * <p>The questions about the time are for any thread, and all else for the detector's loop.
+ */
+final class Timekeeper {
+    private final LongSupplier nanos;
+    private final MajorityClock clock;
+
+    private volatile boolean alone;
+    private volatile long heardAt;
+
+    /** Round trips that began before the last doubt say nothing of the present. */
+    private long doubtedAt;
+
+    private volatile boolean doubtful;
+    private long sureAt;
+    private boolean mustAsk;
+
+    /** What this server adds to its monotonic clock to get its wall clock: now, and when the time was last certain. */
+    private long wallOffset;
+
+    private volatile long sureWallOffset;
+
+    Timekeeper(LongSupplier nanos, InstantSource wall) {
+        this.nanos = nanos;
+        clock = new MajorityClock(nanos, wall);
+        heardAt = nanos.getAsLong();
+        doubtedAt = heardAt;
+        sureAt = heardAt;
+        wallOffset = clock.ownOffset();
+        sureWallOffset = wallOffset;
+    }
+
+    long nowMillis() {
+        return clock.nowMillis();
+    }
+
+    /** See {@link Liveness#latestMillis}. */
+    long latestMillis() {
+        long slip = clock.ownOffset() - sureWallOffset;
+        return nowMillis() + (slip > CLOCK_SLIP ? slip / MILLI : 0);
+    }
+
+    /** The doubt is read last, since it is set before either of the other signs is cleared. */
+    boolean isSure() {
+        return (alone || !hasMissedBeats(nanos.getAsLong()))
+                && Math.abs(clock.ownOffset() - sureWallOffset) <= CLOCK_SLIP
+                && !doubtful;
+    }
+
+    /** Whether this server knows the majority's time, or did a moment ago. */
+    boolean isKnown(long now) {
+        return clock.agreedOffset().isPresent() && !clock.isDisputed() && now - sureAt < LEASE;
+    }
+
+    long wallOffset() {
+        return wallOffset;
+    }
+
+    OptionalLong agreedOffset() {
+        return clock.agreedOffset();
+    }
+
+    /** Whether the peer's next beat is awaited, to end a doubt. */
+    boolean awaits(PeerWatch peer) {
+        return doubtful && !peer.hasAnsweredSince(doubtedAt);
+    }
+
+    void hear(PeerWatch peer, long now) {
+        if (peer.takeClockSlip() || hasMissedBeats(now)) {
+            doubt(now);
+        }
+        heardAt = now;
+    }
+
+    /** Says whether all peers must be asked at once. */
+    boolean step(long now, boolean hasPeers) {
+        alone = !hasPeers;
+        long before = wallOffset;
+        wallOffset = clock.ownOffset();
+        if (Math.abs(wallOffset - (doubtful ? before : sureWallOffset)) > CLOCK_SLIP) {
+            doubt(now);
+        }
+        sureAt = doubtful ? sureAt : now;
+        boolean ask = mustAsk;
+        mustAsk = false;
+        return ask;
+    }
+
+    /** Sets the time, if a majority's clocks are known. Unless it is in doubt, that is needed only now and then. */
+    void update(long now, List<PeerWatch> peers, int majority, boolean due) {
+        if (!due && !doubtful) {
+            return;
+        }
+        List<Span> clocks = new ArrayList<>(List.of(new Span(wallOffset, wallOffset)));
+        List<Span> agreed = new ArrayList<>();
+        for (PeerWatch peer : peers) {
+            if (now - peer.inTouchAt(now) < LEASE && peer.hasAnsweredSince(doubtedAt)) {
+                peer.wallOffset().ifPresent(clocks::add);
+                peer.agreedOffset().ifPresent(agreed::add);
+            }
+        }
+        if (clocks.size() >= majority) {
+            long own = clock.agreedOffset().orElse(wallOffset);
+            Optional<Span> nearest = agreed.stream().min(Comparator.comparingLong(span -> span.distanceTo(own)));
+            clock.update(wallOffset, clocks, nearest);
+            sureWallOffset = doubtful ? wallOffset : sureWallOffset;
+            sureAt = now;
+            doubtful = false;
+        }
+    }
+
+    private boolean hasMissedBeats(long now) {
+        return now - heardAt > MajorityClock.TOLERANCE_NANOS;
+    }
+
+    private void doubt(long now) {
+        doubtful = true;
+        doubtedAt = now;
+        mustAsk = true;
+    }
+}
