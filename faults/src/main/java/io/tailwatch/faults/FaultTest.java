@@ -84,7 +84,7 @@ public record FaultTest(Path graphFolder, Path folder, Load.Size size, long seed
             long startMs = System.currentTimeMillis();
             load.start();
             faults.run();
-            load.awaitRecovery("the whole run", startMs);
+            load.awaitRecovery("the whole run", startMs, null);
             load.finish();
         }
     }

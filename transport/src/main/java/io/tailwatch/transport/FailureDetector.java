@@ -1,10 +1,7 @@
 package io.tailwatch.transport;
 
-import java.util.Set;
 import static io.tailwatch.transport.DetectorTimes.LEASE;
-import static io.tailwatch.transport.DetectorTimes.MEMORY;
 import static io.tailwatch.transport.DetectorTimes.MILLI;
-import static io.tailwatch.transport.DetectorTimes.PATIENCE;
 import static io.tailwatch.transport.DetectorTimes.SILENCE;
 import static io.tailwatch.transport.DetectorTimes.STEP;
 
@@ -13,7 +10,6 @@ import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -21,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -299,7 +296,8 @@ public final class FailureDetector implements Liveness {
         long awake = stalls.awake();
         Set<Integer> lostWithZone = hasMajority ? SilentZone.lost(peers, awake) : Set.of();
         for (PeerWatch peer : peers) {
-            Verdict verdict = lostWithZone.contains(peer.id) ? Verdict.LOST : verdicts.next(peer, peers, hasMajority, awake);
+            Verdict verdict =
+                    lostWithZone.contains(peer.id) ? Verdict.LOST : verdicts.next(peer, peers, hasMajority, awake);
             if (verdict != peer.verdict) {
                 peer.verdict = verdict;
                 changed = true;
@@ -359,7 +357,8 @@ public final class FailureDetector implements Liveness {
     private boolean takeNews() {
         // Neither part ever falls, so the sum changes with each.
         long news = announcements.urgent() + list.version();
-        if (steps - toldStep < STEPS_PER_TURN || (news == toldNews && Math.abs(time.wallOffset() - toldWallOffset) < STEP)) {
+        if (steps - toldStep < STEPS_PER_TURN
+                || (news == toldNews && Math.abs(time.wallOffset() - toldWallOffset) < STEP)) {
             return false;
         }
         toldStep = steps;

@@ -85,7 +85,10 @@ final class MajorityClock {
             offset = median.nearestTo(learned.get().nearestTo(before));
             known = true;
         }
-        disputed = known && !median.isWithin(DISPUTED_NANOS) && learned.filter(theirs -> theirs.distanceTo(offset) > DISPUTED_NANOS).isPresent();
+        disputed = known
+                && !median.isWithin(DISPUTED_NANOS)
+                && learned.filter(theirs -> theirs.distanceTo(offset) > DISPUTED_NANOS)
+                        .isPresent();
         warnOfDisagreement(own, lows[lows.length - 1] - highs[0]);
     }
 

@@ -11,7 +11,8 @@ final class Neighbours {
 
     /** On the ring of those that are up, 1, k and k² places away in each direction, with k³ about their number. */
     static void choose(int self, List<PeerWatch> peers) {
-        List<PeerWatch> ring = peers.stream().filter(peer -> peer.verdict == Verdict.UP).toList();
+        List<PeerWatch> ring =
+                peers.stream().filter(peer -> peer.verdict == Verdict.UP).toList();
         peers.forEach(peer -> peer.neighbour = peers.size() <= MOST);
         int next = (int) ring.stream().filter(peer -> peer.id < self).count();
         int k = Math.max(2, (int) Math.round(Math.cbrt(ring.size())));

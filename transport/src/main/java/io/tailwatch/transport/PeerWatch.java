@@ -194,7 +194,9 @@ final class PeerWatch {
 
     /** The peer's wall clock minus our monotonic clock. */
     Optional<Span> wallOffset() {
-        return latest != null && clock.isKnown() ? Optional.of(clock.bounds().plus(latest.wallOffset())) : Optional.empty();
+        return latest != null && clock.isKnown()
+                ? Optional.of(clock.bounds().plus(latest.wallOffset()))
+                : Optional.empty();
     }
 
     /** The same for the majority's time, as the peer knows it. */

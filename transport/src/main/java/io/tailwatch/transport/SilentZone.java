@@ -24,13 +24,21 @@ final class SilentZone {
         if (fading.size() < 2) {
             return Set.of();
         }
-        for (List<PeerWatch> inZone : fading.stream().collect(Collectors.groupingBy(peer -> peer.zone)).values()) {
+        for (List<PeerWatch> inZone : fading.stream()
+                .collect(Collectors.groupingBy(peer -> peer.zone))
+                .values()) {
             String zone = inZone.getFirst().zone;
-            long size = peers.stream().filter(peer -> peer.zone.equals(zone) && wasLatelyUp(peer, awake)).count();
+            long size = peers.stream()
+                    .filter(peer -> peer.zone.equals(zone) && wasLatelyUp(peer, awake))
+                    .count();
             // On a busy cluster, one or two elsewhere may be slow to answer at that moment.
-            if (inZone.size() >= 2 && 2L * inZone.size() > size && 4 * (fading.size() - inZone.size()) <= inZone.size()) {
+            if (inZone.size() >= 2
+                    && 2L * inZone.size() > size
+                    && 4 * (fading.size() - inZone.size()) <= inZone.size()) {
                 peers.stream().filter(peer -> peer.zone.equals(zone)).forEach(PeerWatch::doubt);
-                long silent = inZone.stream().filter(peer -> peer.unansweredFor(awake) >= SILENCE).count();
+                long silent = inZone.stream()
+                        .filter(peer -> peer.unansweredFor(awake) >= SILENCE)
+                        .count();
                 return 2 * silent > size ? inZone.stream().map(peer -> peer.id).collect(Collectors.toSet()) : Set.of();
             }
         }

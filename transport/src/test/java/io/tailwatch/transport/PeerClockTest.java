@@ -30,7 +30,20 @@ class PeerClockTest {
         var peer = new PeerWatch(1, 0);
         byte[] none = {};
         peer.hear(
-                new Beat(9, 0, none, 5, 0, OptionalLong.empty(), true, false, new Beat.Echo(2, 1, 2, 0), none, 0, 0, none),
+                new Beat(
+                        9,
+                        0,
+                        none,
+                        5,
+                        0,
+                        OptionalLong.empty(),
+                        true,
+                        false,
+                        new Beat.Echo(2, 1, 2, 0),
+                        none,
+                        0,
+                        0,
+                        none),
                 1,
                 6,
                 6);
@@ -56,6 +69,18 @@ class PeerClockTest {
     private static Beat news(long run, long after, long count) {
         byte[] none = {};
         return new Beat(
-                run, 0, none, 5, 0, OptionalLong.empty(), true, false, new Beat.Echo(1, 1, 2, 0), none, after, count, none);
+                run,
+                0,
+                none,
+                5,
+                0,
+                OptionalLong.empty(),
+                true,
+                false,
+                new Beat.Echo(1, 1, 2, 0),
+                none,
+                after,
+                count,
+                none);
     }
 }

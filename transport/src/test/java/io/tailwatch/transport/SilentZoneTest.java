@@ -21,8 +21,14 @@ class SilentZoneTest {
     SilentZoneTest(int servers, boolean alternating) {
         cluster = new SteppedDetectors(servers, servers, id -> "z" + (alternating ? id % 3 : 3 * id / servers));
         Zones zones = Zones.of(cluster.all.getFirst().members());
-        zone = IntStream.range(0, servers).filter(id -> zones.same(id, 0)).boxed().toList();
-        rest = IntStream.range(0, servers).filter(id -> !zones.same(id, 0)).boxed().toList();
+        zone = IntStream.range(0, servers)
+                .filter(id -> zones.same(id, 0))
+                .boxed()
+                .toList();
+        rest = IntStream.range(0, servers)
+                .filter(id -> !zones.same(id, 0))
+                .boxed()
+                .toList();
     }
 
     @Test
@@ -59,6 +65,8 @@ class SilentZoneTest {
     }
 
     private boolean restHaveLostTheZone() {
-        return rest.stream().allMatch(id -> zone.stream().allMatch(lost -> cluster.all.get(id).verdict(lost) == Verdict.LOST));
+        return rest.stream()
+                .allMatch(
+                        id -> zone.stream().allMatch(lost -> cluster.all.get(id).verdict(lost) == Verdict.LOST));
     }
 }

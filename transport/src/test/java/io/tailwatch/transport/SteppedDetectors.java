@@ -1,6 +1,5 @@
 package io.tailwatch.transport;
 
-import java.util.function.IntFunction;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.testkit.SimulatedTime;
 import io.tailwatch.transport.Liveness.Verdict;
@@ -13,6 +12,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Failure detectors on simulated time, which can be paused, ended and cut off. */
@@ -55,7 +55,11 @@ final class SteppedDetectors {
             int self = id;
             long offset = random.nextLong();
             var setup = new FailureDetector.Setup(self, true, members, _ -> {}, linksOf(self));
-            var detector = new FailureDetector(setup, () -> time.nanos() + offset + monotonicErrors[self], () -> time.wall().instant().plusNanos(wallErrors[self]), self + 1);
+            var detector = new FailureDetector(
+                    setup,
+                    () -> time.nanos() + offset + monotonicErrors[self],
+                    () -> time.wall().instant().plusNanos(wallErrors[self]),
+                    self + 1);
             all.add(detector);
             detector.onVerdict(() -> IntStream.range(0, servers).forEach(other -> {
                 if (detector.verdict(other) != Verdict.UP && other != self) {

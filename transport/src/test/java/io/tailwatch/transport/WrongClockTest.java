@@ -71,7 +71,8 @@ class WrongClockTest {
             for (int server = 0; server < 2; server++) {
                 Liveness liveness = cluster.all.get(server);
                 if (liveness.hasMajority() && liveness.isSureOfTime()) {
-                    assertThat(Math.abs(liveness.nowMillis() - cluster.time.wall().millis()))
+                    assertThat(Math.abs(
+                                    liveness.nowMillis() - cluster.time.wall().millis()))
                             .as("the error of server %d", server)
                             .isLessThanOrEqualTo(TOLERANCE_MILLIS);
                 }

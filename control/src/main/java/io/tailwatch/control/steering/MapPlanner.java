@@ -151,8 +151,10 @@ final class MapPlanner {
 
     /** The servers of every map that some region may be using, or is about to. */
     private static int[] regionsInUse(ClusterState state, long tick) {
-        long oldestInUse =
-                state.planFor(tick - ClusterState.LAGGING_TICKS).orElseThrow().map().number();
+        long oldestInUse = state.planFor(tick - ClusterState.LAGGING_TICKS)
+                .orElseThrow()
+                .map()
+                .number();
         return state.plans().stream()
                 .filter(plan -> plan.map().number() >= oldestInUse)
                 .flatMapToInt(plan -> Arrays.stream(plan.map().servers()))

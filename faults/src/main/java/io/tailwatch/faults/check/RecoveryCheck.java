@@ -74,13 +74,22 @@ final class RecoveryCheck {
                     limit,
                     evidence.health.unwell(limit, fault.servers()));
         }
+        int stale = worstStaleTicks(firstTick, endTick);
+        if (fault.mostStaleTicks() != null && stale > fault.mostStaleTicks()) {
+            findings.breach(
+                    Rule.TOO_COSTLY,
+                    "%s cost a query %d ticks, and may cost %d",
+                    fault.name(),
+                    stale,
+                    fault.mostStaleTicks());
+        }
         Collection<PositionCheck.Tick> ticks =
                 positions.subMap(firstTick, endTick).values();
         findings.addRow(ROW.formatted(
                 fault.name(),
                 schedule.tickAt(fault.fromMs()),
                 (fault.toMs() - fault.fromMs() + 500) / 1000,
-                worstStaleTicks(firstTick, endTick),
+                stale,
                 well.isEmpty() ? "never" : (well.getAsLong() - ended) * schedule.tickMillis() / 1000,
                 ticks.stream().mapToLong(PositionCheck.Tick::retried).sum(),
                 ticks.stream().mapToLong(PositionCheck.Tick::refused).sum(),

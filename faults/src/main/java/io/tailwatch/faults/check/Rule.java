@@ -21,6 +21,7 @@ public enum Rule {
     WRONG_TIME(4, "a tick closed early, or had the wrong deadline"),
     NO_RECOVERY(4, "the cluster did not become exact again by itself"),
     UNAVAILABLE(4, "away from faults a position was refused or a result was stale"),
+    TOO_COSTLY(4, "a slow, stopping or lost server made more results stale than it may"),
     MINORITY_ANSWERED(5, "a server without a majority did not refuse within 2 s"),
     MINORITY_STREAM(5, "a server without a majority kept a stream open"),
     UNEXPECTED(0, "something happened that the contract does not allow for");

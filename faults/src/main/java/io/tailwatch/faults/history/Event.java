@@ -3,6 +3,7 @@ package io.tailwatch.faults.history;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One line of a history. Times are Unix milliseconds on the tester's clock, and replies are kept as they came. */
 public sealed interface Event {
@@ -108,8 +109,21 @@ public sealed interface Event {
     /** The server could not reach a majority at any time in this period. */
     record Minority(int server, long fromMs, long toMs) implements Event {}
 
-    /** A fault, after whose end these servers must all be exact again by themselves. */
-    record Fault(String name, long fromMs, long toMs, List<Integer> servers) implements Event {}
+    /**
+     * A fault, after whose end these servers must all be exact again by themselves.
+     *
+     * @param mostStaleTicks what it may cost any one query, if there is a limit
+     */
+    record Fault(
+            String name,
+            long fromMs,
+            long toMs,
+            List<Integer> servers,
+            @Nullable Integer mostStaleTicks) implements Event {
+        public Fault(String name, long fromMs, long toMs, List<Integer> servers) {
+            this(name, fromMs, toMs, servers, null);
+        }
+    }
 
     /** A reply to {@code GET /v1/status}. */
     record Observed(Exchange exchange) implements Event {}

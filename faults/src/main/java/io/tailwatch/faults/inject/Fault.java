@@ -8,10 +8,11 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One step of a plan, typed as {@code kind} or {@code kind:target}. */
 public record Fault(Kind kind, Target target) {
-    /** What is done. docs/promises.md describes each. */
+    /** What is done. docs/testing.md lists them. */
     public enum Kind {
         NONE,
         KILL,
@@ -19,6 +20,18 @@ public record Fault(Kind kind, Target target) {
         PAUSE_300MS,
         PAUSE_5S,
         PAUSE_90S,
+        STOP,
+        SLOW_START,
+        SLOW_DISK,
+        HUNG_DISK,
+        FLAPPING_DISK,
+        TWO_SLOW_DISKS,
+        SLOW_LINK,
+        SLOW_CORES,
+        SUSPEND,
+        CLOCK_LEAP,
+        ZONE_CUT,
+        ZONE_DOWN,
         EMPTY_DISK,
         OLD_DISK,
         ROLLED_BACK_DISK,
@@ -47,6 +60,9 @@ public record Fault(Kind kind, Target target) {
         public boolean needsSandbox() {
             return switch (this) {
                 case FULL_DISK,
+                        SLOW_LINK,
+                        ZONE_CUT,
+                        ZONE_DOWN,
                         ROLLED_BACK_MAJORITY,
                         ISOLATE,
                         MUTE,
@@ -59,9 +75,29 @@ public record Fault(Kind kind, Target target) {
             };
         }
 
+        boolean needsHarm() {
+            return Set.of(SLOW_START, SLOW_DISK, HUNG_DISK, FLAPPING_DISK, TWO_SLOW_DISKS, SUSPEND, CLOCK_LEAP)
+                    .contains(this);
+        }
+
+        boolean needsZones() {
+            return this == ZONE_CUT || this == ZONE_DOWN;
+        }
+
+        /** The most ticks that it may cost any one query, from its start to the next fault. Null for no limit. */
+        @Nullable
+        Integer mostStaleTicks() {
+            return switch (this) {
+                case STOP, ROLLING_RESTART -> 0;
+                case SLOW_DISK, HUNG_DISK, FLAPPING_DISK, SLOW_CORES -> 1;
+                case SLOW_LINK, ZONE_CUT, ZONE_DOWN -> 2;
+                default -> null;
+            };
+        }
+
         boolean suits(int servers) {
             return switch (this) {
-                case CUT_REPLICAS -> servers >= 5;
+                case CUT_REPLICAS, TWO_SLOW_DISKS, ZONE_CUT, ZONE_DOWN -> servers >= 5;
                 case EVEN_SPLIT -> servers % 2 == 0;
                 case CUT_VOTERS -> servers >= 7;
                 case RETIRE_SERVER -> servers >= 4;
@@ -88,7 +124,7 @@ public record Fault(Kind kind, Target target) {
             Kind.OLD_DISK,
             Kind.DAMAGED_DISK);
 
-    /** Every kind, and the basic ones at every role. It starts with five servers and grows to seven. */
+    /** Every kind that needs no zones, and the basic ones at every role. It starts with five servers and grows to seven. */
     public static List<Fault> all() {
         List<Fault> plan = new ArrayList<>();
         for (Kind kind : Kind.values()) {
@@ -98,7 +134,7 @@ public record Fault(Kind kind, Target target) {
             if (AIMED.contains(kind)) {
                 Stream.of(Target.CONTROL, Target.SHARD, Target.GATEWAY)
                         .forEach(role -> plan.add(new Fault(kind, role)));
-            } else if (kind != Kind.ADD_SERVER) {
+            } else if (kind != Kind.ADD_SERVER && !kind.needsZones()) {
                 plan.add(new Fault(kind, Target.CONTROL));
             }
         }

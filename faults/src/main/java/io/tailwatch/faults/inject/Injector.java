@@ -31,6 +31,7 @@ public final class Injector {
     private final Wire wire;
     private final Load load;
     private final Operator operator;
+    private final Slowdowns slowdowns;
     private final Consumer<Event> history;
     private final SplittableRandom random;
 
@@ -40,6 +41,7 @@ public final class Injector {
         this.load = load;
         this.history = history;
         operator = new Operator(wire);
+        slowdowns = new Slowdowns(bed, operator, history);
         random = new SplittableRandom(seed);
     }
 
@@ -48,7 +50,7 @@ public final class Injector {
         String current = "the start";
         try {
             history.accept(new Event.Outage(wire.servers(), 0, System.currentTimeMillis()));
-            boolean well = load.awaitRecovery(current, System.currentTimeMillis());
+            boolean well = load.awaitRecovery(current, System.currentTimeMillis(), null);
             for (int step = 0; step < plan.size() && well; step++) {
                 Fault fault = plan.get(step);
                 SplittableRandom own = random.split();
@@ -61,7 +63,7 @@ public final class Injector {
                 long fromMs = System.currentTimeMillis();
                 Progress.note("%d  %s".formatted(fromMs, current));
                 inject(fault.kind(), server, roles);
-                well = load.awaitRecovery(current, fromMs);
+                well = load.awaitRecovery(current, fromMs, fault.kind().mostStaleTicks());
             }
             if (well) {
                 operator.awaitWhole();
@@ -82,6 +84,18 @@ public final class Injector {
             case PAUSE_300MS -> pause(server, Duration.ofMillis(300));
             case PAUSE_5S -> pause(server, PAUSE);
             case PAUSE_90S -> pause(server, Duration.ofSeconds(90));
+            case STOP -> restartInTurn(one);
+            case SLOW_START -> slowdowns.startSlowly(server);
+            case SLOW_DISK -> slowdowns.slowDisks(one, roles.allBut(one).getFirst());
+            case HUNG_DISK -> slowdowns.hangDisk(server, roles.allBut(one).getFirst());
+            case FLAPPING_DISK -> slowdowns.flapDisk(server);
+            case TWO_SLOW_DISKS -> slowdowns.slowDisks(roles.serversFrom(server).subList(0, 2), server);
+            case SLOW_LINK -> slowdowns.slowLink(server);
+            case SLOW_CORES -> slowdowns.slowCores(server);
+            case SUSPEND -> slowdowns.suspend(server);
+            case CLOCK_LEAP -> slowdowns.leap(server);
+            case ZONE_CUT -> split(bed.zoneOf(server, roles.servers()), roles);
+            case ZONE_DOWN -> cutPower(bed.zoneOf(server, roles.servers()), roles);
             case EMPTY_DISK -> restartEmpty(server);
             case OLD_DISK -> restartOld(server, false);
             case ROLLED_BACK_DISK -> restartOld(server, true);
@@ -117,9 +131,16 @@ public final class Injector {
         }
     }
 
+    /** Machines without power refuse no connection, so only their silence shows. */
+    private void cutPower(List<Integer> servers, Roles roles) throws IOException, InterruptedException {
+        bed.sandbox().drop(hosts(servers), hosts(roles.allBut(servers)), true);
+        keepDown(servers, LONG_HOLD, roles);
+        bed.sandbox().heal();
+    }
+
     private void restartInTurn(List<Integer> servers) throws IOException, InterruptedException {
         for (int server : servers) {
-            bed.stop(server, HOLD);
+            bed.stop(server);
             bed.start(server);
             operator.awaitReady(server);
         }

@@ -75,6 +75,23 @@ public final class Sandbox {
         Tools.run("nft", "flush chain " + TABLE + " cuts");
     }
 
+    /** Limits what a host sends to other servers, and what it gets from them. */
+    void cap(String host, String rate) throws IOException, InterruptedException {
+        Tools.run("tc", "qdisc", "add", "dev", "lo", "root", "handle", "1:", "htb");
+        for (String way : List.of("1", "2")) {
+            Tools.run("tc", "class", "add", "dev", "lo", "parent", "1:", "classid", "1:" + way, "htb", "rate", rate);
+        }
+        Tools.run(
+                "nft",
+                "add chain %1$s caps { type filter hook output priority 0; }; add rule %1$s caps ip saddr %2$s ip daddr != 127.0.0.1 meta priority set 1:1; add rule %1$s caps ip daddr %2$s ip saddr != 127.0.0.1 meta priority set 1:2"
+                        .formatted(TABLE, host));
+    }
+
+    void uncap() throws IOException, InterruptedException {
+        Tools.run("nft", "flush chain " + TABLE + " caps");
+        Tools.run("tc", "qdisc", "delete", "dev", "lo", "root");
+    }
+
     void mountSmallDisk(Path folder) throws IOException, InterruptedException {
         Files.createDirectories(folder);
         Tools.run("mount", "-t", "tmpfs", "-o", "size=256m", "tmpfs", folder.toString());

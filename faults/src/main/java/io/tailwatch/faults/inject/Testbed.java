@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class Testbed implements AutoCloseable {
     private static final int THREADS = 2;
     private static final int MAX_SERVERS = 16;
+    private static final int ZONES = 3;
+    private static final Duration STOP_LIMIT = Duration.ofSeconds(25);
     private static final int PORTS_A_SERVER = 2;
 
     private final ClusterFolder folder;
@@ -35,7 +37,9 @@ public final class Testbed implements AutoCloseable {
     private final Consumer<Event> history;
     private final @Nullable Sandbox sandbox;
     private final @Nullable Clocks clocks;
+    private final @Nullable Harm harm;
     private final boolean smallDisks;
+    private final boolean zoned;
     private final int firstPort = Ports.freeRun(MAX_SERVERS * PORTS_A_SERVER, 0, 0);
     private final List<ServerProcess> servers = new CopyOnWriteArrayList<>();
     private final Map<Integer, Long> pausedSinceMs = new HashMap<>();
@@ -52,6 +56,8 @@ public final class Testbed implements AutoCloseable {
         clocks = kinds.contains(Kind.CLOCK_AHEAD) || kinds.contains(Kind.CLOCK_BEHIND)
                 ? Clocks.in(this.folder.path())
                 : null;
+        harm = kinds.stream().anyMatch(Kind::needsHarm) ? Harm.in(this.folder.path()) : null;
+        zoned = kinds.stream().anyMatch(Kind::needsZones);
         smallDisks = kinds.contains(Kind.FULL_DISK);
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     }
@@ -73,7 +79,12 @@ public final class Testbed implements AutoCloseable {
     private Member member(int id) {
         ClusterSettings.requireRange("the number of servers", id + 1, 1, MAX_SERVERS);
         int port = firstPort + id * PORTS_A_SERVER;
-        return new Member(id, sandbox == null ? "127.0.0.1" : "127.0.0." + (10 + id), port, port + 1);
+        return new Member(
+                id,
+                sandbox == null ? "127.0.0.1" : "127.0.0." + (10 + id),
+                port,
+                port + 1,
+                zoned ? "zone-" + id % ZONES : "");
     }
 
     Member newMember() throws IOException {
@@ -86,7 +97,13 @@ public final class Testbed implements AutoCloseable {
         if (smallDisks) {
             sandbox().mountSmallDisk(folder.dataOf(member));
         }
-        environments.put(member.id(), clocks == null ? Map.of() : clocks.environment(member.id()));
+        Map<String, String> environment = new HashMap<>(harm == null ? Map.of() : harm.environment(member.id()));
+        if (clocks != null) {
+            // Both name a library to preload.
+            clocks.environment(member.id())
+                    .forEach((name, value) -> environment.merge(name, value, (first, next) -> first + ":" + next));
+        }
+        environments.put(member.id(), environment);
         servers.add(ServerProcess.of(folder, member, graph, MAX_SERVERS, THREADS, Stint.HEAVY));
         start(member.id());
         return server(member.id());
@@ -108,6 +125,15 @@ public final class Testbed implements AutoCloseable {
         return Objects.requireNonNull(clocks);
     }
 
+    Harm harm() {
+        return Objects.requireNonNull(harm);
+    }
+
+    /** The servers that share a zone with this one. */
+    List<Integer> zoneOf(int server, List<Integer> among) {
+        return among.stream().filter(other -> other % ZONES == server % ZONES).toList();
+    }
+
     void start(int id) throws IOException {
         server(id).start(environments.getOrDefault(id, Map.of()));
         Long fromMs = downSinceMs.remove(id);
@@ -116,11 +142,15 @@ public final class Testbed implements AutoCloseable {
         }
     }
 
-    /** Asks it to stop, and kills it if it has not done so in time. */
-    void stop(int id, Duration patience) throws InterruptedException {
+    /** Asks it to stop, and complains unless it exits with 0 in time. */
+    void stop(int id) throws InterruptedException {
         downSinceMs.put(id, System.currentTimeMillis());
-        server(id).process().destroy();
-        server(id).process().waitFor(patience);
+        Process process = server(id).process();
+        process.destroy();
+        if (!process.waitFor(STOP_LIMIT) || process.exitValue() != 0) {
+            history.accept(new Event.Trouble(
+                    System.currentTimeMillis(), "server " + id + " did not exit with 0 in time after SIGTERM"));
+        }
         server(id).kill();
     }
 

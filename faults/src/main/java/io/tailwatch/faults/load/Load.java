@@ -24,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** All the clients of a fault test, running from {@link #start} to {@link #finish}. */
 public final class Load implements AutoCloseable {
@@ -172,10 +173,11 @@ public final class Load implements AutoCloseable {
     }
 
     /** Records a fault that ends now, and waits until every server is well or the time for that has passed. */
-    public boolean awaitRecovery(String fault, long fromMs) throws InterruptedException {
+    public boolean awaitRecovery(String fault, long fromMs, @Nullable Integer mostStaleTicks)
+            throws InterruptedException {
         long toMs = System.currentTimeMillis();
         List<Integer> servers = crew.wire.servers();
-        crew.record(new Event.Fault(fault, fromMs, toMs, servers));
+        crew.record(new Event.Fault(fault, fromMs, toMs, servers, mostStaleTicks));
         long first = crew.schedule.tickAt(toMs);
         long last = crew.schedule.tickAt(toMs + Health.RECOVERY_LIMIT.toMillis());
         while (health.firstWell(first, last, servers).isEmpty()) {
