@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.tailwatch</groupId>
-      <artifactId>tailwatch-region</artifactId>
+      <artifactId>tailwatch-gateway</artifactId>
     </dependency>
     <dependency>
       <groupId>org.hdrhistogram</groupId>

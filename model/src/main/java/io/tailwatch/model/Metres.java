@@ -16,22 +16,23 @@ public final class Metres {
      * @throws NumberFormatException if the text is not a decimal number or has over 17 whole digits
      */
     public static long toDecimetres(String metres) {
+        // Most values are digits with at most a point. Only the second decimal can round those.
         int length = metres.length();
-        int point = length - 2;
-        // Most values are digits, a point and one more digit, and need no rounding.
-        if (point < 1 || point > MAX_WHOLE_DIGITS || metres.charAt(point) != '.') {
+        int point = metres.indexOf('.');
+        int wholeDigits = point < 0 ? length : point;
+        boolean plain = wholeDigits >= 1 && wholeDigits <= MAX_WHOLE_DIGITS;
+        long whole = 0;
+        for (int i = 0; i < length && plain; i++) {
+            int digit = metres.charAt(i) - '0';
+            plain = (digit >= 0 && digit <= 9) || i == point;
+            whole = i < wholeDigits ? 10 * whole + digit : whole;
+        }
+        if (!plain) {
             return toDecimetres(new BigDecimal(metres));
         }
-        long decimetres = 0;
-        for (int i = 0; i < length; i++) {
-            int digit = metres.charAt(i) - '0';
-            if (digit >= 0 && digit <= 9) {
-                decimetres = decimetres * 10 + digit;
-            } else if (i != point) {
-                return toDecimetres(new BigDecimal(metres));
-            }
-        }
-        return decimetres;
+        int tenths = wholeDigits + 1 < length ? metres.charAt(wholeDigits + 1) - '0' : 0;
+        boolean roundsUp = wholeDigits + 2 < length && metres.charAt(wholeDigits + 2) >= '5';
+        return 10 * whole + tenths + (roundsUp ? 1 : 0);
     }
 
     /** As {@link #toDecimetres(String)}. */

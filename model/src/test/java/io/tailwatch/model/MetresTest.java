@@ -3,6 +3,8 @@ package io.tailwatch.model;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.math.BigDecimal;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,6 +43,16 @@ class MetresTest {
         assertThat(Metres.format(-5)).isEqualTo("-0.5");
         for (long decimetres = -120; decimetres <= 120; decimetres++) {
             assertThat(Metres.toDecimetres(Metres.format(decimetres))).isEqualTo(decimetres);
+        }
+    }
+
+    @Test
+    void plainDecimalsRoundAsBigDecimalDoes() {
+        var random = new SplittableRandom(1);
+        for (int i = 0; i < 10_000; i++) {
+            String metres = BigDecimal.valueOf(random.nextLong(1L << random.nextInt(1, 56)), random.nextInt(5))
+                    .toPlainString();
+            assertThat(Metres.toDecimetres(metres)).as(metres).isEqualTo(Metres.toDecimetres(new BigDecimal(metres)));
         }
     }
 }

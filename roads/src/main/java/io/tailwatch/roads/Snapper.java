@@ -1,10 +1,7 @@
 package io.tailwatch.roads;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntToDoubleFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,20 +9,13 @@ import org.jspecify.annotations.Nullable;
  * nodes, with ties to the lowest edge id, at the same share of the edge's length. Given a bearing, a road that does not run that way
  * counts as further off. Thread-safe, and the same on every
  * machine.
- *
- * <p>The lines are the leaves of a packed tree of bounding boxes. Unlike a grid, that takes linear space even if junk
- * coordinates stretch some edges across the globe.
  */
 public final class Snapper {
     public static final double REACH_METRES = 50;
 
-    /** Most positions are this near their road, and a search so narrow looks at a fraction of the lines. */
-    private static final double FIRST_REACH_METRES = 8;
+    /** The cache lines of so many fixes are fetched at once. */
+    private static final int FETCH = 64;
 
-    /** Far more than rounding can take from a difference of coordinates. */
-    private static final double SLACK_DEGREES = 1e-9;
-
-    private static final int FAN_OUT = 8;
     /** Distances are compared in these steps, so that rounding errors do not decide between lines that overlap. */
     private static final double STEPS_PER_METRE = 1e6;
 
@@ -35,85 +25,51 @@ public final class Snapper {
     /** A road near a fix, and how much worse than the best one it fits. */
     record Candidate(long point, double extraMetres) {}
 
-    private static final double LONG_LINE_DEGREES = 0.01;
-
     private final RoadGraph graph;
-    /**
-     * Each line's edge, above a byte for each side of its box: south, west, north, east, as {@link #part}s of the
-     * enclosing box. That rules out most lines without reading the graph, where each costs several cache misses.
-     */
-    private final long[] lines;
-    /** By level, from the boxes round lines up to the single root. Four values a box: south, west, north, east. */
-    private final double[][] boxes;
+    private final LineGrid grid;
 
     public Snapper(RoadGraph graph) {
         this.graph = graph;
-        // Edges are already in map order. Long ones go last, where they do not swell the boxes of the others.
-        int[] edges = IntStream.concat(
-                        IntStream.range(0, graph.edgeCount()).filter(edge -> !isLong(edge)),
-                        IntStream.range(0, graph.edgeCount()).filter(this::isLong))
-                .toArray();
-        List<double[]> levels =
-                new ArrayList<>(List.<double[]>of(enclose(4 * edges.length, i -> corner(edges[i / 4], i % 4))));
-        while (levels.getLast().length > 4) {
-            double[] inner = levels.getLast();
-            levels.add(enclose(inner.length, i -> inner[i]));
+        grid = new LineGrid(graph);
+    }
+
+    /**
+     * As {@link #snap(Fix)} for each, but quicker. Each step before the search itself is a loop in which no branch depends
+     * on a cache miss, so the misses overlap. They write to the points only so that the compiler keeps their reads.
+     */
+    public long[] snapAll(List<Fix> fixes) {
+        long[] points = new long[fixes.size()];
+        Search[] searches = new Search[FETCH];
+        int[] found = new int[FETCH];
+        for (int from = 0; from < points.length; from += FETCH) {
+            int count = Math.min(FETCH, points.length - from);
+            for (int i = 0; i < count; i++) {
+                Fix fix = fixes.get(from + i);
+                searches[i] = new Search(fix);
+                found[i] = LineGrid.cell(0, LineGrid.indexOf(0, fix.lat()), LineGrid.indexOf(0, fix.lon()));
+            }
+            for (int i = 0; i < count; i++) {
+                found[i] = grid.start(found[i]);
+            }
+            for (int i = 0; i < count; i++) {
+                points[from + i] = grid.fetch(found[i]);
+            }
+            for (int i = 0; i < count; i++) {
+                found[i] = Math.max(0, searches[i].guess());
+            }
+            for (int i = 0; i < count; i++) {
+                points[from + i] += graph.to(found[i]) + graph.lengthDm(found[i]) + graph.from(found[i]);
+            }
+            for (int i = 0; i < count; i++) {
+                int start = graph.from(found[i]);
+                int end = graph.to(found[i]);
+                points[from + i] += (long) (graph.lat(start) + graph.lon(start) + graph.lat(end) + graph.lon(end));
+            }
+            for (int i = 0; i < count; i++) {
+                points[from + i] = searches[i].findBest();
+            }
         }
-        boxes = levels.toArray(double[][]::new);
-        lines = new long[edges.length];
-        Arrays.setAll(lines, line -> pack(edges[line], line / FAN_OUT));
-    }
-
-    private long pack(int edge, int box) {
-        long packed = (long) edge << 32;
-        for (int axis = 0; axis < 2; axis++) {
-            long start = part(box, axis, corner(edge, axis));
-            long end = part(box, axis, corner(edge, axis + 2));
-            packed |= (Math.min(start, end) << (8 * axis)) | (Math.max(start, end) << (8 * axis + 16));
-        }
-        return packed;
-    }
-
-    /** Which 256th of a box round lines a coordinate is in. It never falls as that rises, so overlaps survive it. */
-    private int part(int box, int axis, double degrees) {
-        double low = boxes[0][4 * box + axis];
-        int part = (int) ((degrees - low) * 256 / (boxes[0][4 * box + axis + 2] - low + SLACK_DEGREES));
-        return Math.clamp(part, 0, 255);
-    }
-
-    /** Four values a line: the latitude and longitude of its lower node, then those of its other node. */
-    private double corner(int edge, int value) {
-        int start = Math.min(graph.from(edge), graph.to(edge));
-        int end = Math.max(graph.from(edge), graph.to(edge));
-        return switch (value) {
-            case 0 -> graph.lat(start);
-            case 1 -> graph.lon(start);
-            case 2 -> graph.lat(end);
-            default -> endLon(graph.lon(start), graph.lon(end));
-        };
-    }
-
-    /** A line takes the short way round, so it may end beyond longitude 180. */
-    private static double endLon(double startLon, double lon) {
-        return Math.abs(lon - startLon) <= 180 ? lon : lon - Math.copySign(360, lon - startLon);
-    }
-
-    private boolean isLong(int edge) {
-        return Math.abs(graph.lat(graph.from(edge)) - graph.lat(graph.to(edge))) > LONG_LINE_DEGREES
-                || Math.abs(graph.lon(graph.from(edge)) - graph.lon(graph.to(edge))) > LONG_LINE_DEGREES;
-    }
-
-    /** A box round each {@link #FAN_OUT} lines or boxes. Either kind is two corners. */
-    private static double[] enclose(int values, IntToDoubleFunction corners) {
-        double[] outer = new double[4 * Math.ceilDiv(values, 4 * FAN_OUT)];
-        Arrays.setAll(outer, i -> i % 4 < 2 ? Double.MAX_VALUE : -Double.MAX_VALUE);
-        for (int i = 0; i < values; i++) {
-            int low = i / (4 * FAN_OUT) * 4 + i % 2;
-            double value = corners.applyAsDouble(i);
-            outer[low] = Math.min(outer[low], value);
-            outer[low + 2] = Math.max(outer[low + 2], value);
-        }
-        return outer;
+        return points;
     }
 
     /** The {@link Point}, or {@link Point#NONE} if no road is near or these are not coordinates. */
@@ -123,26 +79,21 @@ public final class Snapper {
 
     /** As {@link #snap(double, double)}. */
     public long snap(Fix fix) {
-        return search(fix).best;
-    }
-
-    private Search search(Fix fix) {
         Search search = new Search(fix);
-        boolean onGlobe = Math.abs(fix.lat()) <= 90 && Math.abs(fix.lon()) <= 180;
-        if (onGlobe && graph.whyNoSnapping().isEmpty() && !search.within(FIRST_REACH_METRES)) {
-            search.within(REACH_METRES + ASKEW_METRES);
-        }
-        return search;
+        search.guess();
+        return search.findBest();
     }
 
     /** The roads that fit a fix at most this much worse than the best does, best first. */
     List<Candidate> candidates(Fix fix, double mostExtraMetres) {
-        Search search = search(fix);
+        Search search = new Search(fix);
+        search.findBest();
         List<Candidate> others = new ArrayList<>(List.of(new Candidate(search.best, 0)));
         search.others = others;
         search.bestMetres = search.limitSteps / STEPS_PER_METRE;
         search.within(search.bestMetres + mostExtraMetres);
-        return others;
+        // A line is met in each of its cells.
+        return others.stream().distinct().toList();
     }
 
     /** Measures in a flat map centred on the position, which is true to a millimetre within the reach below 80°. */
@@ -152,7 +103,9 @@ public final class Snapper {
         final double bearingEast;
         final double bearingNorth;
         final double metresPerDegreeEast;
+        final LineGrid.Scan scan = grid.new Scan();
         double lon;
+        int guessed = -1;
         long best = Point.NONE;
         double limitSteps;
         /** Set once the best is known, to gather all other roads within the limit. */
@@ -162,7 +115,8 @@ public final class Snapper {
         double bestMetres;
         /** Anything further away than the root of this can neither beat the best nor tie with it. */
         double squaredLimit;
-        // That same distance in degrees.
+        // That same distance in metres, and in degrees.
+        double limitMetres;
         double limitNorth;
         double limitEast;
 
@@ -174,64 +128,74 @@ public final class Snapper {
             metresPerDegreeEast = Earth.metresPerDegreeEast(lat);
         }
 
-        boolean within(double metres) {
+        /** The edge that is tried first, since it usually rules out all others. It is -1 if there is none. */
+        int guess() {
+            lon = fix.lon();
+            startScan(0, LineGrid.indexOf(0, lat), LineGrid.indexOf(0, lon));
+            guessed = scan.likeliest();
+            return guessed;
+        }
+
+        long findBest() {
+            if (Math.abs(lat) <= 90
+                    && Math.abs(fix.lon()) <= 180
+                    && graph.whyNoSnapping().isEmpty()) {
+                within(REACH_METRES + ASKEW_METRES);
+            }
+            return best;
+        }
+
+        void within(double metres) {
             limitTo(metres * STEPS_PER_METRE);
+            if (guessed >= 0) {
+                consider(guessed);
+            }
             for (int turns = -1; turns <= 1; turns++) {
                 lon = fix.lon() + 360 * turns;
-                visit(boxes.length - 1, 0);
+                for (int level = 0; level < LineGrid.LEVELS; level++) {
+                    if (grid.isNear(level, lat, lon, limitNorth, limitEast)) {
+                        visit(level, turns == 0 ? guessed : -1);
+                    }
+                }
             }
-            return best != Point.NONE;
         }
 
         private void limitTo(double steps) {
             double metres = (Math.min(steps, REACH_METRES * STEPS_PER_METRE) + 1) / STEPS_PER_METRE;
             limitSteps = steps;
+            limitMetres = metres;
             squaredLimit = metres * metres;
-            limitNorth = metres / Earth.METRES_PER_DEGREE + SLACK_DEGREES;
-            limitEast = metres / metresPerDegreeEast + SLACK_DEGREES;
+            limitNorth = metres / Earth.METRES_PER_DEGREE + LineGrid.SLACK_DEGREES;
+            limitEast = Math.min(metres / metresPerDegreeEast + LineGrid.SLACK_DEGREES, 720);
         }
 
-        private void visit(int level, int first) {
-            double[] row = boxes[level];
-            for (int box = first; box < Math.min(first + FAN_OUT, row.length / 4); box++) {
-                if (row[4 * box] - lat > limitNorth
-                        || lat - row[4 * box + 2] > limitNorth
-                        || row[4 * box + 1] - lon > limitEast
-                        || lon - row[4 * box + 3] > limitEast) {
-                    continue;
-                }
-                if (level > 0) {
-                    visit(level - 1, box * FAN_OUT);
-                } else {
-                    visitLines(box);
+        private void visit(int level, int considered) {
+            for (int row = LineGrid.indexOf(level, lat - limitNorth);
+                    row <= LineGrid.indexOf(level, lat + limitNorth);
+                    row++) {
+                for (int column = LineGrid.indexOf(level, lon - limitEast);
+                        column <= LineGrid.indexOf(level, lon + limitEast);
+                        column++) {
+                    startScan(level, row, column);
+                    for (int edge = scan.nextWithin(limitMetres); edge >= 0; edge = scan.nextWithin(limitMetres)) {
+                        if (edge != considered) {
+                            consider(edge);
+                        }
+                    }
                 }
             }
         }
 
-        private void visitLines(int box) {
-            int south = part(box, 0, lat - limitNorth);
-            int west = part(box, 1, lon - limitEast);
-            int north = part(box, 0, lat + limitNorth);
-            int east = part(box, 1, lon + limitEast);
-            for (int line = box * FAN_OUT; line < Math.min((box + 1) * FAN_OUT, lines.length); line++) {
-                int sides = (int) lines[line];
-                if ((sides & 0xFF) <= north
-                        && ((sides >>> 8) & 0xFF) <= east
-                        && ((sides >>> 16) & 0xFF) >= south
-                        && (sides >>> 24) >= west) {
-                    consider((int) (lines[line] >>> 32));
-                }
-            }
+        private void startScan(int level, int row, int column) {
+            scan.start(level, row, column, lat, lon, metresPerDegreeEast * (1 / Earth.METRES_PER_DEGREE));
         }
 
         private void consider(int edge) {
-            int start = Math.min(graph.from(edge), graph.to(edge));
-            int end = Math.max(graph.from(edge), graph.to(edge));
-            double startLon = graph.lon(start);
-            double startY = (graph.lat(start) - lat) * Earth.METRES_PER_DEGREE;
-            double startX = (startLon - lon) * metresPerDegreeEast;
-            double endY = (graph.lat(end) - lat) * Earth.METRES_PER_DEGREE;
-            double endX = (endLon(startLon, graph.lon(end)) - lon) * metresPerDegreeEast;
+            LineGrid.Line line = LineGrid.Line.of(graph, edge);
+            double startY = (line.startLat() - lat) * Earth.METRES_PER_DEGREE;
+            double startX = (line.startLon() - lon) * metresPerDegreeEast;
+            double endY = (line.endLat() - lat) * Earth.METRES_PER_DEGREE;
+            double endX = (line.endLon() - lon) * metresPerDegreeEast;
             double alongX = endX - startX;
             double alongY = endY - startY;
             double squaredLength = alongX * alongX + alongY * alongY;
@@ -248,16 +212,15 @@ public final class Snapper {
                 return;
             }
             boolean reversed = squaredLength > 0 && graph.from(edge) > graph.to(edge);
-            int oneWay = reversed ? -graph.oneWay(edge) : graph.oneWay(edge);
-            steps += Math.rint(askewMetres(alongX, alongY, oneWay) * STEPS_PER_METRE);
+            if (!Double.isNaN(fix.bearing())) {
+                int oneWay = reversed ? -graph.oneWay(edge) : graph.oneWay(edge);
+                steps += Math.rint(askewMetres(alongX, alongY, oneWay) * STEPS_PER_METRE);
+            }
             offer(Point.of(edge, (int) Math.round((reversed ? 1 - share : share) * graph.lengthDm(edge))), steps);
         }
 
         /** It is never negative, so a road beyond the limit still cannot win. */
         private double askewMetres(double east, double north, int oneWay) {
-            if (Double.isNaN(fix.bearing())) {
-                return 0;
-            }
             double length = Math.sqrt(east * east + north * north);
             double cosine = length == 0 ? 0 : (east * bearingEast + north * bearingNorth) / length;
             double along = oneWay == RoadGraph.TWO_WAY ? Math.abs(cosine) : oneWay * cosine;

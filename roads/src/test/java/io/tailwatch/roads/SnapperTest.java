@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.tailwatch.roads.city.CityGenerator;
 import java.awt.geom.Line2D;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SnapperTest {
     private static final double METRE = 1 / Earth.METRES_PER_DEGREE;
@@ -73,6 +77,52 @@ class SnapperTest {
             }
         }
         assertThat(misses).isBetween(50, 1000);
+    }
+
+    /** Lines from a metre to thousands of kilometres long, which go in every level of the grid, also near a pole. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 48, -84.99, 89.9})
+    void findsLinesOfEveryLengthOneByOneAndTogether(double centreLat) {
+        SplittableRandom random = new SplittableRandom(2);
+        int edges = 300;
+        double[] lats = new double[2 * edges];
+        double[] lons = new double[2 * edges];
+        for (int node = 0; node < lats.length; node += 2) {
+            double degrees = Math.pow(10, random.nextDouble(-5, 1.5));
+            lats[node] = centreLat + random.nextDouble(-0.01, 0.01);
+            lons[node] = random.nextDouble(-0.01, 0.01);
+            lats[node + 1] = Math.clamp(lats[node] + degrees * random.nextInt(-1, 2) * random.nextDouble(), -90, 90);
+            lons[node + 1] = lons[node] + degrees * random.nextInt(-1, 2) * random.nextDouble();
+        }
+        RoadGraph graph = new RoadGraph(
+                new RoadGraph.Nodes(LongStream.range(0, lats.length).toArray(), lats, lons),
+                new RoadGraph.Edges(
+                        IntStream.range(0, edges).toArray(),
+                        IntStream.range(0, edges).map(edge -> 2 * edge).toArray(),
+                        IntStream.range(0, edges).map(edge -> 2 * edge + 1).toArray(),
+                        IntStream.range(0, edges).map(_ -> 1_000_000).toArray()));
+        List<Fix> fixes = random.ints(2000, 0, edges)
+                .mapToLong(edge -> Point.of(edge, random.nextInt(1_000_001)))
+                .mapToObj(point -> new Fix(
+                        Math.min(90, graph.pointLat(point) + random.nextGaussian(0, 30 * METRE)),
+                        graph.pointLon(point) + random.nextGaussian(0, 30 * METRE),
+                        Double.NaN))
+                .toList();
+        Snapper snapper = new Snapper(graph);
+        long[] points = snapper.snapAll(fixes);
+        for (int i = 0; i < points.length; i++) {
+            Fix fix = fixes.get(i);
+            double nearest = IntStream.range(0, edges)
+                    .mapToDouble(edge -> metresTo(graph, edge, fix.lat(), fix.lon()))
+                    .min()
+                    .orElseThrow();
+            assertThat(snapper.snap(fix)).isEqualTo(points[i]);
+            assertThat(points[i] == Point.NONE).isEqualTo(nearest > 50);
+            if (points[i] != Point.NONE) {
+                assertThat(metresTo(graph, Point.edge(points[i]), fix.lat(), fix.lon()))
+                        .isCloseTo(nearest, within(0.05));
+            }
+        }
     }
 
     private static double metresTo(RoadGraph graph, int edge, double lat, double lon) {

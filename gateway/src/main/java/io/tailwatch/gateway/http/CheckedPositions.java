@@ -4,6 +4,7 @@ import io.tailwatch.model.Metres;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.RoadGraph;
+import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -13,15 +14,18 @@ import java.util.Map;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record CheckedPositions(long tick, long[] vehicles, long[] points, Map<Integer, String> details) {
-    /** Takes over the batch's array of vehicles, and adds to the faults that have been found already. */
-    static CheckedPositions of(PositionBatch batch, Map<Integer, String> details, RoadGraph graph) {
+    static CheckedPositions of(PositionBatch batch, RoadGraph graph) {
+        return of(batch, graph.points(batch.edgeIds(), batch.offsetsDm()), new HashMap<>(), graph);
+    }
+
+    /** Takes over the batch's array of vehicles and the points, and adds to the faults that have been found already. */
+    static CheckedPositions of(PositionBatch batch, long[] points, Map<Integer, String> details, RoadGraph graph) {
         long tick = Numbers.tick("tick", Long.toString(batch.tick()));
-        long[] points = graph.points(batch.edgeIds(), batch.offsetsDm());
         for (int i = 0; i < points.length; i++) {
             long vehicle = batch.vehicles()[i];
             if (vehicle < 0) {
                 details.putIfAbsent(i, "vehicle " + Long.toUnsignedString(vehicle) + " is above 2^63-1");
-            } else if (points[i] == Point.NONE) {
+            } else if (points[i] == Point.NONE && !details.containsKey(i)) {
                 long edgeId = Integer.toUnsignedLong(batch.edgeIds()[i]);
                 details.putIfAbsent(i, whyOff(graph, edgeId, Integer.toUnsignedLong(batch.offsetsDm()[i])));
             }
