@@ -187,7 +187,8 @@ public final class ScratchFiles implements Scratch {
 
     private void dropSpare() {
         if (spare != null) {
-            spare.delete();
+            // Its caller may hold a table's lock, which the log's loop takes.
+            writeBack.execute(spare::delete);
             spare = null;
         }
     }

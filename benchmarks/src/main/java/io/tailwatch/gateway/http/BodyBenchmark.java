@@ -42,7 +42,8 @@ public final class BodyBenchmark {
 
     private void run() {
         var snapper = CompletableFuture.completedFuture(new Snapper(graph));
-        Function<byte[], CheckedPositions> json = body -> PositionsJson.read(body, graph, snapper).join();
+        Function<byte[], CheckedPositions> json =
+                body -> PositionsJson.read(body, graph, snapper).join();
         time("binary", this::binary, body -> CheckedPositions.of(PositionBatchCodec.decode(body), graph));
         time("edges in JSON", () -> json(this::onEdge), json);
         time("coordinates", () -> json(this::near), json);
@@ -55,7 +56,9 @@ public final class BodyBenchmark {
         int invalid = 0;
         for (int pass = 0; pass < PASSES; pass++) {
             long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-            invalid = bodies.stream().mapToInt(body -> read.apply(body).details().size()).sum();
+            invalid = bodies.stream()
+                    .mapToInt(body -> read.apply(body).details().size())
+                    .sum();
             best = Math.min(best, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start);
         }
         System.out.printf(
