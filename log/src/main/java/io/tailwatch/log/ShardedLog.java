@@ -80,7 +80,7 @@ public final class ShardedLog implements PositionLog {
         plane = roads.plane();
         shards = new Shards(config.shards(), groups, liveness);
         Loop loop = platform.newLoop("log");
-        parts = new LogParts(shards, clock, replicas, peers, platform, loop, platform.newLoop("log-refusals"));
+        parts = new LogParts(shards, clock, replicas, peers, platform, loop, platform.newDiskLoop("log-refusals"));
         disks = new DiskWatch(shards, storage.disk());
         forwarder = new Forwarder(parts);
         leaders = IntStream.range(0, config.shards())
@@ -119,8 +119,7 @@ public final class ShardedLog implements PositionLog {
             reader.tend();
             standby.tend();
         });
-        // On a loop of its own, since asking a disk can block.
-        parts.platform().newLoop("disk-watch").every(DISK_CHECKS, disks::check);
+        parts.platform().newDiskLoop("disk-watch").every(DISK_CHECKS, disks::check);
         parts.loop().execute(this::tendSeals);
     }
 

@@ -38,14 +38,21 @@ class ScratchFilesTest {
 
     @Test
     void usesItsFilesAgainAndFollowsTheFleetsSize() {
-        var scratch = new ScratchFiles(_ -> {}, this::open);
+        var diskWork = new ArrayList<Runnable>();
+        var scratch = new ScratchFiles(diskWork::add, this::open);
         for (int size : new int[] {5000, 50_000, 8192}) {
             IntStream.range(0, 100).forEach(_ -> tick(scratch, size));
             int files = opened.size();
             IntStream.range(0, 200).forEach(_ -> tick(scratch, size));
             assertThat(opened).hasSize(files);
+            diskWork.forEach(Runnable::run);
+            diskWork.clear();
             assertThat(diskBytes()).isLessThan(2 * 40L * (size + 4096));
         }
+        kept.forEach(ScratchFilesTest::checkAndRelease);
+        assertThat(diskBytes()).as("a release never waits for the disk").isPositive();
+        diskWork.forEach(Runnable::run);
+        kept.clear();
         releaseAll();
     }
 

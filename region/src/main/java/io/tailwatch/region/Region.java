@@ -2,10 +2,10 @@ package io.tailwatch.region;
 
 import io.tailwatch.control.QuerySet;
 import io.tailwatch.engine.Engine;
-import io.tailwatch.engine.search.PredictingEngine;
 import io.tailwatch.engine.Watch;
 import io.tailwatch.engine.partition.Cadence;
 import io.tailwatch.engine.partition.CostProfile;
+import io.tailwatch.engine.search.PredictingEngine;
 import io.tailwatch.model.Result;
 import io.tailwatch.paths.Cover;
 import io.tailwatch.paths.Cut;

@@ -10,7 +10,8 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs short tasks one at a time, in order. Any thread may add one; none may wait or compute for long. A task that throws
+ * Runs short tasks one at a time, in order. Any thread may add one; none may compute for long, and only
+ * those of a {@link Platform#newDiskLoop disk loop} may wait. A task that throws
  * leaves its state half changed, so it ends the loop as an uncaught failure, which stops a server.
  */
 public interface Loop extends Executor {

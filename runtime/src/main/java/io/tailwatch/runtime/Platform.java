@@ -9,6 +9,11 @@ public interface Platform extends AutoCloseable {
     /** A new thread of control, for one state machine or for several that share their state. */
     Loop newLoop(String name);
 
+    /** A loop whose tasks may wait for the disk. Nothing that is due at a time, such as a heartbeat or a result, may wait for it. */
+    default Loop newDiskLoop(String name) {
+        return newLoop(name);
+    }
+
     /** Workers that only compute. They never wait, and hand what they find back to a loop. */
     Executor workers(Priority priority);
 

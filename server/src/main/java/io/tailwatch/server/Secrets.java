@@ -20,7 +20,7 @@ record Secrets(@Nullable TokenFile tokens, @Nullable KeyFiles keys) {
     /** Reads the certificates before anything else does, so that no later change of their files is missed. */
     static Secrets read(Identity identity, Path configFile, Platform platform) {
         // It waits for the disk, so it shares its loop with nothing.
-        Loop loop = platform.newLoop("tokens");
+        Loop loop = platform.newDiskLoop("tokens");
         Tokens first = identity.tokens();
         Keys files = identity.keys();
         return new Secrets(
@@ -32,7 +32,7 @@ record Secrets(@Nullable TokenFile tokens, @Nullable KeyFiles keys) {
     void followKeys(Network network, Platform platform) {
         if (keys != null) {
             keys.onChange(network::useKeys);
-            platform.newLoop("keys").every(REREAD, keys::reread);
+            platform.newDiskLoop("keys").every(REREAD, keys::reread);
         }
     }
 

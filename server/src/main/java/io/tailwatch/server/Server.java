@@ -98,7 +98,7 @@ public final class Server implements AutoCloseable {
 
         RatisGroups groups = own(new RatisGroups(config, self, data, network, liveness));
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-        var writeBack = platform.newLoop("scratch-syncs");
+        var writeBack = platform.newDiskLoop("scratch-syncs");
         Core parts = new Core(
                 platform,
                 network,

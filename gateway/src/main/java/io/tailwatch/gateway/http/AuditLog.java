@@ -85,7 +85,7 @@ final class AuditLog {
                 .description("Times that the audit log could not be written, each of which may have lost lines")
                 .register(parts.registry());
         // It waits for the disk, so it shares its loop with nothing.
-        loop = parts.platform().newLoop("audit");
+        loop = parts.platform().newDiskLoop("audit");
         loop.every(Duration.ofHours(1), () -> phoneLines = new AtomicIntegerArray(PHONE_COUNTERS));
         loop.every(
                 FLUSH, () -> onAll(files -> files.flush(parts.platform().wall().instant())));

@@ -58,7 +58,7 @@ final class Archive {
         this.platform = platform;
         this.loop = loop;
         this.space = space;
-        files = platform.newLoop("result-files");
+        files = platform.newDiskLoop("result-files");
     }
 
     List<Part> at(long tick) {

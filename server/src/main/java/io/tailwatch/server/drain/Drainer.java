@@ -58,7 +58,7 @@ public final class Drainer {
     public Drainer(Parts parts) {
         this.parts = parts;
         loop = parts.platform.newLoop("drain");
-        logging = parts.platform.newLoop("drain-log");
+        logging = parts.platform.newDiskLoop("drain-log");
         slowness = new Slowness(parts.self, parts.platform, parts.liveness, parts.groups::diskWaitMillis);
         sickness = new Sickness(millis());
     }
