@@ -97,11 +97,11 @@ final class LocalQueries implements PathSink {
         return byQuery.containsKey(query);
     }
 
-    /** Those that this region owns under the view, which may be a later tick's. Neighbours are adjacent, to share caches. */
-    List<LocalQuery> ownedUnder(RegionView view, long heldTick, Workers workers) {
-        locate(view.epoch(), heldTick, workers);
+    /** Those that this region owns under these owners, which may be a later tick's. Neighbours are adjacent, to share caches. */
+    List<LocalQuery> ownedUnder(Owners owners, long heldTick, Workers workers) {
+        locate(owners.epoch(), heldTick, workers);
         return inCurveOrder.stream()
-                .filter(local -> view.map().owner(local.centres.key(view.epoch()), local.query.rider()) == server)
+                .filter(local -> owners.of(local) == server)
                 .toList();
     }
 

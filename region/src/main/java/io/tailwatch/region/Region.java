@@ -1,5 +1,7 @@
 package io.tailwatch.region;
 
+import io.tailwatch.paths.RegionMap;
+import java.util.function.UnaryOperator;
 import io.tailwatch.control.QuerySet;
 import io.tailwatch.engine.Engine;
 import io.tailwatch.engine.Watch;
@@ -15,7 +17,6 @@ import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.VehiclePath;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
-import io.tailwatch.region.TickSearch.Owners;
 import io.tailwatch.roads.distance.Distances;
 import io.tailwatch.roads.distance.Plane;
 import io.tailwatch.roads.distance.RoadIndex;
@@ -45,6 +46,7 @@ public final class Region {
     private final PathRoster roster;
     private final LocalQueries queries;
     private final Watches watches;
+    private final UnaryOperator<RegionMap> queryOwners;
     private final Notices notices = new Notices();
     private @Nullable RegionView held;
     private @Nullable Owners owners;
@@ -55,6 +57,12 @@ public final class Region {
     private @Nullable Owners comingOwners;
 
     public Region(RoadIndex roads, Window window, int shards, int server) {
+        this(roads, window, shards, server, UnaryOperator.identity());
+    }
+
+    /** {@code queryOwners} gives the map that deals out the queries. It is another only in a design that lost: see journal/sharing-a-spot.md. */
+    Region(RoadIndex roads, Window window, int shards, int server, UnaryOperator<RegionMap> queryOwners) {
+        this.queryOwners = queryOwners;
         this.window = window;
         this.server = server;
         plane = roads.plane();
@@ -131,7 +139,7 @@ public final class Region {
                 .filter(known -> known.map().equals(view.map()))
                 .findFirst()
                 .orElseGet(() -> new Cover(window, plane, view.map()));
-        return new Owners(cover, view.epoch());
+        return new Owners(cover, queryOwners.apply(view.map()), view.epoch());
     }
 
     /** Puts its own queries on the agenda, but for those whose results for this tick are known from an earlier search. */
@@ -151,7 +159,7 @@ public final class Region {
                 next == null ? null : comingOwners,
                 server,
                 now.tick());
-        TickSearch search = new TickSearch(here, agenda, queries.ownedUnder(now, now.tick(), workers));
+        TickSearch search = new TickSearch(here, agenda, queries.ownedUnder(Objects.requireNonNull(owners), now.tick(), workers));
         search.begin(known, workers);
         return search;
     }
@@ -195,11 +203,11 @@ public final class Region {
 
     /** The queries of the next tick. Ordinary ones that come later count too once their neighbours are here, as a large move brings many. */
     private List<LocalQuery> dueHere(RegionView now, Workers workers) {
-        List<LocalQuery> own = queries.ownedUnder(now, now.tick(), workers);
+        List<LocalQuery> own = queries.ownedUnder(Objects.requireNonNull(owners), now.tick(), workers);
         if (coming == null) {
             return own;
         }
-        List<LocalQuery> later = queries.ownedUnder(coming, now.tick(), workers);
+        List<LocalQuery> later = queries.ownedUnder(Objects.requireNonNull(comingOwners), now.tick(), workers);
         Set<LocalQuery> staying = new HashSet<>(own);
         Stream<LocalQuery> arriving = later.stream().filter(local -> !staying.contains(local));
         if (coming.tick() == now.tick() + 1) {

@@ -34,13 +34,6 @@ public final class TickSearch {
     /** A small region's searches are spread over at least this many steps. */
     private static final int LEAST_STEPS = 32;
 
-    /** Which regions own which paths in an epoch. */
-    record Owners(Cover cover, long epoch) {
-        int[] reached(LocalQuery local, long limitDm) {
-            return cover.reached(local.centres.centre(epoch), limitDm);
-        }
-    }
-
     /**
      * The region's parts, which hold one tick.
      *
@@ -250,7 +243,7 @@ public final class TickSearch {
     /** The regions that will be new to a costly query get a notice, and so does its next owner, which needs its limit. */
     private void giveNotice(LocalQuery local, Owners next, long scoreDm) {
         int[] known = here.owners.reached(local, scoreDm);
-        int owner = next.cover.map().owner(local.centres.key(next.epoch), local.query.rider());
+        int owner = next.of(local);
         int[] servers = Arrays.stream(next.reached(local, scoreDm))
                 .filter(server -> server != here.server && (server == owner || Arrays.binarySearch(known, server) < 0))
                 .toArray();

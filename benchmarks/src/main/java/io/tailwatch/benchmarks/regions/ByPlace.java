@@ -1,5 +1,6 @@
 package io.tailwatch.benchmarks.regions;
 
+import io.tailwatch.region.SharingRegions;
 import io.tailwatch.benchmarks.rig.Cpu;
 import io.tailwatch.benchmarks.rig.Demand;
 import io.tailwatch.benchmarks.rig.ShardSet;
@@ -32,6 +33,13 @@ import java.util.stream.Stream;
 
 /** The product's regions, cut by cost or by count, and steered on the same schedule as a cluster's. */
 final class ByPlace implements Design {
+    enum Cutting {
+        BY_COST,
+        BY_COUNT,
+        /** By cost, with a {@link SharedSpot}. */
+        SHARING
+    }
+
     /** A region's predicted cost at a tick, and that times the slowness learnt for its server. */
     record Prediction(long tick, int server, long rawNanos, double calibratedNanos, int paths) {}
 
@@ -40,22 +48,23 @@ final class ByPlace implements Design {
 
     private final Window window;
     private final ShardSet shards;
-    private final boolean byCount;
+    private final Cutting cutting;
     private final Region[] regions;
     private final Balancer balancer = new Balancer(Duration.ofSeconds(1));
     private final ArrayDeque<Tally> recent = new ArrayDeque<>();
     private final List<Prediction> predictions = new ArrayList<>();
     private final TreeMap<Long, RegionMap> mapFrom = new TreeMap<>();
+    private final List<SharedSpot> spotByMapNumber = new ArrayList<>();
     private final LongFunction<QuerySet> queriesAt;
 
-    ByPlace(RoadIndex roads, Window window, ShardSet shards, Demand demand, int servers, boolean byCount) {
+    ByPlace(RoadIndex roads, Window window, ShardSet shards, Demand demand, int servers, Cutting cutting) {
         queriesAt = QuerySet.byTick(demand.queries());
         this.window = window;
         this.shards = shards;
-        this.byCount = byCount;
+        this.cutting = cutting;
         regions = new Region[servers];
-        Arrays.setAll(regions, server -> new Region(roads, window, shards.count(), server));
-        mapFrom.put(0L, RegionMap.even(1, IntStream.range(0, servers).toArray()));
+        Arrays.setAll(regions, server -> SharingRegions.create(roads, window, shards.count(), server, seen -> spotOf(seen).map()));
+        plan(0, SharedSpot.none(RegionMap.even(1, IntStream.range(0, servers).toArray())));
     }
 
     List<Prediction> predictions() {
@@ -66,17 +75,33 @@ final class ByPlace implements Design {
         return Objects.requireNonNull(mapFrom.floorEntry(tick)).getValue();
     }
 
+    private void plan(long fromTick, SharedSpot spot) {
+        mapFrom.put(fromTick, spot.map());
+        spotByMapNumber.add(spot);
+    }
+
+    private SharedSpot spotOf(RegionMap map) {
+        return spotByMapNumber.get((int) map.number() - 1);
+    }
+
+    /** By server. */
+    private List<RegionView> viewsAt(long tick) {
+        return IntStream.range(0, regions.length)
+                .mapToObj(server -> new RegionView(tick, window.epochOf(tick), spotOf(mapAt(tick)).seenBy(server)))
+                .toList();
+    }
+
     @Override
     public void step(long tick, Tally tally) {
         tally.migrated = -migrated();
-        load(new RegionView(tick, window.epochOf(tick), mapAt(tick)), tally.urgentNanos);
+        load(viewsAt(tick), tally.urgentNanos);
         search(tick, queriesAt.apply(tick), tally);
         tally.newMap = mapFrom.containsKey(tick + 1);
         LongStream.rangeClosed(tick + 1, tick + window.fetchTicks())
                 .filter(later -> mapFrom.containsKey(later) || window.epochOf(later) == later)
                 .findFirst()
                 .ifPresent(
-                        later -> fetch(new RegionView(later, window.epochOf(later), mapAt(later)), tally.leisureNanos));
+                        later -> fetch(viewsAt(later), tally.leisureNanos));
         QuerySet next = queriesAt.apply(tick + 1);
         Cpu.charge(tally.leisureNanos, server -> regions[server].prepare(next, Workers.INLINE, () -> false));
         tally.migrated += migrated();
@@ -89,15 +114,15 @@ final class ByPlace implements Design {
         }
     }
 
-    private void load(RegionView want, long[] nanos) {
-        byte[][][] replies = shards.answerAll(regions.length, (server, shard) -> regions[server].request(shard, want));
-        Cpu.charge(nanos, server -> regions[server].load(want, replies[server], Workers.INLINE));
+    private void load(List<RegionView> want, long[] nanos) {
+        byte[][][] replies = shards.answerAll(regions.length, (server, shard) -> regions[server].request(shard, want.get(server)));
+        Cpu.charge(nanos, server -> regions[server].load(want.get(server), replies[server], Workers.INLINE));
     }
 
-    private void fetch(RegionView later, long[] nanos) {
+    private void fetch(List<RegionView> later, long[] nanos) {
         List<Map<Integer, byte[]>> replies = shards.answerSome(
-                Stream.of(regions).map(region -> region.fetchRequests(later)).toList());
-        Cpu.charge(nanos, server -> regions[server].fetch(later, replies.get(server), Workers.INLINE));
+                IntStream.range(0, regions.length).mapToObj(server -> regions[server].fetchRequests(later.get(server))).toList());
+        Cpu.charge(nanos, server -> regions[server].fetch(later.get(server), replies.get(server), Workers.INLINE));
     }
 
     private void search(long tick, QuerySet queries, Tally tally) {
@@ -138,12 +163,12 @@ final class ByPlace implements Design {
         Cpu.charge(tally.leisureNanos, server -> {
             long measured =
                     recent.stream().mapToLong(each -> each.nanos(server)).sum() / recent.size();
-            profiles.put(server, regions[server].profile(measured / THREADS, byCount));
+            profiles.put(server, regions[server].profile(measured / THREADS, cutting == Cutting.BY_COUNT));
         });
         RegionMap map = mapAt(tick + 1);
         long from = Cadence.firstTick(tick);
         balancer.next(map, profiles, map.servers(), Cadence.toleratedStrain(window, from))
-                .ifPresent(next -> mapFrom.put(from, next));
+                .ifPresent(next -> plan(from, cutting == Cutting.SHARING ? SharedSpot.find(next, profiles, shards.vehicleCount()) : SharedSpot.none(next)));
         profiles.forEach((server, profile) -> predictions.add(new Prediction(
                 tick,
                 server,

@@ -50,6 +50,10 @@ public final class ShardSet {
         return tables.length;
     }
 
+    public int vehicleCount() {
+        return Arrays.stream(tables).mapToInt(PositionTable::vehicleCount).sum();
+    }
+
     public int shardOf(long vehicle) {
         return Math.floorMod(HashCommon.mix(vehicle), tables.length);
     }

@@ -1,0 +1,17 @@
+package io.tailwatch.region;
+
+import io.tailwatch.paths.Cover;
+import io.tailwatch.paths.RegionMap;
+
+/** Which regions own which paths and queries in an epoch. A query must have its rider's centre for that epoch. */
+record Owners(Cover cover, RegionMap queryOwners, long epoch) {
+    /** The server that answers the query. */
+    int of(LocalQuery local) {
+        return queryOwners.owner(local.centres.key(epoch), local.query.rider());
+    }
+
+    /** Every server that may own a match within the limit, in ascending order. */
+    int[] reached(LocalQuery local, long limitDm) {
+        return cover.reached(local.centres.centre(epoch), limitDm);
+    }
+}
