@@ -1,5 +1,7 @@
 package io.tailwatch.log;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import io.tailwatch.paths.Scratch;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -21,6 +23,8 @@ import java.util.zip.CRC32C;
 final class CheckedBlocks implements Scratch.Copy {
     static final int BLOCK_BYTES = 128;
     static final int PAYLOAD_BYTES = BLOCK_BYTES - Long.BYTES;
+
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private final ByteBuffer blocks;
     private final int length;
@@ -87,9 +91,27 @@ final class CheckedBlocks implements Scratch.Copy {
     public void read(int from, byte[] into, int at, int length) {
         for (int done = 0, block = from / PAYLOAD_BYTES; done < length; block++) {
             int count = Math.min(length - done, (block + 1) * PAYLOAD_BYTES - from - done);
-            blocks.get(from + done + block * Long.BYTES, into, at + done, count);
-            check(block);
+            if (count == PAYLOAD_BYTES) {
+                copyWhole(block, into, at + done);
+            } else {
+                blocks.get(from + done + block * Long.BYTES, into, at + done, count);
+                check(block);
+            }
             done += count;
+        }
+    }
+
+    /** Checks the words as it copies them, so that they are read only once. */
+    private void copyWhole(int block, byte[] into, int at) {
+        int start = block * BLOCK_BYTES;
+        long sum = blocks.getLong(start + PAYLOAD_BYTES);
+        for (int i = 0; i < PAYLOAD_BYTES; i += Long.BYTES) {
+            long word = blocks.getLong(start + i);
+            LONGS.set(into, at + i, word);
+            sum += word;
+        }
+        if (sum != serial(firstSerial, block)) {
+            throw damaged.get();
         }
     }
 

@@ -21,6 +21,7 @@ final class Column {
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int ENTRY_BYTES = Long.BYTES + Integer.BYTES;
     private static final int INDEX_PART_WORDS = 120;
+    private static final int GATHERED_AT_ONCE = 256;
     private static final byte[] MOVED = {};
 
     static final Column EMPTY = new Column(new BitSet(), PointCode.covering(0, 0), new int[0], new long[0]);
@@ -136,11 +137,33 @@ final class Column {
 
     /** Writes the code of each of these slots, in any order. The column must be {@link #onHeap}. */
     void copyCodes(int[] slots, byte[] codes) {
-        int start = codesStart();
         int width = code.bytes();
-        for (int i = 0; i < slots.length; i++) {
-            int entry = Math.min(slots[i] >>> 6, words) * ENTRY_BYTES;
-            LONGS.set(codes, i * width, codeAt(array, entry, slots[i], start, width) & code.mask());
+        int[] places = new int[Math.min(slots.length, GATHERED_AT_ONCE)];
+        long[] gathered = new long[places.length];
+        long mask = code.mask();
+        for (int from = 0; from < slots.length; from += places.length) {
+            int count = Math.min(places.length, slots.length - from);
+            locate(slots, from, count, places);
+            // This loop does nothing but load, so that many of its cache misses overlap.
+            for (int i = 0; i < count; i++) {
+                gathered[i] = (long) LONGS.get(array, places[i]);
+            }
+            for (int i = 0; i < count; i++) {
+                LONGS.set(codes, (from + i) * width, gathered[i] & mask);
+            }
+        }
+    }
+
+    /** Where the slots' codes are in the array. A slot without one gets the last entry of the index, whose first eight bytes are zero. */
+    private void locate(int[] slots, int from, int count, int[] places) {
+        int start = codesStart();
+        int none = words * ENTRY_BYTES;
+        int width = code.bytes();
+        for (int i = 0; i < count; i++) {
+            int slot = slots[from + i];
+            int entry = Math.min(slot >>> 6, words) * ENTRY_BYTES;
+            int present = (int) ((long) LONGS.get(array, entry) >>> slot) & 1;
+            places[i] = none + ((start + rank(array, entry, slot) * width - none) & -present);
         }
     }
 

@@ -14,7 +14,7 @@ import java.util.TreeMap;
  */
 record SharedSpot(RegionMap map, BitSet ranges) {
     /** A range belongs to the spot if its paths cost this many times the city's mean. */
-    private static final double LEAST_DENSITY = 8;
+    private static final double LEAST_DENSITY = 6;
 
     static SharedSpot none(RegionMap map) {
         return new SharedSpot(map, new BitSet());
@@ -34,9 +34,13 @@ record SharedSpot(RegionMap map, BitSet ranges) {
             Arrays.setAll(held, range -> Math.max(held[range], heldHere[range]));
         }
         double usual = Arrays.stream(costs).sum() / paths;
+        // Lonely riders' ranges cost much for their paths too, but those paths are far apart and not what the riders need.
+        double[] crowding = new double[costs.length];
+        Arrays.setAll(crowding, range -> held[range] / (map.start(range + 1).key() - map.start(range).key() + 1));
+        double usualCrowding = Arrays.stream(crowding).sorted().toArray()[costs.length / 2];
         BitSet ranges = new BitSet();
         for (int range = 0; range < costs.length; range++) {
-            ranges.set(range, costs[range] > LEAST_DENSITY * usual * held[range]);
+            ranges.set(range, costs[range] > LEAST_DENSITY * usual * held[range] && crowding[range] >= usualCrowding);
         }
         return new SharedSpot(map, ranges);
     }
