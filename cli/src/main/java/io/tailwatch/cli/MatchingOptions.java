@@ -15,6 +15,10 @@ final class MatchingOptions {
             description = "Shards of the log (default: an equal share for each server, at least 5).")
     private @Nullable Integer shards;
 
+    /**
+     * Cutting by count is off because it leaves the busiest of 40 servers several times the mean work. It gains a little total CPU, as
+     * crowds are not cut up. Turn it on only to compare the two: see journal/partitioning.md.
+     */
     @Option(names = "--partition", paramLabel = "cost|count", description = "What regions are cut by (default: cost).")
     private @Nullable String partition;
 

@@ -1,8 +1,8 @@
 package io.tailwatch.log;
 
+import io.tailwatch.paths.Scratch;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import io.tailwatch.paths.Scratch;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.function.Supplier;

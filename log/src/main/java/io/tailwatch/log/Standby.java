@@ -3,56 +3,68 @@ package io.tailwatch.log;
 import io.tailwatch.paths.PositionTable;
 import io.tailwatch.paths.Scratch;
 import io.tailwatch.runtime.Priority;
-import java.util.List;
+import io.tailwatch.transport.Drain;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
- * Keeps followers ready to be read, in a cluster with more servers than shards. Some servers there lead nothing, and
- * would take a shard over with no keys, in code that they have never run: a second's work on two cores. In a smaller
- * cluster that code is hot everywhere, and each server follows too many shards to key them all. On the log's loop.
+ * Keeps a follower ready to be read whenever it may soon lead, since keying every path from nothing takes a good part of a tick. A server
+ * that leads a shard follows too many to key them all the time, so it starts when a leader is leaving or overdue. On the log's loop.
  */
 final class Standby {
+    /** A healthy follower has applied a tick's seal well before this part of a tick after the close, and an election comes well after it. */
+    private static final int OVERDUE_DIVISOR = 7;
+
     private final LogParts parts;
-    private long practised = -1;
+
+    /** By shard, the last tick that it served to nobody. */
+    private final long[] practised;
+
     private volatile boolean busy;
 
     Standby(LogParts parts) {
         this.parts = parts;
+        practised = new long[parts.shards().count()];
+        Arrays.fill(practised, -1);
     }
 
-    /** Every few milliseconds. Keying takes cores from any search, so it waits until none is left. */
+    /** Every few milliseconds. */
     void tend() {
-        TickClock clock = parts.clock();
-        long tick = clock.closed();
-        if (busy
-                || tick == practised
-                || clock.millisSinceClose(tick) < clock.schedule().searchMillis()
-                || !isNeeded()) {
-            return;
+        for (int shard = 0; shard < practised.length && !busy && !parts.clock().manual(); shard++) {
+            ShardMachine machine = parts.replicas().get(shard);
+            long sealed = machine == null ? -1 : machine.table().sealed();
+            if (machine != null && sealed > practised[shard] && isDue(shard, sealed)) {
+                practised[shard] = sealed;
+                busy = true;
+                parts.platform().workers(Priority.BACKGROUND).execute(() -> {
+                    practise(machine, sealed);
+                    busy = false;
+                });
+            }
         }
-        practised = tick;
-        busy = true;
-        List<ShardMachine> followers = followersAt(tick);
-        parts.platform().workers(Priority.BACKGROUND).execute(() -> {
-            followers.forEach(machine -> practise(machine, tick));
-            busy = false;
-        });
     }
 
-    private boolean isNeeded() {
-        return !parts.clock().manual()
-                && parts.liveness().members().size() > parts.shards().count();
-    }
-
-    /** One that is behind has better things to do, and one whose leader is missing is about to be read. */
-    private List<ShardMachine> followersAt(long tick) {
+    /** Keying takes cores from any search, so it waits until none is left. But none can start while a shard has no seal. */
+    private boolean isDue(int shard, long sealed) {
+        TickClock clock = parts.clock();
         Shards shards = parts.shards();
-        return IntStream.range(0, shards.count())
-                .filter(shard -> shards.leader(shard) != Shards.NOBODY
-                        && !shards.groups().leads(Shards.group(shard)))
-                .mapToObj(parts.replicas()::get)
-                .filter(machine -> machine != null && machine.table().sealed() >= tick)
-                .toList();
+        long closed = clock.closed();
+        // One that is far behind has better things to do.
+        if (leads(shard) || sealed < closed - 1) {
+            return false;
+        }
+        int leader = shards.leader(shard);
+        long sinceClose = clock.millisSinceClose(closed);
+        if (leader == Shards.NOBODY || sealed < closed) {
+            return leader == Shards.NOBODY || sinceClose > clock.schedule().tickMillis() / OVERDUE_DIVISOR;
+        }
+        return sinceClose >= clock.schedule().searchMillis()
+                && (Drain.of(shards.liveness(), leader).givesUp(Drain.Work.LEADS)
+                        || IntStream.range(0, shards.count()).noneMatch(this::leads));
+    }
+
+    private boolean leads(int shard) {
+        return parts.shards().groups().leads(Shards.group(shard));
     }
 
     private static void practise(ShardMachine machine, long tick) {

@@ -27,9 +27,9 @@ class CoverTest {
             PathKeys keys = new PathKeys(window, plane);
             long tick = random.nextInt(100);
             long epoch = random.nextBoolean() ? window.epochOf(tick) : window.newestKeyedEpoch(tick);
-            long home = plane.locate(random.nextLong() & Long.MAX_VALUE);
+            long anchor = plane.locate(random.nextLong() & Long.MAX_VALUE);
             long[] rider = new long[window.size()];
-            Arrays.setAll(rider, _ -> shift(plane, home, random.nextInt(9), random.nextInt(9)));
+            Arrays.setAll(rider, _ -> shift(plane, anchor, random.nextInt(9), random.nextInt(9)));
             List<Cut> places = new ArrayList<>();
             long[] scores = new long[30];
             for (int vehicle = 0; vehicle < scores.length; vehicle++) {

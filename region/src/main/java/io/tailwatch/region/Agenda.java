@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * What a region has yet to do for one tick, in short steps that depend on no other. Any number of threads may work on it,
  * so a step that turns out long holds up one thread and nothing else.
  *
- * <p>Steps go by rank, whichever region their queries are at home in: 0 for warm ordinary riders, 1 for cold ones, and
+ * <p>Steps go by rank, whichever region owns their queries: 0 for warm ordinary riders, 1 for cold ones, and
  * then the {@link #costlyRank costly} ones. So a region that runs out of time has left as few queries unfinished as it could.
  */
 public final class Agenda {

@@ -5,7 +5,6 @@ import io.tailwatch.engine.Engine;
 import io.tailwatch.model.Query;
 import io.tailwatch.paths.PathKeys;
 import io.tailwatch.paths.PathSink;
-import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.VehiclePath;
 import io.tailwatch.paths.Workers;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -100,9 +99,7 @@ final class LocalQueries implements PathSink {
     /** Those that this region owns under these owners, which may be a later tick's. Neighbours are adjacent, to share caches. */
     List<LocalQuery> ownedUnder(Owners owners, long heldTick, Workers workers) {
         locate(owners.epoch(), heldTick, workers);
-        return inCurveOrder.stream()
-                .filter(local -> owners.of(local) == server)
-                .toList();
+        return inCurveOrder.stream().filter(local -> owners.of(local) == server).toList();
     }
 
     /** Gives every rider its centre for the epoch. */

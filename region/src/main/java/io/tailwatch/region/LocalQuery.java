@@ -85,7 +85,7 @@ final class LocalQuery {
     float unforeseenNanos(long tick, int period) {
         boolean unsearched = entry == null || !entry.usedSince(tick - 1);
         float successor = startedTick > tick - period ? UPKEEP_NANOS + (float) COLD_NANOS / period : 0;
-        return query.k() * successor + (unsearched ? (float) (query.k() * UPKEEP_NANOS + extraNanos) : 0);
+        return query.k() * successor + (unsearched ? (float) query.k() * UPKEEP_NANOS + (float) extraNanos : 0);
     }
 
     /** On an {@link Agenda}. */
@@ -123,11 +123,6 @@ final class LocalQuery {
     void follow(long[] points, LongBinaryOperator distance) {
         leapDm = oldest == Point.NONE ? 0 : distance.applyAsLong(oldest, points[points.length - 1]);
         oldest = points[0];
-    }
-
-    /** Whether its probes should leave before its search here, which is slow and is unlikely to lower their limit. */
-    boolean probesAheadAt(long tick) {
-        return !coldAt(tick) && expectedDm != Watch.NO_LIMIT && extraNanos > 0;
     }
 
     /** Ranks a new query as costly if its rider leaps, so that a flood of those holds up no ordinary one. */

@@ -19,7 +19,7 @@ public final class PendingMerge {
 
     private int awaited;
 
-    /** It waits for those servers, and for the search at home. */
+    /** It waits for those servers, and for the search here. */
     PendingMerge(int index, Probe probe, int[] servers) {
         this.index = index;
         costly = probe.extraNanos() > 0;

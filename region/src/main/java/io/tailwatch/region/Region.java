@@ -1,7 +1,5 @@
 package io.tailwatch.region;
 
-import io.tailwatch.paths.RegionMap;
-import java.util.function.UnaryOperator;
 import io.tailwatch.control.QuerySet;
 import io.tailwatch.engine.Engine;
 import io.tailwatch.engine.Watch;
@@ -13,6 +11,7 @@ import io.tailwatch.paths.Cover;
 import io.tailwatch.paths.Cut;
 import io.tailwatch.paths.PathKeys;
 import io.tailwatch.paths.PathRoster;
+import io.tailwatch.paths.RegionMap;
 import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.VehiclePath;
 import io.tailwatch.paths.Window;
@@ -28,6 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -159,8 +159,9 @@ public final class Region {
                 next == null ? null : comingOwners,
                 server,
                 now.tick());
-        TickSearch search = new TickSearch(here, agenda, queries.ownedUnder(Objects.requireNonNull(owners), now.tick(), workers));
-        search.begin(known, workers);
+        TickSearch search =
+                new TickSearch(here, agenda, queries.ownedUnder(Objects.requireNonNull(owners), now.tick(), workers));
+        search.begin(known);
         return search;
     }
 

@@ -7,8 +7,6 @@ import io.tailwatch.model.Result;
 import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
-import io.tailwatch.paths.Cover;
-import io.tailwatch.paths.Workers;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -26,9 +24,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The search for one tick's results of the queries at home in a region, as steps of an {@link Agenda}. A query's k-th
- * score here is an upper bound on the true one, so only the regions which that score reaches are probed. One that needed
- * other regions last time asks them at once, under a guessed limit. Thread-safe.
+ * The search for one tick's results of the queries that a region owns, as steps of an {@link Agenda}. A query's k-th
+ * score here is an upper bound on the true one, so only the regions which that score reaches are probed. Where other regions supplied the
+ * last matches, a guess may give a lower limit. Thread-safe.
  */
 public final class TickSearch {
     /** A small region's searches are spread over at least this many steps. */
@@ -71,19 +69,11 @@ public final class TickSearch {
     }
 
     /** Puts every query on the agenda, but for those whose results are known. */
-    void begin(List<Result> known, Workers workers) {
+    void begin(List<Result> known) {
         Map<Long, Result> byQuery = known.stream().collect(Collectors.toMap(Result::query, result -> result));
-        @Nullable PendingMerge[] ahead = new PendingMerge[ranks.length];
-        workers.forEach(IntStream.range(0, ranks.length).boxed().toList(), index -> {
-            LocalQuery local = queries.get(index);
-            Result result = byQuery.get(local.query.id());
-            if (result != null) {
-                results.set(index, result);
-            } else if (local.probesAheadAt(here.tick)) {
-                local.follow(here.engine.path(local.slot).points(), here.distance);
-                ahead[index] = probe(index, local.guess(here.watches, here.tick));
-            }
-        });
+        for (int index = 0; index < ranks.length && !known.isEmpty(); index++) {
+            results.set(index, byQuery.get(queries.get(index).query.id()));
+        }
         Map<Integer, List<Integer>> byRank = IntStream.range(0, ranks.length)
                 .filter(index -> results.get(index) == null)
                 .boxed()
@@ -92,7 +82,7 @@ public final class TickSearch {
             int run = Math.clamp(due.size() / LEAST_STEPS, 1, Agenda.runLength(rank));
             for (int from = 0; from < due.size(); from += run) {
                 List<Integer> indexes = due.subList(from, Math.min(due.size(), from + run));
-                agenda.addSearch(rank, step(() -> searchAll(indexes, ahead)));
+                agenda.addSearch(rank, step(() -> searchAll(indexes)));
             }
         });
     }
@@ -137,7 +127,7 @@ public final class TickSearch {
         return openSteps.get() > 0 || !unsent.isEmpty();
     }
 
-    /** Whether every query at home has its result. */
+    /** Whether every query has its result. */
     public boolean complete() {
         return IntStream.range(0, ranks.length).allMatch(index -> results.get(index) != null);
     }
@@ -150,7 +140,7 @@ public final class TickSearch {
                 .toList();
     }
 
-    /** A result for every query at home: those that have none yet are incomplete. */
+    /** A result for every query: those that have none yet are incomplete. */
     public List<Result> giveUp() {
         List<Result> all = new ArrayList<>(ranks.length);
         for (int index = 0; index < ranks.length; index++) {
@@ -172,7 +162,7 @@ public final class TickSearch {
         };
     }
 
-    private void searchAll(List<Integer> indexes, @Nullable PendingMerge[] ahead) {
+    private void searchAll(List<Integer> indexes) {
         here.engine.expect(indexes.stream()
                 .map(index -> queries.get(index).watch())
                 .filter(Objects::nonNull)
@@ -180,35 +170,31 @@ public final class TickSearch {
         for (int index : indexes) {
             if (ranks[index] == 0 && queries.get(index).noticesLeap()) {
                 ranks[index] = queries.get(index).rankAt(here.watches, here.tick);
-                agenda.addSearch(ranks[index], step(() -> search(index, ahead[index])));
+                agenda.addSearch(ranks[index], step(() -> search(index)));
             } else {
-                search(index, ahead[index]);
+                search(index);
             }
         }
     }
 
-    private void search(int index, @Nullable PendingMerge ahead) {
+    private void search(int index) {
         LocalQuery local = queries.get(index);
-        if (ahead == null) {
-            if (local.extraNanos > 0) {
-                local.follow(here.engine.path(local.slot).points(), here.distance);
-            }
-            search(index, local.guess(here.watches, here.tick));
-        } else {
-            merge(ahead, local.search(here.watches, here.tick, ahead.limitDm), 0);
+        if (local.extraNanos > 0) {
+            local.follow(here.engine.path(local.slot).points(), here.distance);
         }
+        search(index, local.guess(here.watches, here.tick));
     }
 
     private void search(int index, long guessDm) {
         LocalQuery local = queries.get(index);
         int k = local.query.k();
-        Matches atHome = local.search(here.watches, here.tick, guessDm);
-        PendingMerge pending = probe(index, atHome.bar(k, guessDm));
+        Matches foundHere = local.search(here.watches, here.tick, guessDm);
+        PendingMerge pending = probe(index, foundHere.bar(k, guessDm));
         if (pending != null) {
-            merge(pending, atHome, 0);
-        } else if (atHome.size() == k || guessDm == Watch.NO_LIMIT) {
+            merge(pending, foundHere, 0);
+        } else if (foundHere.size() == k || guessDm == Watch.NO_LIMIT) {
             local.found(Watch.NO_LIMIT, 0);
-            finish(index, atHome);
+            finish(index, foundHere);
         } else {
             search(index, Watch.NO_LIMIT);
         }

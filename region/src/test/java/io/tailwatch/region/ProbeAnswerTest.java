@@ -39,9 +39,9 @@ class ProbeAnswerTest {
         List<Query> queries = IntStream.range(0, RIDERS)
                 .mapToObj(id -> Query.of(id, traffic.riders()[id], 3))
                 .toList();
-        Agenda atHome = new Agenda();
-        TickSearch search = cluster.region(0).search(new QuerySet(queries), List.of(), atHome, Workers.INLINE);
-        atHome.finish(Workers.INLINE);
+        Agenda ownSteps = new Agenda();
+        TickSearch search = cluster.region(0).search(new QuerySet(queries), List.of(), ownSteps, Workers.INLINE);
+        ownSteps.finish(Workers.INLINE);
         ProbeBatch probes = search.takeProbes().getFirst();
 
         Agenda elsewhere = new Agenda();
@@ -50,7 +50,7 @@ class ProbeAnswerTest {
         assertThat(answer.reply).isNotDone();
         answer.cutShort();
         search.accept(probes, answer.reply.join());
-        atHome.finish(Workers.INLINE);
+        ownSteps.finish(Workers.INLINE);
 
         assertThat(search.complete()).isFalse();
         assertThat(search.results())

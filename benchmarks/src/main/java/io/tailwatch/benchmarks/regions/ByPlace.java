@@ -1,6 +1,5 @@
 package io.tailwatch.benchmarks.regions;
 
-import io.tailwatch.region.SharingRegions;
 import io.tailwatch.benchmarks.rig.Cpu;
 import io.tailwatch.benchmarks.rig.Demand;
 import io.tailwatch.benchmarks.rig.ShardSet;
@@ -15,6 +14,7 @@ import io.tailwatch.paths.Workers;
 import io.tailwatch.region.Agenda;
 import io.tailwatch.region.ProbeBatch;
 import io.tailwatch.region.Region;
+import io.tailwatch.region.SharingRegions;
 import io.tailwatch.region.TickSearch;
 import io.tailwatch.roads.distance.RoadIndex;
 import java.time.Duration;
@@ -63,7 +63,17 @@ final class ByPlace implements Design {
         this.shards = shards;
         this.cutting = cutting;
         regions = new Region[servers];
-        Arrays.setAll(regions, server -> SharingRegions.create(roads, window, shards.count(), server, seen -> spotOf(seen).map()));
+        Arrays.setAll(
+                regions,
+                server -> SharingRegions.create(
+                        roads,
+                        window,
+                        shards.count(),
+                        server,
+                        seen -> spotOf(seen).map()));
+        // The regions share one heap here.
+        Stream.of(regions)
+                .forEach(region -> region.keepAtMost(Runtime.getRuntime().maxMemory() / 3 / servers));
         plan(0, SharedSpot.none(RegionMap.even(1, IntStream.range(0, servers).toArray())));
     }
 
@@ -87,7 +97,8 @@ final class ByPlace implements Design {
     /** By server. */
     private List<RegionView> viewsAt(long tick) {
         return IntStream.range(0, regions.length)
-                .mapToObj(server -> new RegionView(tick, window.epochOf(tick), spotOf(mapAt(tick)).seenBy(server)))
+                .mapToObj(server -> new RegionView(
+                        tick, window.epochOf(tick), spotOf(mapAt(tick)).seenBy(server)))
                 .toList();
     }
 
@@ -100,8 +111,7 @@ final class ByPlace implements Design {
         LongStream.rangeClosed(tick + 1, tick + window.fetchTicks())
                 .filter(later -> mapFrom.containsKey(later) || window.epochOf(later) == later)
                 .findFirst()
-                .ifPresent(
-                        later -> fetch(viewsAt(later), tally.leisureNanos));
+                .ifPresent(later -> fetch(viewsAt(later), tally.leisureNanos));
         QuerySet next = queriesAt.apply(tick + 1);
         Cpu.charge(tally.leisureNanos, server -> regions[server].prepare(next, Workers.INLINE, () -> false));
         tally.migrated += migrated();
@@ -115,13 +125,15 @@ final class ByPlace implements Design {
     }
 
     private void load(List<RegionView> want, long[] nanos) {
-        byte[][][] replies = shards.answerAll(regions.length, (server, shard) -> regions[server].request(shard, want.get(server)));
+        byte[][][] replies =
+                shards.answerAll(regions.length, (server, shard) -> regions[server].request(shard, want.get(server)));
         Cpu.charge(nanos, server -> regions[server].load(want.get(server), replies[server], Workers.INLINE));
     }
 
     private void fetch(List<RegionView> later, long[] nanos) {
-        List<Map<Integer, byte[]>> replies = shards.answerSome(
-                IntStream.range(0, regions.length).mapToObj(server -> regions[server].fetchRequests(later.get(server))).toList());
+        List<Map<Integer, byte[]>> replies = shards.answerSome(IntStream.range(0, regions.length)
+                .mapToObj(server -> regions[server].fetchRequests(later.get(server)))
+                .toList());
         Cpu.charge(nanos, server -> regions[server].fetch(later.get(server), replies.get(server), Workers.INLINE));
     }
 
@@ -168,7 +180,11 @@ final class ByPlace implements Design {
         RegionMap map = mapAt(tick + 1);
         long from = Cadence.firstTick(tick);
         balancer.next(map, profiles, map.servers(), Cadence.toleratedStrain(window, from))
-                .ifPresent(next -> plan(from, cutting == Cutting.SHARING ? SharedSpot.find(next, profiles, shards.vehicleCount()) : SharedSpot.none(next)));
+                .ifPresent(next -> plan(
+                        from,
+                        cutting == Cutting.SHARING
+                                ? SharedSpot.find(next, profiles, shards.vehicleCount())
+                                : SharedSpot.none(next)));
         profiles.forEach((server, profile) -> predictions.add(new Prediction(
                 tick,
                 server,

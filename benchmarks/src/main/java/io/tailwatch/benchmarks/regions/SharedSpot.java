@@ -34,9 +34,13 @@ record SharedSpot(RegionMap map, BitSet ranges) {
             Arrays.setAll(held, range -> Math.max(held[range], heldHere[range]));
         }
         double usual = Arrays.stream(costs).sum() / paths;
-        // Lonely riders' ranges cost much for their paths too, but those paths are far apart and not what the riders need.
+        // Lonely riders' ranges cost much for their paths too, but those paths are far apart and not what the riders
+        // need.
         double[] crowding = new double[costs.length];
-        Arrays.setAll(crowding, range -> held[range] / (map.start(range + 1).key() - map.start(range).key() + 1));
+        Arrays.setAll(
+                crowding,
+                range -> held[range]
+                        / (map.start(range + 1).key() - map.start(range).key() + 1));
         double usualCrowding = Arrays.stream(crowding).sorted().toArray()[costs.length / 2];
         BitSet ranges = new BitSet();
         for (int range = 0; range < costs.length; range++) {
@@ -47,11 +51,13 @@ record SharedSpot(RegionMap map, BitSet ranges) {
 
     /** The map by which a server holds paths and sends probes. One that has no part of the spot asks one that has. */
     RegionMap seenBy(int server) {
-        int[] holders = ranges.stream().map(range -> map.owners()[range]).distinct().toArray();
+        int[] holders =
+                ranges.stream().map(range -> map.owners()[range]).distinct().toArray();
         if (holders.length < 2) {
             return map;
         }
-        int holder = Arrays.stream(holders).anyMatch(each -> each == server) ? server : holders[server % holders.length];
+        int holder =
+                Arrays.stream(holders).anyMatch(each -> each == server) ? server : holders[server % holders.length];
         TreeMap<Cut, Integer> ownerFrom = new TreeMap<>();
         for (int range = 0; range < map.owners().length; range++) {
             ownerFrom.put(map.start(range), ranges.get(range) ? holder : map.owners()[range]);

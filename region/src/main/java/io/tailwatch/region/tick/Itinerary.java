@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * behind the region is. On the manual clock it is every tick in turn.
  */
 final class Itinerary {
+    /** A region that is no further behind than this has been at work, and goes on even without a control leader. */
+    private static final int AWAY_TICKS = 2;
+
     private final TickParts parts;
     private final Silences silences;
 
@@ -26,6 +29,16 @@ final class Itinerary {
         boolean startsOver = held == null
                 || (parts.clock().manual() && state.isSuperseded(held.map().number()));
         return skipFrom(held == null || startsOver ? Long.MIN_VALUE : held.tick() + (isReplanned(held, state) ? 0 : 1));
+    }
+
+    /**
+     * Whether this server has been away and has yet to hear what was decided meanwhile. Its map may give it a region that others now
+     * have, and reading that would hold up every shard.
+     */
+    boolean mayBeOutdated(long tick, @Nullable RegionView held) {
+        return !parts.clock().manual()
+                && parts.control().layout().fixedThrough() < tick - 1
+                && (held == null || held.tick() < tick - AWAY_TICKS);
     }
 
     /** A server that the map leaves out follows the ticks with an empty region, so it joins by an ordinary handover. */

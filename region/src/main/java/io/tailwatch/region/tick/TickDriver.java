@@ -175,6 +175,9 @@ public final class TickDriver {
             return Phase.IDLE;
         }
         long tick = itinerary.tickAfter(loaded);
+        if (itinerary.mayBeOutdated(tick, loaded)) {
+            return Phase.IDLE;
+        }
         progress.reached(tick);
         if (!feed.canReach(tick)) {
             feed.dropRegion();
