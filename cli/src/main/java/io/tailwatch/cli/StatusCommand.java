@@ -1,5 +1,7 @@
 package io.tailwatch.cli;
 
+import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.client.ClientException;
 import io.tailwatch.client.TailwatchClient;
@@ -117,10 +119,11 @@ final class StatusCommand implements Callable<Integer> {
                 .ifPresent(first -> System.out.printf(
                         "%nThe first certificate expires at %s (%s).%n",
                         Instant.ofEpochMilli(first.expiresMs()), first.role()));
-        own.forEach((id, status) -> Stream.concat(
-                        Stream.ofNullable(status.get(REFUSAL)),
-                        status.path("problems").valueStream())
-                .forEach(problem -> System.out.printf("Server %d: %s%n", id, problem.asText())));
+        Map<String, List<Integer>> tellers = new LinkedHashMap<>();
+        own.forEach((id, status) -> Stream.concat(Stream.ofNullable(status.get(REFUSAL)), status.path("problems").valueStream())
+                .forEach(problem -> tellers.computeIfAbsent(problem.asText(), _ -> new ArrayList<>()).add(id)));
+        tellers.forEach((problem, ids) -> System.out.printf(
+                "%s: %s%n", ids.size() == 1 ? "Server " + ids.getFirst() : ids.size() + " servers", problem));
     }
 
     private static void printServer(JsonNode status, JsonNode server, JsonNode own) {

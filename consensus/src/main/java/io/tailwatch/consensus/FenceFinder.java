@@ -151,6 +151,7 @@ final class FenceFinder {
     }
 
     private void adopt(Replica replica, Fence fence, Map<Integer, ReplicaStatus> statuses) {
+        LOG.debug("The replica of {} has {}", Groups.name(group), fence);
         if (fence.proven() || keeper.gate().hasFence()) {
             keeper.gate().setFence(fence);
             return;

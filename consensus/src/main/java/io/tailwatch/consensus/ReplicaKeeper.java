@@ -287,6 +287,7 @@ final class ReplicaKeeper {
             needsSnapshot = false;
             trouble = null;
             replica = opened;
+            LOG.debug("Opened the replica of {}, which ends at {}", Groups.name(group), opened.last());
         } catch (IOException | RuntimeException e) {
             // The files stay until a leader sends a snapshot: the cause may pass, and they may be the last good copy.
             failed("cannot be loaded", e);

@@ -112,6 +112,19 @@ class AcknowledgementTest {
     }
 
     @Test
+    void aWriteIsTimedUntilItIsOnDisk() throws IOException {
+        keeper.close();
+        CodeInjectionForTesting.put(WRITER_STARTS, (server, _, _) -> RatisNames.peerId(SELF).equals(server) && diskWakes.join());
+        open();
+
+        var written = append(2, TermIndex.valueOf(1, 0), entries(2, 1, 3));
+        TestCluster.await("the wait shows", () -> replica().flushWaitMillis() > 20);
+        diskWakes.complete(true);
+        assertThat(succeeds(written)).isTrue();
+        assertThat(replica().flushWaitMillis()).isZero();
+    }
+
+    @Test
     void aReopenedLogIsWrittenAndSyncedAgain() throws Exception {
         append(2, TermIndex.valueOf(1, 0), entries(2, 1, 3)).join();
         append(3, TermIndex.valueOf(2, 3), entries(3, 4, 5)).join();

@@ -48,6 +48,10 @@ public final class SimulatedConsensus {
         return groups.get(group).leader();
     }
 
+    public List<Integer> votersOf(int group) {
+        return groups.get(group).voters();
+    }
+
     /** Whether the server is one of the control group's, and cannot vote until a leader has refilled its disk. */
     public boolean lacksVote(int server) {
         return groups.get(Groups.CONTROL).isEmptyAt(server);

@@ -47,6 +47,10 @@ final class SimulatedGroup {
         return reign == null || reign.isOver() ? -1 : reign.server.id();
     }
 
+    List<Integer> voters() {
+        return List.copyOf(voters.keySet());
+    }
+
     byte[] entry(long index) {
         return log.get((int) index - 1);
     }
@@ -166,7 +170,7 @@ final class SimulatedGroup {
                 || !world.chance(drain.cause().isUrgent() ? 0.3 : 0.9)) {
             return false;
         }
-        if (drain.cause().isOrdered() && slownessMillis(reign.server.id()) == 0) {
+        if (!drain.cause().isSickness() && slownessMillis(reign.server.id()) == 0) {
             replicate(reign.uncommitted.size(), 1);
         }
         reign.stepDown();

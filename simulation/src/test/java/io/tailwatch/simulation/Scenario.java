@@ -13,7 +13,11 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /** The cluster and the fleet of one run, and what is done to them. The seed decides all else. */
-record Scenario(long seed, int servers, int shards, int window, boolean manual, int vehicles, Script script) {
+record Scenario(long seed, int servers, int shards, int window, boolean manual, int vehicles, int zones, Script script) {
+    Scenario(long seed, int servers, int shards, int window, boolean manual, int vehicles, Script script) {
+        this(seed, servers, shards, window, manual, vehicles, 0, script);
+    }
+
     /** Runs the world for as long as faults are to go on. The servers and the clients are just starting. */
     interface Script {
         void play(Crew crew, Injector injector);
@@ -60,6 +64,7 @@ record Scenario(long seed, int servers, int shards, int window, boolean manual, 
                 List.of(1, 2, 3, 6, 12, 12, 13, 18, 18, 24, 30, 60).get(random.nextInt(12)),
                 random.nextInt(5) == 0,
                 random.nextInt(8, 40),
+                servers >= 5 && seed % 2 == 0 ? 3 : 0,
                 new RandomFaults(
                         kinds.isEmpty() ? List.of(Fault.values()) : kinds,
                         random.nextInt(1, lasting ? 60 : 13),
@@ -70,7 +75,7 @@ record Scenario(long seed, int servers, int shards, int window, boolean manual, 
         return new ClusterConfig(
                 ClusterConfig.FORMAT,
                 "seed-" + seed,
-                IntStream.range(0, servers).mapToObj(SimulatedCluster::member).toList(),
+                IntStream.range(0, servers).mapToObj(id -> SimulatedCluster.member(id, zones)).toList(),
                 shards,
                 window,
                 manual ? Schedule.MANUAL : Schedule.WALL,

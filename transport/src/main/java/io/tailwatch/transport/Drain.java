@@ -1,5 +1,7 @@
 package io.tailwatch.transport;
 
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import java.util.EnumSet;
@@ -42,9 +44,9 @@ public record Drain(Cause cause, Set<Work> givenUp) {
             return this == SLOW_LINK || this == SLOW_CORES;
         }
 
-        /** Whether an operator asked for it. */
-        public boolean isOrdered() {
-            return this == STOPPING || this == RETIRING;
+        /** Whether it is a fault, which no operator asked for. */
+        public boolean isSickness() {
+            return this != NONE && this != STOPPING && this != RETIRING;
         }
 
         /** Its name in the status and the metrics. */
@@ -78,6 +80,14 @@ public record Drain(Cause cause, Set<Work> givenUp) {
 
     public boolean givesUp(Work work) {
         return givenUp.contains(work);
+    }
+
+    public Drain with(Work work) {
+        return new Drain(cause, Stream.concat(givenUp.stream(), Stream.of(work)).collect(Collectors.toSet()));
+    }
+
+    public Drain without(Work work) {
+        return new Drain(cause, givenUp.stream().filter(other -> other != work).collect(Collectors.toSet()));
     }
 
     /** Whether the server is too slow to hand its region over, so that the others take it as they would a lost server's. */

@@ -80,13 +80,14 @@ final class Links implements NoteLinks {
                 .findFirst();
     }
 
+    /** A server that only changes its zone keeps its connections. */
     void follow(List<Member> current) {
         if (current.equals(members)) {
             return;
         }
         members = current;
         List<Way> gone = byServer.values().stream()
-                .filter(way -> !current.contains(way.peer))
+                .filter(way -> current.stream().noneMatch(member -> member.inZone(way.peer.zone()).equals(way.peer)))
                 .toList();
         byServer.values().removeAll(gone);
         current.stream()

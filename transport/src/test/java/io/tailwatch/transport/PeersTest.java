@@ -53,6 +53,25 @@ class PeersTest {
     }
 
     @Test
+    void aCallOutlivesAChangeOfZones() {
+        Network caller = networks.start(config, config.members().get(0));
+        var reply = new CompletableFuture<byte[]>();
+        var arrived = new CompletableFuture<Void>();
+        networks.start(config, config.members().get(1)).serve(Topic.PROBE, (_, _) -> {
+            arrived.complete(null);
+            return reply;
+        });
+        LocalNetworks.await("a way for the call", () -> caller.call(1, Topic.PROBE, PING, Duration.ofMillis(200)).handle((_, _) -> arrived.isDone()).join());
+        CompletableFuture<byte[]> call = caller.call(1, Topic.PROBE, PING, LONG);
+        caller.call(1, Topic.ECHO, PING, LONG).join();
+
+        caller.liveness().setMembers(1, config.members().stream().map(member -> member.inZone("z" + member.id())).toList());
+        caller.call(1, Topic.ECHO, PING, LONG).join();
+        reply.complete(PING);
+        assertThat(call.join()).isEqualTo(PING);
+    }
+
+    @Test
     void carriesThemOverMutualTls() throws IOException {
         CertificateAuthority.create(folder.resolve("keys"), "test");
         CertificateAuthority authority = CertificateAuthority.open(folder.resolve("keys"));

@@ -83,7 +83,7 @@ public final class Sandbox {
         }
         Tools.run(
                 "nft",
-                "add chain %1$s caps { type filter hook output priority 0; }; add rule %1$s caps ip saddr %2$s ip daddr != 127.0.0.1 meta priority set 1:1; add rule %1$s caps ip daddr %2$s ip saddr != 127.0.0.1 meta priority set 1:2"
+                "add chain %1$s caps { type filter hook output priority 0; }; add rule %1$s caps ip saddr %2$s ip daddr != 127.0.0.1 meta priority set \"1:1\"; add rule %1$s caps ip daddr %2$s ip saddr != 127.0.0.1 meta priority set \"1:2\""
                         .formatted(TABLE, host));
     }
 

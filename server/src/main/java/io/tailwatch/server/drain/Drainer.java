@@ -83,7 +83,7 @@ public final class Drainer {
                 .boxed()
                 .<String>mapMulti((server, lines) -> {
                     Drain drain = Drain.of(parts.liveness, server);
-                    if (drain.cause() != Cause.NONE && !drain.cause().isOrdered()) {
+                    if (drain.cause().isSickness()) {
                         lines.accept("server " + server + " " + describe(drain));
                     }
                 })
@@ -106,7 +106,7 @@ public final class Drainer {
                 var _ = parts.moveClients.get();
             }
             announced = drain;
-            boolean sick = drain.cause() != Cause.NONE && !drain.cause().isOrdered();
+            boolean sick = drain.cause().isSickness();
             logging.execute(() -> LOG.atLevel(sick ? Level.WARN : Level.INFO).log("This server {}", describe(drain)));
         }
     }
@@ -122,9 +122,10 @@ public final class Drainer {
         // A server that was needed while it was slow gives up nothing more once it is well.
         boolean wanted = seen != Cause.NONE || announced.givesUp(Work.REGION);
         if (sick.givesUp(Work.REGION) && !(wanted && canBeSpared())) {
-            Set<Work> work = EnumSet.copyOf(sick.givenUp());
-            work.removeAll(Set.of(Work.REGION, Work.CLIENTS));
-            sick = new Drain(sick.cause(), work);
+            sick = sick.without(Work.REGION).without(Work.CLIENTS);
+        }
+        if (sick.cause() != Cause.NONE && (announced.givesUp(Work.REPLICAS) || slowsAGroup())) {
+            sick = sick.with(Work.REPLICAS);
         }
         return departure == null ? sick : departure.review(sick);
     }
@@ -140,14 +141,26 @@ public final class Drainer {
         for (int server :
                 ids().filter(id -> id != parts.self && parts.liveness.isUp(id)).toArray()) {
             Drain drain = Drain.of(parts.liveness, server);
-            if (!drain.givesUp(Work.REGION) || (!drain.cause().isOrdered() && server > parts.self)) {
+            if (!drain.givesUp(Work.REGION) || (drain.cause().isSickness() && server > parts.self)) {
                 working++;
-            } else if (!drain.cause().isOrdered()) {
+            } else if (drain.cause().isSickness()) {
                 sick++;
             }
         }
         // Without a majority this server cannot tell who is up, and the others take it for down anyway.
         return !parts.liveness.hasMajority() || (working > servers / 2 && sick < Slowness.mostAtOnce(servers));
+    }
+
+    /** Whether a group's commits wait for this server even as a follower, since another of its replicas is sick too. */
+    private boolean slowsAGroup() {
+        return IntStream.rangeClosed(0, parts.shards)
+                .mapToObj(parts.groups::replicas)
+                .filter(replicas -> replicas.contains(parts.self))
+                .anyMatch(replicas -> 2 * replicas.stream().filter(this::isSick).count() > replicas.size());
+    }
+
+    private boolean isSick(int server) {
+        return Drain.of(parts.liveness, server).cause().isSickness();
     }
 
     private IntStream ids() {

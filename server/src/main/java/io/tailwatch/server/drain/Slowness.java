@@ -1,5 +1,6 @@
 package io.tailwatch.server.drain;
 
+import java.time.Duration;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
@@ -28,7 +29,13 @@ final class Slowness {
 
     private static final double LONGEST_WAY_MILLIS = 300;
 
+    /** A server that starts loads classes, replays logs and syncs whole folders, each at a moment of its own. */
+    private static final Duration STARTING = Duration.ofSeconds(10);
+
+    private static final int STARTING_FACTOR = 8;
+
     private final int self;
+    private final long startNanos;
     private final Platform platform;
     private final Liveness liveness;
     private final LongSupplier diskWaitMillis;
@@ -44,7 +51,8 @@ final class Slowness {
         this.liveness = liveness;
         this.diskWaitMillis = diskWaitMillis;
         coreWait = new CoreWait(platform);
-        sampledNanos = platform.nanos();
+        startNanos = platform.nanos();
+        sampledNanos = startNanos;
     }
 
     /** How many servers can count as slow at once. With more, it is the cluster that is slow. */
@@ -105,7 +113,8 @@ final class Slowness {
         // If every link has become slow, so has the news of that.
         boolean informed = SYMPTOMS.get(symptom) != Symptom.LINK
                 || own.slowForMillis() >= NEWS_MILLIS + Math.min(own.latest(), LONGEST_WAY_MILLIS);
-        return own.mean() >= Waits.SLOW_MILLIS && informed && own.mean() >= SLOWER_BY * usualMillis(symptom);
+        double least = Waits.SLOW_MILLIS * (platform.nanos() - startNanos < STARTING.toNanos() ? STARTING_FACTOR : 1);
+        return own.mean() >= least && informed && own.mean() >= SLOWER_BY * usualMillis(symptom);
     }
 
     /** A bound on the waits of all other servers but the few that may be slow too. */

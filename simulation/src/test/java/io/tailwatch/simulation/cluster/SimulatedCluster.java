@@ -1,5 +1,7 @@
 package io.tailwatch.simulation.cluster;
 
+import java.util.Set;
+import io.tailwatch.transport.Zones;
 import io.tailwatch.consensus.SimulatedConsensus;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.roads.city.CityGenerator;
@@ -37,8 +39,19 @@ public final class SimulatedCluster {
         config.members().forEach(member -> add(member.id()));
     }
 
-    public static Member member(int id) {
-        return new Member(id, "server-" + id, 0, 0);
+    /** @param zones 0 for none */
+    public static Member member(int id, int zones) {
+        return new Member(id, "server-" + id, 0, 0, zones == 0 ? "" : "zone-" + id % zones);
+    }
+
+    public Member member(int id) {
+        return member(id, Set.copyOf(Zones.of(config.members()).names().values()).size());
+    }
+
+    /** The servers that fail together with this one. */
+    public List<SimulatedServer> zoneOf(SimulatedServer server) {
+        Zones zones = Zones.of(ids.stream().map(this::member).toList());
+        return servers().stream().filter(other -> zones.same(other.host.id, server.host.id)).toList();
     }
 
     public List<Integer> ids() {

@@ -1,5 +1,6 @@
 package io.tailwatch.simulation.cluster;
 
+import java.util.concurrent.CompletableFuture;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.tailwatch.consensus.HostedGroups;
 import io.tailwatch.control.QueryBook;
@@ -29,6 +30,7 @@ public final class SimulatedServer {
     private final SimulatedCluster cluster;
     private MemberList memberFile;
     private Running running;
+    private Running leaving;
 
     SimulatedServer(SimulatedCluster cluster, int id) {
         this.cluster = cluster;
@@ -81,6 +83,16 @@ public final class SimulatedServer {
             host.powered = !losesPower;
             host.jvm().close();
         }
+    }
+
+    /** Like SIGTERM. Completes when the process would exit. */
+    public CompletableFuture<Void> leave() {
+        leaving = running;
+        return running.core().leave();
+    }
+
+    public boolean isLeaving() {
+        return leaving != null && leaving.jvm().isAlive();
     }
 
     public void wipeDiskIfSafe() {

@@ -26,7 +26,22 @@ public enum Fault {
     /** Every path changes owner, as often as maps can follow each other. */
     FORCED_MAPS,
     ADD_SERVER,
-    RETIRE_SERVER;
+    RETIRE_SERVER,
+    /** SIGTERM, and a start once it has exited. */
+    STOP,
+    /** A restart with a disk and replicas that are slow for a while. */
+    SLOW_START,
+    SLOW_DISK,
+    HUNG_DISK,
+    SLOW_LINK,
+    SLOW_CORES,
+    /** A pause that the monotonic clock leaves out. */
+    SUSPEND,
+    /** Of the monotonic clock. */
+    CLOCK_LEAP,
+    /** A zone is cut off. Without zones that is one server. */
+    ZONE_CUT,
+    ZONE_POWER_CUT;
 
     /** Whether it may cost any position or result while it lasts. A crash at work is injected as a crash. */
     boolean disturbs() {

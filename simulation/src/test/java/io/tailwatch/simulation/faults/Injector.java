@@ -1,5 +1,7 @@
 package io.tailwatch.simulation.faults;
 
+import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.region.tick.Phase;
 import io.tailwatch.simulation.clients.Crew;
@@ -86,9 +88,9 @@ public final class Injector {
         return witness.disturbances;
     }
 
-    /** Whether the servers that were being added or retired have been. */
+    /** Whether the servers that were being added, retired or stopped have been. */
     public boolean isIdle() {
-        return operator.isIdle();
+        return operator.isIdle() && cluster.servers().stream().noneMatch(SimulatedServer::isLeaving);
     }
 
     /** Half the time a leader, and then often the control group's. */
@@ -121,7 +123,33 @@ public final class Injector {
                 yield restart;
             }
             case FULL_DISK -> set(List.of(target), h -> h.diskFull = true, h -> h.diskFull = false);
-            case PAUSE -> pause(host);
+            case PAUSE -> pause(host, false);
+            case SUSPEND -> withWrongClock(host, () -> pause(host, true));
+            case CLOCK_LEAP -> withWrongClock(host, () -> {
+                if (host.isRunning()) {
+                    host.jvm().leap(world.spread(300, 100_000));
+                }
+                return witness.outage(List.of(host.id));
+            });
+            case STOP -> terminate(target);
+            case SLOW_START -> {
+                stop(List.of(target), false).run();
+                yield during(List.of(host.id), set(List.of(target), Injector::slowDownReplicas, Injector::restoreReplicas));
+            }
+            case SLOW_DISK -> during(List.of(host.id), set(List.of(target), h -> h.setSyncMillis(world.spread(300, 2000)), h -> h.setSyncMillis(0)));
+            case HUNG_DISK -> during(List.of(host.id), set(List.of(target), h -> h.setSyncMillis(Double.POSITIVE_INFINITY), h -> h.setSyncMillis(0)));
+            case SLOW_LINK -> {
+                wires.slowLinks.put(host.id, world.between(100, 250));
+                yield during(List.of(host.id), () -> wires.slowLinks.remove(host.id));
+            }
+            case SLOW_CORES -> during(List.of(host.id), set(List.of(target), h -> h.coreShare = world.spread(0.002, 0.02), h -> h.coreShare = 1));
+            case ZONE_CUT -> {
+                List<Integer> zone = ids(cluster.zoneOf(target));
+                Wires.Cut cut = (from, to) -> zone.contains(from) != zone.contains(to);
+                wires.cut(cut);
+                yield during(zone, () -> wires.mend(cut));
+            }
+            case ZONE_POWER_CUT -> stop(cluster.zoneOf(target), true);
             case PARTITION -> {
                 List<Integer> side =
                         ids(withOthers(target, world.chance(0.5) ? 1 : 1 + servers / 2 - draw(servers / 2)));
@@ -140,21 +168,10 @@ public final class Injector {
                 wires.lostShare = world.spread(0.001, 0.1);
                 yield during(cluster.ids(), () -> wires.lostShare = 0);
             }
-            case WRONG_CLOCK -> {
-                if (host.id != wrongClock && world.millis() < otherClocksFromMillis) {
-                    yield () -> {};
-                }
-                wrongClock = host.id;
-                otherClocksFromMillis = Long.MAX_VALUE;
-                double error = world.spread(300, 100_000) * (world.chance(0.5) ? 1 : -1);
-                host.clockErrorMillis = error;
-                yield () -> {
-                    host.clockErrorMillis = 0;
-                    if (host.id == wrongClock) {
-                        otherClocksFromMillis = world.millis() + CLOCK_NEWS_MILLIS;
-                    }
-                };
-            }
+            case WRONG_CLOCK -> withWrongClock(host, () -> {
+                host.clockErrorMillis = world.spread(300, 100_000) * (world.chance(0.5) ? 1 : -1);
+                return () -> host.clockErrorMillis = 0;
+            });
             case SLOW_SERVER ->
                 during(
                         List.of(host.id),
@@ -205,6 +222,51 @@ public final class Injector {
         }));
     }
 
+    /** Does nothing while another server's clock counts as wrong. */
+    private Runnable withWrongClock(Host host, Supplier<Runnable> harm) {
+        if (host.id != wrongClock && world.millis() < otherClocksFromMillis) {
+            return () -> {};
+        }
+        wrongClock = host.id;
+        otherClocksFromMillis = Long.MAX_VALUE;
+        Runnable cure = harm.get();
+        return () -> {
+            cure.run();
+            if (host.id == wrongClock) {
+                otherClocksFromMillis = world.millis() + CLOCK_NEWS_MILLIS;
+            }
+        };
+    }
+
+    /** The server starts again once it has exited and the fault has ended. */
+    private Runnable terminate(SimulatedServer target) {
+        SimulatedServer.Running running = target.running();
+        if (running == null) {
+            return () -> {};
+        }
+        Disturbance leaving = witness.disturbance("stopping", Disturbance.EVERY_SERVER);
+        var exited = new CompletableFuture<Runnable>();
+        running.jvm().onEnd(() -> leaving.toMs = world.millis());
+        var _ = target.leave().thenRun(() -> world.after(world.spread(1, 300), () -> {
+            if (running.jvm().isAlive()) {
+                exited.complete(stop(List.of(target), false));
+            }
+        }));
+        return () -> {
+            var _ = exited.thenAccept(Runnable::run);
+        };
+    }
+
+    private static void slowDownReplicas(Host host) {
+        host.setSyncMillis(host.world.spread(300, 5000));
+        host.applyLagMillis = host.world.spread(200, 5000);
+    }
+
+    private static void restoreReplicas(Host host) {
+        host.setSyncMillis(0);
+        host.applyLagMillis = 0;
+    }
+
     private Runnable during(List<Integer> harmed, Runnable cure) {
         Runnable record = witness.outage(List.copyOf(harmed));
         return () -> {
@@ -213,12 +275,12 @@ public final class Injector {
         };
     }
 
-    private Runnable pause(Host host) {
+    private Runnable pause(Host host, boolean clockToo) {
         if (!host.isAwake()) {
             return () -> {};
         }
         Jvm jvm = host.jvm();
-        jvm.pause();
+        jvm.pause(clockToo);
         Runnable record = witness.paused(host.id);
         return () -> {
             jvm.resume();

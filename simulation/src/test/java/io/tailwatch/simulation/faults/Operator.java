@@ -30,7 +30,7 @@ final class Operator {
     void addServer() {
         if (!busy) {
             int id = nextId++;
-            ask(server -> server.core().addMember(SimulatedCluster.member(id)), () -> {
+            ask(server -> server.core().addMember(cluster.member(id)), () -> {
                 cluster.add(id);
                 witness.disturbance("joining", id).toMs = crew.world.millis();
                 busy = false;

@@ -15,7 +15,8 @@ import java.util.function.IntConsumer;
 public final class Jvm implements Platform {
     public final Host host;
     public final World world;
-    private final long nanosAtStart;
+    private long nanosAtStart;
+    private long clockStoppedAt = -1;
     private final List<Lane> lanes = new ArrayList<>();
     private final List<Runnable> onEnd = new ArrayList<>();
     private final Map<Priority, Pool> pools = new EnumMap<>(Priority.class);
@@ -42,11 +43,20 @@ public final class Jvm implements Platform {
         return alive && !paused;
     }
 
-    public void pause() {
+    /** A machine that is suspended stops its monotonic clock too. */
+    public void pause(boolean clockToo) {
         paused = true;
+        clockStoppedAt = clockToo ? world.nanos() : -1;
+    }
+
+    /** Moves the monotonic clock ahead. */
+    public void leap(double millis) {
+        nanosAtStart += (long) (millis * 1e6);
     }
 
     public void resume() {
+        nanosAtStart -= clockStoppedAt < 0 ? 0 : world.nanos() - clockStoppedAt;
+        clockStoppedAt = -1;
         paused = false;
         lanes.forEach(Lane::wake);
     }
