@@ -375,7 +375,7 @@ paths:
   /readyz:
     get:
       operationId: getReadiness
-      summary: Whether this server can take positions and queries.
+      summary: Whether this server should be sent positions and queries.
       security: []
       responses:
         '200': {description: It can., content: {application/json: {schema: {type: object}}}}

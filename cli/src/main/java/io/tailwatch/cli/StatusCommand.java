@@ -1,7 +1,5 @@
 package io.tailwatch.cli;
 
-import java.util.LinkedHashMap;
-import java.util.ArrayList;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.client.ClientException;
 import io.tailwatch.client.TailwatchClient;
@@ -11,7 +9,9 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -120,8 +120,11 @@ final class StatusCommand implements Callable<Integer> {
                         "%nThe first certificate expires at %s (%s).%n",
                         Instant.ofEpochMilli(first.expiresMs()), first.role()));
         Map<String, List<Integer>> tellers = new LinkedHashMap<>();
-        own.forEach((id, status) -> Stream.concat(Stream.ofNullable(status.get(REFUSAL)), status.path("problems").valueStream())
-                .forEach(problem -> tellers.computeIfAbsent(problem.asText(), _ -> new ArrayList<>()).add(id)));
+        own.forEach((id, status) -> Stream.concat(
+                        Stream.ofNullable(status.get(REFUSAL)),
+                        status.path("problems").valueStream())
+                .forEach(problem -> tellers.computeIfAbsent(problem.asText(), _ -> new ArrayList<>())
+                        .add(id)));
         tellers.forEach((problem, ids) -> System.out.printf(
                 "%s: %s%n", ids.size() == 1 ? "Server " + ids.getFirst() : ids.size() + " servers", problem));
     }

@@ -134,6 +134,7 @@ final class FenceFinder {
         Optional<Fence> fence = Fence.from(local.self(), statuses, proofIsNear ? Fence.Leeway.NONE : leeway);
         if (asked != null && fence.isPresent() && !keeper.gate().caughtUp(asked)) {
             adopt(asked, fence.get(), statuses);
+            keeper.replay(asked);
         }
         boolean voter = voters.contains(local.self());
         if (fence.isEmpty()

@@ -117,6 +117,17 @@ final class Group {
         }
     }
 
+    /** See {@link ReplicaKeeper#preload}. */
+    void preload() {
+        var _ = submit(() -> failures.watch(() -> {
+            try {
+                keeper.preload();
+            } catch (IOException e) {
+                failures.note(e);
+            }
+        }));
+    }
+
     /** Stops the group, and returns what to wait for. */
     CompletableFuture<Void> close() {
         closed = true;

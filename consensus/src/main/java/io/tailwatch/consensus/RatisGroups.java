@@ -112,6 +112,10 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         local.liveness().onVerdict(this::pokeSoon);
         local.liveness().onAnnouncement(LeaderDirectory.SUBJECT, this::pokeSoon);
         local.liveness().onAnnouncement(Drain.SUBJECT, this::pokeSoon);
+        // Reading the logs overlaps the wait for other servers. A sole voter would elect itself without any fence.
+        if (local.diskRecord().founding() != null && local.config().members().size() > 1) {
+            groups.forEach(Group::preload);
+        }
         chores.execute(this::enter);
         repeat(chores, "save checkpoints", local.tuning().checkpointEvery().toMillis(), this::checkpoint);
     }

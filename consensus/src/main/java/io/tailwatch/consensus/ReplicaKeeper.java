@@ -97,7 +97,7 @@ final class ReplicaKeeper {
                 open.voters(),
                 open.votersIndex(),
                 open.leads() && open.votersSettled(),
-                wouldSucceed(open),
+                missesLeader(open),
                 open.isReplaying(),
                 noteIndispensable(open),
                 local.diskRecord().restarts(group)));
@@ -110,7 +110,7 @@ final class ReplicaKeeper {
     }
 
     /** A leader whose server is up is left to Ratis's slower timer: it is most likely just short of CPU. */
-    boolean wouldSucceed(Replica open) {
+    boolean missesLeader(Replica open) {
         OptionalInt leader = open.leader();
         return open.info().isFollower()
                 && (leader.isPresent()
@@ -118,7 +118,7 @@ final class ReplicaKeeper {
                                 || takeover.isUnderWay(open.info().getCurrentTerm())
                         : gate.silentMillis() >= ELECTION_MILLIS)
                 && local.liveness().hasMajority()
-                && gate.mayStand(open);
+                && gate.hasFence();
     }
 
     /** Opens the replica if it is due, closes it if it has failed, and notes its progress in the disk record. */
@@ -138,14 +138,26 @@ final class ReplicaKeeper {
             close();
             needsSnapshot = failures >= FAILURES_BEFORE_REBUILD && !outOfRoom;
         } else {
-            if (gate.hasFence()) {
-                open.applyThrough(local.diskRecord().mark(group).entry());
-            }
+            replay(open);
             noteProgress();
             noteIndispensable(open);
             if (open.info().isLeader()) {
                 gate.noteHeard();
             }
+        }
+    }
+
+    /** Opens the replica before its disk has been checked. It has no fence, so it takes no part in its group. */
+    void preload() throws IOException {
+        if (replica == null && folder.exists() && LocalServer.millis() >= openAt) {
+            open();
+        }
+    }
+
+    /** Applies what this disk knows to be committed, without waiting for a leader. Only a fence vouches for the disk. */
+    void replay(Replica open) {
+        if (gate.hasFence()) {
+            open.applyThrough(local.diskRecord().mark(group).entry());
         }
     }
 

@@ -8,7 +8,7 @@ import org.apache.ratis.server.protocol.TermIndex;
  *
  * @param voters empty if it has no replica
  * @param settledLeader it leads the group, and its voters are committed
- * @param wouldSucceed it misses its leader, and could stand for election now
+ * @param missesLeader it has no leader that it means to keep, and could vote for another now
  * @param replaying it has many committed entries yet to apply, and could not lead until it has
  * @param indispensable see {@link IndispensableVoters}
  */
@@ -20,7 +20,7 @@ record ReplicaStatus(
         List<Integer> voters,
         long votersIndex,
         boolean settledLeader,
-        boolean wouldSucceed,
+        boolean missesLeader,
         boolean replaying,
         List<Integer> indispensable,
         List<UnprovenRestart> restarts) {

@@ -42,7 +42,7 @@ final class Succession {
     }
 
     void tend(Replica replica) {
-        if (asking.isDone() && keeper.wouldSucceed(replica)) {
+        if (asking.isDone() && keeper.missesLeader(replica) && keeper.gate().mayStand(replica)) {
             int leader = replica.leader().orElse(-1);
             long term = replica.info().getCurrentTerm();
             List<Integer> others = replica.voters().stream()
@@ -57,7 +57,7 @@ final class Succession {
 
     private void standIfChosen(Replica replica, long term, Map<Integer, ReplicaStatus> statuses) {
         keeper.status().ifPresent(own -> statuses.put(local.self(), own));
-        statuses.values().removeIf(status -> !status.wouldSucceed());
+        statuses.values().removeIf(status -> !status.missesLeader());
         if (replica != keeper.replica() || statuses.size() <= replica.voters().size() / 2) {
             return;
         }
@@ -67,10 +67,20 @@ final class Succession {
                 .min(Comparator.<Integer, Boolean>comparing(
                                 voter -> Drain.of(local.liveness(), voter).givesUp(Drain.Work.LEADS))
                         .thenComparing(voter -> statusOf(voter, statuses).replaying()));
-        if (chosen.equals(Optional.of(local.self())) && replica.voters().contains(local.self())) {
+        if (chosen.equals(Optional.of(local.self()))
+                && replica.voters().contains(local.self())
+                && keeper.gate().mayStand(replica)) {
             try {
                 keeper.gate().noteHeard();
-                replica.campaign(term);
+                // A voter whose term has leapt would refuse a lower one without a word.
+                long highest = statuses.values().stream()
+                        .mapToLong(ReplicaStatus::term)
+                        .max()
+                        .orElseThrow();
+                if (highest > term && replica.info().getCurrentTerm() == term) {
+                    replica.raiseTerm(highest);
+                }
+                replica.campaign(Math.max(term, highest));
             } catch (IOException e) {
                 failures.note(e);
             }

@@ -114,7 +114,8 @@ class AcknowledgementTest {
     @Test
     void aWriteIsTimedUntilItIsOnDisk() throws IOException {
         keeper.close();
-        CodeInjectionForTesting.put(WRITER_STARTS, (server, _, _) -> RatisNames.peerId(SELF).equals(server) && diskWakes.join());
+        CodeInjectionForTesting.put(
+                WRITER_STARTS, (server, _, _) -> RatisNames.peerId(SELF).equals(server) && diskWakes.join());
         open();
 
         var written = append(2, TermIndex.valueOf(1, 0), entries(2, 1, 3));

@@ -53,7 +53,9 @@ class DrainedLeaderTest {
     @Execution(CONCURRENT)
     void itLeadsOnIfNobodyElseWould() {
         try (var cluster = started()) {
-            IntStream.range(0, 3).forEach(server -> SLOW.announce(cluster.networks.get(server).liveness()));
+            IntStream.range(0, 3)
+                    .forEach(
+                            server -> SLOW.announce(cluster.networks.get(server).liveness()));
 
             cluster.commit(SHARD, 50, 8);
             cluster.awaitWhole(SHARD, 0, 1, 2);

@@ -94,6 +94,6 @@ public final class TickClock {
     }
 
     boolean isEarly(long tick) {
-        return !manual() && tick > schedule.tickAt(liveness.nowMillis()) + MAX_TICKS_AHEAD;
+        return !manual() && tick > schedule.tickAt(liveness.latestMillis()) + MAX_TICKS_AHEAD;
     }
 }

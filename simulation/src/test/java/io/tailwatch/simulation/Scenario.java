@@ -13,7 +13,8 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /** The cluster and the fleet of one run, and what is done to them. The seed decides all else. */
-record Scenario(long seed, int servers, int shards, int window, boolean manual, int vehicles, int zones, Script script) {
+record Scenario(
+        long seed, int servers, int shards, int window, boolean manual, int vehicles, int zones, Script script) {
     Scenario(long seed, int servers, int shards, int window, boolean manual, int vehicles, Script script) {
         this(seed, servers, shards, window, manual, vehicles, 0, script);
     }
@@ -75,7 +76,9 @@ record Scenario(long seed, int servers, int shards, int window, boolean manual, 
         return new ClusterConfig(
                 ClusterConfig.FORMAT,
                 "seed-" + seed,
-                IntStream.range(0, servers).mapToObj(id -> SimulatedCluster.member(id, zones)).toList(),
+                IntStream.range(0, servers)
+                        .mapToObj(id -> SimulatedCluster.member(id, zones))
+                        .toList(),
                 shards,
                 window,
                 manual ? Schedule.MANUAL : Schedule.WALL,

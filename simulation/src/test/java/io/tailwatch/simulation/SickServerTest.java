@@ -53,11 +53,14 @@ class SickServerTest {
             Set<Long> lost = ticksLost(servers + group, servers, (crew, injector) -> {
                 crew.world.run(12_000 + 370 * led);
                 SimulatedServer target = crew.cluster.server(crew.cluster.consensus.leaderOf(led));
-                (fault.name().startsWith("ZONE") ? crew.cluster.zoneOf(target) : List.of(target)).forEach(server -> harmed.add(server.host.id));
+                (fault.name().startsWith("ZONE") ? crew.cluster.zoneOf(target) : List.of(target))
+                        .forEach(server -> harmed.add(server.host.id));
                 injector.inject(fault, target, FAULT_MILLIS);
                 crew.world.run(FAULT_MILLIS - 100);
                 if (!problem.isEmpty()) {
-                    assertThat(problemsOfAHealthyServer(crew)).anyMatch(line -> line.startsWith("server " + target.host.id + " ") && line.contains(problem));
+                    assertThat(problemsOfAHealthyServer(crew))
+                            .anyMatch(line ->
+                                    line.startsWith("server " + target.host.id + " ") && line.contains(problem));
                 }
                 crew.world.run(20_000);
                 assertThat(problemsOfAHealthyServer(crew)).isEmpty();
@@ -76,7 +79,8 @@ class SickServerTest {
                     for (int turn = 0; turn < 5; turn++) {
                         injector.inject(Fault.SLOW_DISK, target, 2000);
                         crew.world.run(5000);
-                        causes.add(Drain.of(target.running().liveness(), target.host.id).cause());
+                        causes.add(Drain.of(target.running().liveness(), target.host.id)
+                                .cause());
                     }
                 }))
                 .isEmpty();
@@ -89,12 +93,17 @@ class SickServerTest {
                     crew.world.run(12_000);
                     List<Integer> replicas = crew.cluster.consensus.votersOf(1);
                     int leader = crew.cluster.consensus.leaderOf(1);
-                    int other = crew.cluster.ids().stream().filter(id -> !replicas.contains(id)).findFirst().orElseThrow();
+                    int other = crew.cluster.ids().stream()
+                            .filter(id -> !replicas.contains(id))
+                            .findFirst()
+                            .orElseThrow();
                     harmed.addAll(List.of(leader, other));
                     injector.inject(Fault.SLOW_LINK, crew.cluster.server(leader), FAULT_MILLIS);
                     injector.inject(Fault.SLOW_LINK, crew.cluster.server(other), FAULT_MILLIS);
                     crew.world.run(FAULT_MILLIS - 100);
-                    assertThat(problemsOfAHealthyServer(crew)).filteredOn(line -> line.contains("slower network")).hasSize(2);
+                    assertThat(problemsOfAHealthyServer(crew))
+                            .filteredOn(line -> line.contains("slower network"))
+                            .hasSize(2);
                 }))
                 .hasSizeLessThanOrEqualTo(1);
     }
@@ -105,7 +114,11 @@ class SickServerTest {
         for (int servers : new int[] {3, 7}) {
             Simulation.pass(new Scenario(servers, servers, 3, 12, false, 20, (crew, injector) -> {
                 crew.world.run(2000);
-                crew.cluster.servers().forEach(server -> server.running().liveness().onAnnouncement(Drain.SUBJECT, () -> crew.world.fail("a server gave up work", null)));
+                crew.cluster
+                        .servers()
+                        .forEach(server -> server.running()
+                                .liveness()
+                                .onAnnouncement(Drain.SUBJECT, () -> crew.world.fail("a server gave up work", null)));
                 crew.world.run(8000);
                 for (SimulatedServer server : crew.cluster.servers()) {
                     injector.inject(fault, server, 8000);
@@ -120,22 +133,30 @@ class SickServerTest {
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
     void allServersRestartInTurnAtNoCost(int servers) {
-        Simulation.Outcome outcome = Simulation.pass(new Scenario(servers, servers, 3, 12, false, 20, (crew, injector) -> {
-            crew.world.run(10_000);
-            for (SimulatedServer server : crew.cluster.servers()) {
-                SimulatedServer.Running before = server.running();
-                injector.inject(Fault.STOP, server, 1);
-                assertThat(crew.world.runUntil(() -> !before.jvm().isAlive(), 17_000)).as("it exits before it must").isTrue();
-                crew.world.runUntil(() -> server.running() != null && server.running().core().ready(), 20_000);
-            }
-        }));
+        Simulation.Outcome outcome =
+                Simulation.pass(new Scenario(servers, servers, 3, 12, false, 20, (crew, injector) -> {
+                    crew.world.run(10_000);
+                    for (SimulatedServer server : crew.cluster.servers()) {
+                        SimulatedServer.Running before = server.running();
+                        injector.inject(Fault.STOP, server, 1);
+                        assertThat(crew.world.runUntil(() -> !before.jvm().isAlive(), 17_000))
+                                .as("it exits before it must")
+                                .isTrue();
+                        crew.world.runUntil(
+                                () -> server.running() != null
+                                        && server.running().core().ready(),
+                                20_000);
+                    }
+                }));
         // A subscriber that is pinned to a stopped server gets late events when it returns.
         assertThat(outcome.all(Event.Received.class))
                 .filteredOn(event -> event.id() >= FIRST_TICK)
                 .isNotEmpty()
                 .noneMatch(event -> event.data().contains("incomplete"));
         assertThat(outcome.all(Event.Sent.class))
-                .filteredOn(sent -> sent.purpose() == Event.Purpose.PROBE && tickOf(sent) >= FIRST_TICK && sent.exchange().isOk())
+                .filteredOn(sent -> sent.purpose() == Event.Purpose.PROBE
+                        && tickOf(sent) >= FIRST_TICK
+                        && sent.exchange().isOk())
                 .allMatch(sent -> Replies.outcomes(sent.exchange(), 1)[0] == Outcome.ACCEPTED);
     }
 
@@ -150,24 +171,32 @@ class SickServerTest {
     }
 
     private List<String> problemsOfAHealthyServer(Crew crew) {
-        int healthy = crew.cluster.ids().stream().filter(id -> !harmed.contains(id)).findFirst().orElseThrow();
+        int healthy = crew.cluster.ids().stream()
+                .filter(id -> !harmed.contains(id))
+                .findFirst()
+                .orElseThrow();
         return crew.cluster.server(healthy).running().core().problems();
     }
 
     /** The ticks at which a healthy server refused a timely position, or gave a feed that was waiting a stale event. */
     private Set<Long> ticksLost(long seed, int servers, Scenario.Script script) {
         harmed.clear();
-        Simulation.Outcome outcome = Simulation.pass(new Scenario(seed, servers, 3, 12, false, 20, servers == 9 ? 3 : 0, script));
+        Simulation.Outcome outcome =
+                Simulation.pass(new Scenario(seed, servers, 3, 12, false, 20, servers == 9 ? 3 : 0, script));
         Map<Long, Long> openedAt = outcome.all(Event.Opened.class).stream()
-                .filter(opened -> opened.topic().wholeFeed() && !harmed.contains(opened.exchange().server()))
-                .collect(Collectors.toMap(Event.Opened::stream, opened -> opened.exchange().repliedMs()));
+                .filter(opened -> opened.topic().wholeFeed()
+                        && !harmed.contains(opened.exchange().server()))
+                .collect(Collectors.toMap(
+                        Event.Opened::stream, opened -> opened.exchange().repliedMs()));
         Set<Long> lost = new TreeSet<>();
         outcome.all(Event.Received.class).stream()
-                .filter(event -> openedAt.getOrDefault(event.stream(), Long.MAX_VALUE) <= Schedule.WALL.closeMillis(event.id()))
+                .filter(event ->
+                        openedAt.getOrDefault(event.stream(), Long.MAX_VALUE) <= Schedule.WALL.closeMillis(event.id()))
                 .filter(event -> event.data().contains("stale"))
                 .forEach(event -> lost.add(event.id()));
         outcome.all(Event.Sent.class).stream()
-                .filter(sent -> sent.purpose() == Event.Purpose.PROBE && !harmed.contains(sent.exchange().server()))
+                .filter(sent -> sent.purpose() == Event.Purpose.PROBE
+                        && !harmed.contains(sent.exchange().server()))
                 .filter(sent -> Replies.outcomes(sent.exchange(), 1)[0] != Outcome.ACCEPTED)
                 .forEach(sent -> lost.add(tickOf(sent)));
         lost.removeIf(tick -> tick < FIRST_TICK);

@@ -1,12 +1,12 @@
 package io.tailwatch.transport;
 
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The work that a server is giving to the others, and why. Each server decides that for itself, and says it with its

@@ -87,7 +87,8 @@ final class Links implements NoteLinks {
         }
         members = current;
         List<Way> gone = byServer.values().stream()
-                .filter(way -> current.stream().noneMatch(member -> member.inZone(way.peer.zone()).equals(way.peer)))
+                .filter(way -> current.stream()
+                        .noneMatch(member -> member.inZone(way.peer.zone()).equals(way.peer)))
                 .toList();
         byServer.values().removeAll(gone);
         current.stream()

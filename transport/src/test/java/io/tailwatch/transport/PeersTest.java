@@ -61,11 +61,20 @@ class PeersTest {
             arrived.complete(null);
             return reply;
         });
-        LocalNetworks.await("a way for the call", () -> caller.call(1, Topic.PROBE, PING, Duration.ofMillis(200)).handle((_, _) -> arrived.isDone()).join());
+        LocalNetworks.await(
+                "a way for the call",
+                () -> caller.call(1, Topic.PROBE, PING, Duration.ofMillis(200))
+                        .handle((_, _) -> arrived.isDone())
+                        .join());
         CompletableFuture<byte[]> call = caller.call(1, Topic.PROBE, PING, LONG);
         caller.call(1, Topic.ECHO, PING, LONG).join();
 
-        caller.liveness().setMembers(1, config.members().stream().map(member -> member.inZone("z" + member.id())).toList());
+        caller.liveness()
+                .setMembers(
+                        1,
+                        config.members().stream()
+                                .map(member -> member.inZone("z" + member.id()))
+                                .toList());
         caller.call(1, Topic.ECHO, PING, LONG).join();
         reply.complete(PING);
         assertThat(call.join()).isEqualTo(PING);

@@ -1,9 +1,9 @@
 package io.tailwatch.server.drain;
 
-import java.time.Duration;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;

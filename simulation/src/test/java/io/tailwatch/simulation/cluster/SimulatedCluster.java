@@ -1,7 +1,5 @@
 package io.tailwatch.simulation.cluster;
 
-import java.util.Set;
-import io.tailwatch.transport.Zones;
 import io.tailwatch.consensus.SimulatedConsensus;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.roads.city.CityGenerator;
@@ -12,9 +10,11 @@ import io.tailwatch.simulation.world.World;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.SimulatedPeers;
+import io.tailwatch.transport.Zones;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The servers that have been added and not yet taken away, and what they share. */
@@ -45,13 +45,16 @@ public final class SimulatedCluster {
     }
 
     public Member member(int id) {
-        return member(id, Set.copyOf(Zones.of(config.members()).names().values()).size());
+        return member(
+                id, Set.copyOf(Zones.of(config.members()).names().values()).size());
     }
 
     /** The servers that fail together with this one. */
     public List<SimulatedServer> zoneOf(SimulatedServer server) {
         Zones zones = Zones.of(ids.stream().map(this::member).toList());
-        return servers().stream().filter(other -> zones.same(other.host.id, server.host.id)).toList();
+        return servers().stream()
+                .filter(other -> zones.same(other.host.id, server.host.id))
+                .toList();
     }
 
     public List<Integer> ids() {

@@ -1,6 +1,5 @@
 package io.tailwatch.simulation.cluster;
 
-import java.util.concurrent.CompletableFuture;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.tailwatch.consensus.HostedGroups;
 import io.tailwatch.control.QueryBook;
@@ -18,6 +17,7 @@ import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.MemberList;
 import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.SimulatedPeers;
+import java.util.concurrent.CompletableFuture;
 
 /** One server through all its restarts. It assembles a real {@link Core}, as {@code Server} does, from fakes. */
 public final class SimulatedServer {

@@ -1,7 +1,5 @@
 package io.tailwatch.simulation.faults;
 
-import java.util.function.Supplier;
-import java.util.concurrent.CompletableFuture;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.region.tick.Phase;
 import io.tailwatch.simulation.clients.Crew;
@@ -14,8 +12,10 @@ import io.tailwatch.simulation.world.World;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Starts faults, and ends each after a drawn time or when told to heal. */
 public final class Injector {
@@ -125,24 +125,35 @@ public final class Injector {
             case FULL_DISK -> set(List.of(target), h -> h.diskFull = true, h -> h.diskFull = false);
             case PAUSE -> pause(host, false);
             case SUSPEND -> withWrongClock(host, () -> pause(host, true));
-            case CLOCK_LEAP -> withWrongClock(host, () -> {
-                if (host.isRunning()) {
-                    host.jvm().leap(world.spread(300, 100_000));
-                }
-                return witness.outage(List.of(host.id));
-            });
+            case CLOCK_LEAP ->
+                withWrongClock(host, () -> {
+                    if (host.isRunning()) {
+                        host.jvm().leap(world.spread(300, 100_000));
+                    }
+                    return witness.outage(List.of(host.id));
+                });
             case STOP -> terminate(target);
             case SLOW_START -> {
                 stop(List.of(target), false).run();
-                yield during(List.of(host.id), set(List.of(target), Injector::slowDownReplicas, Injector::restoreReplicas));
+                yield during(
+                        List.of(host.id), set(List.of(target), Injector::slowDownReplicas, Injector::restoreReplicas));
             }
-            case SLOW_DISK -> during(List.of(host.id), set(List.of(target), h -> h.setSyncMillis(world.spread(300, 2000)), h -> h.setSyncMillis(0)));
-            case HUNG_DISK -> during(List.of(host.id), set(List.of(target), h -> h.setSyncMillis(Double.POSITIVE_INFINITY), h -> h.setSyncMillis(0)));
+            case SLOW_DISK ->
+                during(
+                        List.of(host.id),
+                        set(List.of(target), h -> h.setSyncMillis(world.spread(300, 2000)), h -> h.setSyncMillis(0)));
+            case HUNG_DISK ->
+                during(
+                        List.of(host.id),
+                        set(List.of(target), h -> h.setSyncMillis(Double.POSITIVE_INFINITY), h -> h.setSyncMillis(0)));
             case SLOW_LINK -> {
                 wires.slowLinks.put(host.id, world.between(100, 250));
                 yield during(List.of(host.id), () -> wires.slowLinks.remove(host.id));
             }
-            case SLOW_CORES -> during(List.of(host.id), set(List.of(target), h -> h.coreShare = world.spread(0.002, 0.02), h -> h.coreShare = 1));
+            case SLOW_CORES ->
+                during(
+                        List.of(host.id),
+                        set(List.of(target), h -> h.coreShare = world.spread(0.002, 0.02), h -> h.coreShare = 1));
             case ZONE_CUT -> {
                 List<Integer> zone = ids(cluster.zoneOf(target));
                 Wires.Cut cut = (from, to) -> zone.contains(from) != zone.contains(to);
@@ -168,10 +179,11 @@ public final class Injector {
                 wires.lostShare = world.spread(0.001, 0.1);
                 yield during(cluster.ids(), () -> wires.lostShare = 0);
             }
-            case WRONG_CLOCK -> withWrongClock(host, () -> {
-                host.clockErrorMillis = world.spread(300, 100_000) * (world.chance(0.5) ? 1 : -1);
-                return () -> host.clockErrorMillis = 0;
-            });
+            case WRONG_CLOCK ->
+                withWrongClock(host, () -> {
+                    host.clockErrorMillis = world.spread(300, 100_000) * (world.chance(0.5) ? 1 : -1);
+                    return () -> host.clockErrorMillis = 0;
+                });
             case SLOW_SERVER ->
                 during(
                         List.of(host.id),
@@ -247,11 +259,12 @@ public final class Injector {
         Disturbance leaving = witness.disturbance("stopping", Disturbance.EVERY_SERVER);
         var exited = new CompletableFuture<Runnable>();
         running.jvm().onEnd(() -> leaving.toMs = world.millis());
-        var _ = target.leave().thenRun(() -> world.after(world.spread(1, 300), () -> {
-            if (running.jvm().isAlive()) {
-                exited.complete(stop(List.of(target), false));
-            }
-        }));
+        var _ = target.leave()
+                .thenRun(() -> world.after(world.spread(1, 300), () -> {
+                    if (running.jvm().isAlive()) {
+                        exited.complete(stop(List.of(target), false));
+                    }
+                }));
         return () -> {
             var _ = exited.thenAccept(Runnable::run);
         };
