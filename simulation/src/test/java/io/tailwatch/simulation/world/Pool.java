@@ -6,6 +6,8 @@ import java.util.concurrent.Executor;
 
 /** The workers of one priority. A task holds one for a drawn time, and has its effect at the end of it. */
 final class Pool implements Executor {
+    private static final double SLICE_MILLIS = 50;
+
     final Priority priority;
     int running;
     long cpuNanos;
@@ -32,13 +34,23 @@ final class Pool implements Executor {
             jvm.countCpu();
             running++;
             // More urgent work takes most of a core that it shares.
-            ends.later(millis * (1 + 2.0 * jvm.busyAbove(priority) / jvm.host.cores) / jvm.host.coreShare, () -> {
+            work(millis * (1 + 2.0 * jvm.busyAbove(priority) / jvm.host.cores), () -> {
                 cpuNanos += (long) (millis * 1e6);
                 task.run();
                 jvm.countCpu();
                 running--;
                 startWaiting();
             });
+        }
+    }
+
+    /** A task speeds up again as soon as its server gets its cores back. */
+    private void work(double millis, Runnable then) {
+        double share = jvm.host.coreShare;
+        if (share == 1 || millis / share <= SLICE_MILLIS) {
+            ends.later(millis / share, then);
+        } else {
+            ends.later(SLICE_MILLIS, () -> work(millis - SLICE_MILLIS * share, then));
         }
     }
 
