@@ -64,7 +64,7 @@ export class ClusterView {
     setText('on-time-scope', uncounted ? 'on time, at the servers in reach' : 'on time, last minute');
     setText('speaker', `As server ${self} sees it. Tailwatch ${version}.`);
     byId('servers-up').textContent = `${servers.filter(({ up }) => up).length} of ${servers.length}`;
-    byId('balance').textContent = mean > 0 ? `${(busiest / mean).toFixed(2)}×` : UNKNOWN;
+    byId('balance').textContent = mean > 0 && majority !== false ? `${(busiest / mean).toFixed(2)}×` : UNKNOWN;
     const worries = majority === false ? [`Server ${self} cannot reach a majority.`, ...problems] : problems;
     byId('problems').replaceChildren(...worries.map((text) => element('li', '', text)));
     byId('servers').replaceChildren(
@@ -105,7 +105,7 @@ function row({ id, url, up }, load, busiest, majority) {
     ? [
       element('td', '', meter(load.match_cpu_ms / (busiest || 1), colour(id), `${load.match_cpu_ms.toFixed(0)} ms`)),
       element('td', 'number', load.cores.toFixed(2)),
-      element('td', 'number', shareOnTime([load])),
+      element('td', 'number', majority === false ? UNKNOWN : shareOnTime([load])),
     ]
     : [Object.assign(element('td', up ? '' : 'down', up ? 'starting' : lost), { colSpan: 3 })];
   return Object.assign(element('tr', '', element('td', '', badge(id, colour(id))), ...cells), { title: url });

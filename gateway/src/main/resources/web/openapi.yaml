@@ -60,6 +60,7 @@ paths:
                 properties:
                   queries: {type: array, items: {$ref: '#/components/schemas/NewQuery'}}
                   next_after: {$ref: '#/components/schemas/Whole'}
+                  next_after_text: {$ref: '#/components/schemas/IdText'}
         default: {$ref: '#/components/responses/Error'}
     post:
       operationId: addQueries
@@ -99,6 +100,7 @@ paths:
                 properties:
                   queries: {type: array, items: {$ref: '#/components/schemas/Query'}}
                   next_after: {$ref: '#/components/schemas/Whole'}
+                  next_after_text: {$ref: '#/components/schemas/IdText'}
                   fixed_through: {type: integer, format: int64, description: The queries of ticks up to this one are final.}
                   forgotten_through: {type: integer, format: int64, description: A query that ended by this tick may be missing.}
         default: {$ref: '#/components/responses/Error'}
@@ -150,6 +152,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/id'
         - $ref: '#/components/parameters/lastEventId'
+        - $ref: '#/components/parameters/lastEventIdInAddress'
         - $ref: '#/components/parameters/from'
         - $ref: '#/components/parameters/keepAlive'
         - name: counted
@@ -165,14 +168,6 @@ paths:
             application/vnd.tailwatch.feed: {schema: {$ref: '#/components/schemas/Frames'}}
         '204': {description: The query has no tick left to send.}
         default: {$ref: '#/components/responses/Error'}
-    options:
-      operationId: preflightStream
-      summary: Lets a page of the token's origin resume the stream.
-      security: [{}, token: [query], queryToken: []]
-      parameters: [$ref: '#/components/parameters/id']
-      responses:
-        '204': {description: It may.}
-        default: {$ref: '#/components/responses/Error'}
   /v1/queries/{id}/token:
     post:
       operationId: issueQueryToken
@@ -181,7 +176,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/id'
         - {name: seconds, in: query, schema: {type: integer, minimum: 1, maximum: 14400, default: 900}}
-        - {name: origin, in: query, description: The site whose pages may use it., schema: {type: string}}
+        - {name: origin, in: query, description: The one site whose pages may use it. Without it any may., schema: {type: string}}
         - name: paths
           in: query
           description: Lets it read the paths of the query's latest matches. The caller needs the right vehicles too.
@@ -204,6 +199,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/feed'
         - $ref: '#/components/parameters/lastEventId'
+        - $ref: '#/components/parameters/lastEventIdInAddress'
         - $ref: '#/components/parameters/from'
         - $ref: '#/components/parameters/keepAlive'
       responses:
@@ -398,6 +394,8 @@ components:
       schema: {type: integer, format: int64, minimum: 0}
     lastEventId:
       {name: Last-Event-ID, in: header, description: Start after this tick., schema: {type: integer, format: int64}}
+    lastEventIdInAddress:
+      {name: lastEventId, in: query, description: For a client that cannot send the header., schema: {type: integer, format: int64}}
     from:
       name: from
       in: query
@@ -426,6 +424,7 @@ components:
     Id:
       description: From 0 to 2^63-1, as a number or a string.
       oneOf: [$ref: '#/components/schemas/Whole', {type: string, pattern: '^[0-9]+$'}]
+    IdText: {type: string, pattern: '^[0-9]+$', description: 'The same id, if it is over 2^53, where JavaScript rounds numbers.'}
     Positions:
       type: object
       required: [tick, positions]
@@ -485,6 +484,7 @@ components:
       additionalProperties: false
       properties:
         query: {$ref: '#/components/schemas/Whole'}
+        query_text: {$ref: '#/components/schemas/IdText'}
         first_tick: {$ref: '#/components/schemas/Whole'}
     Query:
       type: object
@@ -492,10 +492,13 @@ components:
       additionalProperties: false
       properties:
         query: {$ref: '#/components/schemas/Whole'}
+        query_text: {$ref: '#/components/schemas/IdText'}
         rider: {$ref: '#/components/schemas/Whole'}
+        rider_text: {$ref: '#/components/schemas/IdText'}
         k: {type: integer}
         feed: {type: string}
         exclude: {type: array, items: {$ref: '#/components/schemas/Whole'}}
+        exclude_text: {type: array, items: {$ref: '#/components/schemas/IdText'}}
         from_tick: {$ref: '#/components/schemas/Whole'}
         until_tick: {$ref: '#/components/schemas/Whole'}
         first_tick: {$ref: '#/components/schemas/Whole'}
@@ -508,6 +511,7 @@ components:
       else: {not: {required: [reason]}}
       properties:
         query: {$ref: '#/components/schemas/Whole'}
+        query_text: {$ref: '#/components/schemas/IdText'}
         tick: {$ref: '#/components/schemas/Whole'}
         status: {enum: [exact, no_path, stale]}
         reason: {enum: [late, incomplete]}
@@ -521,6 +525,7 @@ components:
             additionalProperties: false
             properties:
               vehicle: {$ref: '#/components/schemas/Whole'}
+              vehicle_text: {$ref: '#/components/schemas/IdText'}
               score_m: {type: number, minimum: 0}
               silent_ticks: {type: integer, minimum: 0, description: Ticks since this vehicle's latest position.}
     Started:
@@ -534,6 +539,7 @@ components:
       properties:
         deadline_ms: {$ref: '#/components/schemas/Deadline'}
         started: {$ref: '#/components/schemas/Started'}
+        started_text: {type: array, items: {$ref: '#/components/schemas/IdText'}}
     FeedEvent:
       type: object
       required: [tick, deadline_ms, results]
@@ -542,6 +548,7 @@ components:
         tick: {$ref: '#/components/schemas/Whole'}
         deadline_ms: {$ref: '#/components/schemas/Deadline'}
         started: {$ref: '#/components/schemas/Started'}
+        started_text: {type: array, items: {$ref: '#/components/schemas/IdText'}}
         results: {type: array, items: {$ref: '#/components/schemas/Result'}}
     Frames:
       description: Chosen by Accept. The layout is in docs/api.md.

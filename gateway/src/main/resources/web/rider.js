@@ -5,7 +5,7 @@ import { byId, element, keepChecking, setText, showError } from './dom.js';
 import { MatchTable, Stays } from './list.js';
 import { pause, Refusal } from './servers.js';
 import { Trails } from './trails.js';
-import { ALARMING_SILENCE_TICKS, ENDED, OLD_PATHS, OVERDUE, REFUSED, timeOf, unless, verdictOn, WAITING } from './verdict.js';
+import { ALARMING_SILENCE_TICKS, ENDED, isLast, OLD_PATHS, OVERDUE, REFUSED, timeOf, unless, verdictOn, WAITING } from './verdict.js';
 
 /** A query that this page adds ends by itself, in case the page dies before it can delete it. */
 const OWN_QUERY_TICKS = 8 * 3600;
@@ -15,7 +15,7 @@ const KNOWN_QUERIES = 1000;
 /** How far back servers keep results. */
 const PAST_TICKS = 60;
 const STATUS_MS = 2000;
-const LAST_SEEN = 'tailwatch-last-seen';
+const LAST_SEEN = 'tailwatch-last-seen-2';
 const RIDERS_REMEMBERED = 20;
 
 const remembered = () => JSON.parse(sessionStorage.getItem(LAST_SEEN)) ?? [];
@@ -34,6 +34,8 @@ export class RiderView {
   #claim = null;
   /** The rider's latest tick with a position, and the list as it was then. It is kept for a reload. */
   #seen = null;
+  /** The latest run of ticks that are known to have no position of the rider's. */
+  #quiet = null;
 
   constructor(map, go) {
     this.#go = go;
@@ -72,11 +74,13 @@ export class RiderView {
     const { signal } = (this.#watch = new AbortController());
     showError(null);
     this.#trails.tryAgain();
+    const outage = this.#claim && this.#verdictNow() === OVERDUE;
     if (!same) this.#clear();
     if (!kind) return;
     try {
       if (!isId(id)) throw new Refusal(400, `The address names the ${kind} “${id}”, but an id is a whole number.`);
-      this.#say(unless(this.#claim?.verdict, WAITING));
+      // What was said of the list stands, and lapses, until a new result replaces the list.
+      if (!this.#claim) this.#say(outage ? OVERDUE : WAITING, Infinity);
       const status = await persist(askStatus, signal, showError);
       const query = await (kind === 'query' ? findQuery(id, signal) : addQuery(id, status, signal));
       signal.throwIfAborted();
@@ -94,6 +98,7 @@ export class RiderView {
   #clear() {
     this.#remember();
     this.#seen = null;
+    this.#quiet = null;
     byId('watching').hidden = true;
     setText('copied', '');
     this.#table.show([]);
@@ -104,7 +109,7 @@ export class RiderView {
   #remember() {
     if (!this.#seen) return;
     const others = remembered().filter(({ rider }) => rider !== this.#seen.rider);
-    const last = [{ ...this.#seen, paths: this.#trails.paths() }, ...others];
+    const last = [{ ...this.#seen, quiet: this.#quiet, paths: this.#trails.paths() }, ...others];
     sessionStorage.setItem(LAST_SEEN, JSON.stringify(last.slice(0, RIDERS_REMEMBERED)));
   }
 
@@ -115,17 +120,19 @@ export class RiderView {
     const manual = status.clock === 'manual';
     const inTicks = (ticks) => (manual ? Infinity : Date.now() + ticks * status.tick_ms);
     this.#seen ??= remembered().find((last) => last.rider === rider);
-    this.#say(this.#claim.verdict, inTicks(6));
+    this.#quiet ??= this.#seen?.quiet;
+    if (this.#claim.verdict === WAITING) this.#say(WAITING, inTicks(6));
     const stays = new Stays();
-    const from = await this.#readPast(own ? await this.#likeQuery(rider) : query, status, signal, (result) =>
-      this.#note(rider, result, stays.update(own ? { ...result, matches: result.matches.slice(0, OWN_K) } : result)));
+    const standing = own ? await this.#likeQuery(rider) : query;
+    const from = await this.#readPast(standing, status, signal, (result) =>
+      this.#note(rider, result, stays.update(own ? { ...result, matches: result.matches.slice(0, OWN_K) } : result), status));
     for await (const result of results(query, from, signal)) {
       if (signal.aborted) break;
       this.#claim.silentAt = Date.now() + LONGEST_SILENCE_MS;
       if (result === null) continue;
       const matches = stays.update(result);
-      this.#note(rider, result, matches);
-      const verdict = verdictOn(result, this.#seen, status);
+      this.#note(rider, result, matches, status);
+      const verdict = verdictOn(result, { seen: this.#seen, quiet: this.#quiet, awaited: standing !== undefined }, status);
       // The next result is due a tick after this one, and late a tick after that.
       this.#say(result.reason === 'incomplete' ? unless(this.#claim.verdict, verdict) : verdict, inTicks(2));
       this.#show(rider, matches, result.tick, status);
@@ -149,10 +156,18 @@ export class RiderView {
     return manual && closed >= 0 ? closed : undefined;
   }
 
-  #note(rider, result, matches) {
+  #note(rider, result, matches, status) {
+    if (result.reason === 'incomplete') return;
     const silence = result.rider_silent_ticks;
-    if (silence === null || result.reason === 'incomplete') return;
+    if (silence === null) {
+      // The whole window is without a position. That lengthens the known run only if no tick lies between the two.
+      const since = result.tick - status.window + 1;
+      const joins = this.#quiet && this.#quiet.through >= since - 1 && this.#quiet.since <= result.tick;
+      this.#quiet = { since: joins ? Math.min(since, this.#quiet.since) : since, through: result.tick };
+      return;
+    }
     const tick = result.tick - silence;
+    this.#quiet = { since: tick + 1, through: result.tick };
     if (silence < ALARMING_SILENCE_TICKS || this.#seen?.tick !== tick) {
       this.#seen = { rider, tick, listTick: result.tick, matches };
     }
@@ -164,9 +179,10 @@ export class RiderView {
     setText('list-age', held ? `OLD: the list at ${timeOf(held.listTick, status)}` : '');
     this.#table.show(held ? held.matches : matches, status);
     if (held) {
-      this.#trails.hold(rider, held.matches, held.listTick, held.paths);
+      const lastTick = isLast(held, this.#quiet) ? held.tick : Infinity;
+      this.#trails.hold({ vehicle: rider, lastTick }, held.matches, held.listTick, held.paths);
     } else {
-      this.#trails.show(rider, matches, tick);
+      this.#trails.show({ vehicle: rider }, matches, tick);
     }
   }
 

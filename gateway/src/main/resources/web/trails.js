@@ -6,6 +6,7 @@ import { Refusal } from './servers.js';
 
 const CLOSEST_ZOOM = 17;
 const WEIGHT = 3;
+const UNSURE_OPACITY = 0.35;
 const LONGEST_LAG_MS = 2000;
 const NO_PATHS = new Refusal(403, 'The list is shown without paths: they need a token with the right “vehicles” too.');
 
@@ -19,7 +20,7 @@ export class Trails {
   #waiting = null;
   /** When the oldest result that the picture does not show came. */
   #behindSince = Infinity;
-  #shownTick = null;
+  #shown = null;
   #forbidden = false;
 
   constructor(map) {
@@ -40,7 +41,7 @@ export class Trails {
     this.#generation++;
     this.#waiting = null;
     this.#behindSince = Infinity;
-    this.#shownTick = null;
+    this.#shown = null;
     this.#layer.clearLayers();
     this.#drawn.clear();
     this.#follow(true);
@@ -62,14 +63,19 @@ export class Trails {
     return !this.#forbidden && Date.now() - this.#behindSince > LONGEST_LAG_MS;
   }
 
-  /** What is drawn, by vehicle. */
+  /** The positions that are drawn, by vehicle. */
   paths() {
-    return Object.fromEntries([...this.#drawn].map(([vehicle, { path }]) => [vehicle, path]));
+    return Object.fromEntries([...this.#drawn].map(([vehicle, { positions }]) => [vehicle, positions]));
   }
 
-  /** Shows an old result once. The servers forget its paths, so `kept` has those of an earlier visit. */
+  /**
+   * Shows an old result once. The servers forget its paths, so `kept` has those of an earlier visit. The rider gets a dot
+   * only if the path reaches `rider.lastTick`.
+   */
   hold(rider, matches, tick, kept = {}) {
-    if (tick !== this.#shownTick) this.show(rider, matches, tick, { ...kept, ...this.paths() });
+    if (tick !== this.#shown?.tick || rider.lastTick > (this.#shown.lastTick ?? tick)) {
+      this.show(rider, matches, tick, { ...kept, ...this.paths() });
+    }
   }
 
   /**
@@ -99,12 +105,11 @@ export class Trails {
 
   async #load({ rider, matches, tick, kept }) {
     const generation = this.#generation;
-    const wanted = [{ vehicle: rider }, ...matches];
-    const loaded = await Promise.all(wanted.map(({ vehicle }) => pathOf(vehicle, tick)));
-    const paths = loaded.map((path, i) => (kept[wanted[i].vehicle]?.length > path.length ? kept[wanted[i].vehicle] : path));
+    const wanted = [rider, ...matches.map((match) => ({ ...match, lastTick: tick - match.silent_ticks }))];
+    const paths = await Promise.all(wanted.map(({ vehicle }) => pathOf(vehicle, tick, kept[vehicle])));
     if (generation !== this.#generation) return;
     this.#behindSince = this.#waiting?.since ?? Infinity;
-    this.#shownTick = tick;
+    this.#shown = { tick, lastTick: rider.lastTick };
     const first = this.#drawn.size === 0;
     this.#drawn.forEach(({ line, marker }, vehicle) => {
       if (!wanted.some((trail, i) => trail.vehicle === vehicle && paths[i].length > 0)) {
@@ -115,21 +120,24 @@ export class Trails {
     wanted.forEach((trail, i) => paths[i].length > 0 && this.#draw(trail, paths[i], i === 0));
     // Where paths share a road, the best match lies on top, and the rider's wide line under all of them.
     [...matches, wanted[0]].forEach(({ vehicle }) => this.#drawn.get(vehicle)?.line.bringToBack());
-    if (paths[0].length > 0 && this.#map.hasLayer(this.#layer)) this.#frame(paths[0], first);
+    if (paths[0].length > 0 && this.#map.hasLayer(this.#layer)) this.#frame(this.#drawn.get(rider.vehicle).path, first);
   }
 
-  #draw({ vehicle, rank, colour }, path, isRider) {
+  #draw({ vehicle, rank, colour, lastTick }, positions, isRider) {
+    const path = positions.map(({ lat, lon }) => [lat, lon]);
     if (!this.#drawn.has(vehicle)) {
       const style = isRider ? { color: '#fff', weight: 9, opacity: 0.85 } : { color: colour, weight: WEIGHT };
       const line = L.polyline(path, { ...style, interactive: false }).addTo(this.#layer);
       const marker = L.marker(path.at(-1), { icon: L.divIcon(), title: `Vehicle ${vehicle}`, keyboard: false }).addTo(this.#layer);
       this.#drawn.set(vehicle, { line, marker, isRider });
     }
-    const { line, marker } = Object.assign(this.#drawn.get(vehicle), { path });
+    const { line, marker } = Object.assign(this.#drawn.get(vehicle), { path, positions });
     const html = isRider ? element('span', 'rider-dot') : badge(rank, colour);
     line.setLatLngs(path);
     marker.setLatLng(path.at(-1)).setZIndexOffset(isRider ? 2000 : 1000 - 10 * rank);
     marker.setIcon(L.divIcon({ html, className: '', iconSize: [24, 24] }));
+    // A marker says where the vehicle was last, which the end of an older path does not.
+    marker.setOpacity(positions.at(-1).tick < lastTick ? (isRider ? 0 : UNSURE_OPACITY) : 1);
   }
 
   #frame(path, first) {
@@ -146,8 +154,14 @@ export class Trails {
   }
 }
 
-/** Positions newer than the result are left out, so that the picture and the list agree. */
-async function pathOf(vehicle, tick) {
+/**
+ * Positions newer than the result are left out, so that the picture and the list agree. Kept ones supply what the servers
+ * have forgotten, unless a line from them would cross a stretch that the page never saw.
+ */
+async function pathOf(vehicle, tick, kept = []) {
   const { positions } = await call(`v1/vehicles/${vehicle}/path?coordinates=true`);
-  return positions.filter((position) => position.tick <= tick).map(({ lat, lon }) => [lat, lon]);
+  const loaded = positions.filter((position) => position.tick <= tick);
+  const first = loaded[0]?.tick ?? Infinity;
+  const joins = loaded.length === 0 || kept.at(-1)?.tick >= first - 1;
+  return [...(joins ? kept.filter((position) => position.tick < first && position.tick <= tick) : []), ...loaded];
 }

@@ -29,18 +29,32 @@ export function unless(earlier, news) {
   return { ...alarm, alarm, explanation: `${alarm.explanation} ${news.headline}.` };
 }
 
-/** `seen` has the rider's latest tick with a position, if the page knows of one. */
-export function verdictOn(result, seen, status) {
+/** Whether the latest position that the page knows of is certain to be the rider's last. */
+export const isLast = (seen, quiet) => seen && quiet.since <= seen.tick + 1;
+
+/**
+ * `seen` has the rider's latest tick with a position, if the page knows of one. `quiet` has the ticks up to the result's
+ * that are known to have none. `awaited` says that someone else has a query for the rider, so that the id is no typo.
+ */
+export function verdictOn(result, { seen, quiet, awaited }, status) {
   const silence = result.rider_silent_ticks;
   const late = result.reason === 'late' || (result.deadline_ms !== null && serverNow() > result.deadline_ms);
   const alsoLate = late ? ' The result is also late.' : '';
   if (result.reason === 'incomplete') {
     return stale('incomplete', 'Data was missing, so vehicles may be missing from the list.');
   }
-  if (silence === null && !seen) {
+  if (silence === null && !seen && !awaited) {
     const explanation = `None in the last ${duration(status.window, status)}, and none earlier that this page knows of. `
       + 'Check the id. This is not an all-clear.';
     return { state: 'unseen', headline: 'No positions from this id', explanation: explanation + alsoLate };
+  }
+  if (silence === null && !isLast(seen, quiet)) {
+    const known = seen
+      ? `This page last saw the rider at ${timeOf(seen.tick, status)}, and the map and list are from then. Later positions may have followed.`
+      : 'This page knows of no earlier position.';
+    const explanation = `No position since before ${timeOf(quiet.since, status)}. ${known} This is not an all-clear.`;
+    const headline = `RIDER SILENT for over ${duration(result.tick - quiet.since + 1, status)}`;
+    return { state: 'silent', headline, explanation: explanation + alsoLate };
   }
   if (silence === null || silence >= ALARMING_SILENCE_TICKS) {
     const explanation = `Last seen at ${timeOf(seen.tick, status)}. The map and list are old. This is not an all-clear.`;

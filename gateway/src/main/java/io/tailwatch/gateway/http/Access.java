@@ -94,14 +94,6 @@ final class Access {
         return false;
     }
 
-    /** Answers a browser that asks whether it may resume a stream from another site. */
-    void preflight(RoutingContext request) {
-        request.response()
-                .putHeader("Access-Control-Allow-Headers", "Last-Event-ID, Cache-Control")
-                .setStatusCode(204)
-                .end();
-    }
-
     private Handler<RoutingContext> guarded(Need need, Handler<RoutingContext> handler) {
         Supplier<Tokens> tokens = parts.tokens();
         if (tokens == null) {
@@ -163,16 +155,13 @@ final class Access {
 
     private void admit(RoutingContext request, Grant grant) {
         String origin = request.request().getHeader("Origin");
-        request.response().putHeader("Vary", "Origin").putHeader("Cache-Control", "no-store");
-        if (origin != null && origin.equals(grant.origin())) {
-            request.response().putHeader("Access-Control-Allow-Origin", origin);
-        }
+        request.response().putHeader("Cache-Control", "no-store");
         // Only the majority's time can tell whether it has expired.
         Refusal.requireMajority(parts.liveness());
         if (grant.millisLeftAt(parts.liveness().nowMillis()) <= 0) {
             throw new Refusal(401, "the token has expired; ask for a new one");
         }
-        if (origin != null && !origin.equals(grant.origin())) {
+        if (origin != null && grant.origin() != null && !origin.equals(grant.origin())) {
             throw forbidden(request, "this token was not made for pages of " + Numbers.quote(origin));
         }
     }

@@ -18,7 +18,7 @@ import java.util.function.LongFunction;
  * version. A client that repeats a change without hanging up is covered if the delay was a pause of this process.
  */
 final class ChangeOrder {
-    private static final String PARAMETER = "unchanged_since";
+    static final String PARAMETER = "unchanged_since";
 
     /** Each attempt that is overtaken lost to another client's change of the same query. */
     private static final int MAX_ATTEMPTS = 20;

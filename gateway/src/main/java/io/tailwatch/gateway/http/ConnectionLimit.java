@@ -9,6 +9,7 @@ import io.tailwatch.model.BadInputException;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sits on the listening socket. It keeps clients from using up the file descriptors that the log and the other servers
@@ -33,6 +34,7 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     private final IdleConnections idle;
     private final AtomicInteger open = new AtomicInteger();
     private final AtomicInteger closing = new AtomicInteger();
+    private volatile @Nullable Channel socket;
 
     // Only the listener's thread uses these.
     private final Arrivals arrivals = new Arrivals();
@@ -54,6 +56,20 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
                     .formatted(2 * KEPT_DESCRIPTORS, descriptors));
         }
         return (int) Math.min(MOST, descriptors - Math.max(KEPT_DESCRIPTORS, descriptors / 5));
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext listener) {
+        socket = listener.channel();
+        listener.fireChannelActive();
+    }
+
+    /** Vert.x would go on accepting connections while it takes their event loops away. */
+    void stopListening() {
+        Channel listener = socket;
+        if (listener != null) {
+            listener.close().awaitUninterruptibly();
+        }
     }
 
     @Override

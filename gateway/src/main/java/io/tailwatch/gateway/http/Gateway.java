@@ -82,13 +82,15 @@ public final class Gateway implements AutoCloseable {
 
     private final Parts parts;
     private final Vertx eventLoops;
+    private final ConnectionLimit limit;
     private final AuditLog audit;
     private final Routes routes;
     private final List<HttpServer> listeners = new CopyOnWriteArrayList<>();
 
-    private Gateway(Parts parts, Vertx eventLoops, AuditLog audit, Routes routes) {
+    private Gateway(Parts parts, Vertx eventLoops, ConnectionLimit limit, AuditLog audit, Routes routes) {
         this.parts = parts;
         this.eventLoops = eventLoops;
+        this.limit = limit;
         this.audit = audit;
         this.routes = routes;
     }
@@ -103,8 +105,9 @@ public final class Gateway implements AutoCloseable {
                 parts.keys() != null && parts.tokens() != null, parts.self().host());
         int loops = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MOST_EVENT_LOOPS);
         IdleConnections idle = new IdleConnections(parts.platform()::nanos);
+        ConnectionLimit limit = new ConnectionLimit(maxConnections, loops, idle);
         Vertx eventLoops = Vertx.builder()
-                .withTransport(Connections.limitedBy(new ConnectionLimit(maxConnections, loops, idle)))
+                .withTransport(Connections.limitedBy(limit))
                 .with(new VertxOptions()
                         .setEventLoopPoolSize(loops)
                         .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)))
@@ -112,7 +115,7 @@ public final class Gateway implements AutoCloseable {
         AuditLog audit = new AuditLog(parts);
         LoadBoard loads = new LoadBoard(parts);
         Routes routes = new Routes(parts, memory, loads, audit);
-        Gateway gateway = new Gateway(parts, eventLoops, audit, routes);
+        Gateway gateway = new Gateway(parts, eventLoops, limit, audit, routes);
         // Streams stop short of the limit, so that there are connections left to refuse them on, and for positions.
         int maxStreams = maxConnections - maxConnections / 5;
         Supplier<Deployable> listener = () -> context -> gateway.listen(context, memory, idle, maxStreams);
@@ -144,6 +147,7 @@ public final class Gateway implements AutoCloseable {
     /** If the server has said that it is stopping, requests that are under way get a moment to be answered. */
     @Override
     public void close() {
+        limit.stopListening();
         if (parts.isStopping()) {
             Future.join(listeners.stream()
                             .map(listener -> listener.shutdown(LAST_REPLIES))

@@ -31,7 +31,7 @@ final class LocalOnly {
                     "a server without tokens answers only to this machine's own names, not to the Host "
                             + Numbers.quote(asked.host()));
         }
-        if (isFromAnotherSite(request) && !MemberPages.sent(context)) {
+        if (isFromAnotherSite(request) && !OtherOrigins.sent(context)) {
             throw new Refusal(403, "a server without tokens takes no request from a page of another site");
         }
         context.next();

@@ -45,14 +45,14 @@ final class Pages {
         OWN_FILES.forEach(name -> load("/" + name, "/web/" + name));
     }
 
-    void addTo(Router router, MemberPages members) {
+    void addTo(Router router, OtherOrigins origins) {
         byPath.forEach((path, page) -> router.get(path)
                 .handler(request -> request.response()
                         .putHeader("Content-Type", page.mediaType() + "; charset=utf-8")
                         .putHeader(
                                 "Content-Security-Policy",
                                 "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'; connect-src 'self' "
-                                        + String.join(" ", members.origins()))
+                                        + String.join(" ", origins.ofMembers()))
                         .putHeader("X-Content-Type-Options", "nosniff")
                         .putHeader("Cache-Control", "no-cache")
                         .end(page.content())));

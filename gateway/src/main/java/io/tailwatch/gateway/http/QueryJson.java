@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
+import io.tailwatch.model.wire.LargeIds;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -15,9 +16,11 @@ import org.jspecify.annotations.Nullable;
 final class QueryJson {
 
     /** The answer to adding a query. */
-    record Added(long query, long firstTick) {
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record Added(long query, @Nullable String queryText, long firstTick) {
         static Added of(StandingQuery standing) {
-            return new Added(standing.query().id(), standing.firstTick());
+            return new Added(
+                    standing.query().id(), LargeIds.text(standing.query().id()), standing.firstTick());
         }
     }
 
@@ -25,10 +28,13 @@ final class QueryJson {
     @JsonInclude(JsonInclude.Include.NON_NULL)
     record Shown(
             long query,
+            @Nullable String queryText,
             long rider,
+            @Nullable String riderText,
             int k,
             String feed,
             List<Long> exclude,
+            @Nullable List<String> excludeText,
             @Nullable Long fromTick,
             @Nullable Long untilTick,
             long firstTick,
@@ -37,10 +43,13 @@ final class QueryJson {
             Query query = standing.query();
             return new Shown(
                     query.id(),
+                    LargeIds.text(query.id()),
                     query.rider(),
+                    LargeIds.text(query.rider()),
                     query.k(),
                     query.feed(),
                     query.exclude(),
+                    LargeIds.texts(query.exclude()),
                     query.fromTick() == Query.AT_ONCE ? null : query.fromTick(),
                     query.untilTick() == Query.FOREVER ? null : query.untilTick(),
                     standing.firstTick(),

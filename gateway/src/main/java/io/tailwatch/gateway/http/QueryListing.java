@@ -5,6 +5,7 @@ import io.tailwatch.control.QueryBook;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
+import io.tailwatch.model.wire.LargeIds;
 import io.tailwatch.runtime.Priority;
 import io.vertx.ext.web.RoutingContext;
 import java.util.List;
@@ -20,20 +21,26 @@ final class QueryListing {
     @JsonInclude(JsonInclude.Include.NON_NULL)
     private record Stated(
             long query,
+            @Nullable String queryText,
             long rider,
+            @Nullable String riderText,
             int k,
             String feed,
             List<Long> exclude,
+            @Nullable List<String> excludeText,
             @Nullable Long fromTick,
             @Nullable Long untilTick) {
         static Stated of(StandingQuery standing) {
             QueryJson.Shown shown = QueryJson.Shown.of(standing);
             return new Stated(
                     shown.query(),
+                    shown.queryText(),
                     shown.rider(),
+                    shown.riderText(),
                     shown.k(),
                     shown.feed(),
                     shown.exclude(),
+                    shown.excludeText(),
                     shown.fromTick(),
                     shown.untilTick());
         }
@@ -41,11 +48,17 @@ final class QueryListing {
 
     @JsonInclude(JsonInclude.Include.NON_NULL)
     private record StandingPage(
-            List<Stated> queries, @Nullable Long nextAfter) {}
+            List<Stated> queries,
+            @Nullable Long nextAfter,
+            @Nullable String nextAfterText) {}
 
     @JsonInclude(JsonInclude.Include.NON_NULL)
     private record HistoryPage(
-            List<QueryJson.Shown> queries, @Nullable Long nextAfter, long fixedThrough, long forgottenThrough) {}
+            List<QueryJson.Shown> queries,
+            @Nullable Long nextAfter,
+            @Nullable String nextAfterText,
+            long fixedThrough,
+            long forgottenThrough) {}
 
     private final QueryBook book;
     private final QueryRoutes queries;
@@ -65,7 +78,9 @@ final class QueryListing {
                         _ -> {
                             QueryBook.Page page = book.standing(after, limit);
                             return Json.write(new StandingPage(
-                                    page.queries().stream().map(Stated::of).toList(), nextAfter(page)));
+                                    page.queries().stream().map(Stated::of).toList(),
+                                    nextAfter(page),
+                                    LargeIds.text(nextAfter(page))));
                         },
                         encoder);
     }
@@ -84,6 +99,7 @@ final class QueryListing {
                                             .map(QueryJson.Shown::of)
                                             .toList(),
                                     nextAfter(page),
+                                    LargeIds.text(nextAfter(page)),
                                     page.fixedThrough(),
                                     page.forgottenThrough()));
                         },

@@ -6,6 +6,7 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.runtime.Priority;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
 import java.util.List;
@@ -21,6 +22,7 @@ final class QueryRoutes {
     private static final int MAX_BYTES = 32 << 20;
     private static final int SMALL_BYTES = 4 << 10;
     private static final int DEFAULT_LISTED = 100;
+    private static final int JUST_RUN_OUT_TICKS = 120;
     private static final long FURTHEST_START_MILLIS = Duration.ofDays(366).toMillis();
 
     private final Gateway.Parts parts;
@@ -103,7 +105,7 @@ final class QueryRoutes {
             return CompletableFuture.supplyAsync(() -> inTicks(parse.apply(json)), executor)
                     .thenCompose(queries -> queries.isEmpty()
                             ? CompletableFuture.completedFuture(List.<StandingQuery>of())
-                            : add(request, order, queries))
+                            : refuseIfOver(request, queries).thenCompose(_ -> add(request, order, queries)))
                     .thenApplyAsync(reply.andThen(Json::write), executor);
         });
     }
@@ -123,6 +125,32 @@ final class QueryRoutes {
                             .toList());
             return added;
         });
+    }
+
+    /**
+     * Refuses a query about the past, which would have no result. One that was added in time may be repeated. One that
+     * has only just run out is let through, since a fault may have delayed it or it may come from a listing, unless a PUT
+     * names its first tick too.
+     */
+    private CompletableFuture<Void> refuseIfOver(RoutingContext request, List<Query> queries) {
+        Schedule schedule = parts.config().schedule();
+        long now = schedule.tickAt(parts.liveness().nowMillis());
+        boolean single = request.request().method().equals(HttpMethod.PUT);
+        List<Query> over = queries.stream()
+                .filter(query -> query.untilTick()
+                        < (single && query.fromTick() != Query.AT_ONCE ? now : now - JUST_RUN_OUT_TICKS))
+                .toList();
+        if (schedule.manual() || over.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return sync().thenRun(() -> over.forEach(query -> {
+            if (book.lives(query.id()).stream().noneMatch(life -> life.query().equals(query))) {
+                throw new Refusal(
+                        400,
+                        "query %d: until_tick %d has passed, as the current tick is %d; for the past, keep an archive or an export, and use incident or replay"
+                                .formatted(query.id(), query.untilTick(), now));
+            }
+        }));
     }
 
     /** Refuses a time in place of a tick, which would give a query that never starts or never ends. */

@@ -25,7 +25,7 @@ final class QueryTokens {
      *
      * @param cluster the id of the cluster that gave it out, or null if that is the one it is signed under
      * @param exp Unix seconds
-     * @param origin the one site whose pages may use it
+     * @param origin the one site whose pages may use it, or null if any may
      * @param paths whether it reads its matches' paths
      */
     record Grant(

@@ -30,6 +30,11 @@ final class Refusal extends RuntimeException {
         return status;
     }
 
+    /** Whether the same request may succeed later, or on another server. */
+    boolean isPassing() {
+        return status == 429 || status >= 500;
+    }
+
     static Refusal badJson(IOException cause) {
         if (cause instanceof JsonProcessingException json && json.getLocation() != null) {
             return new Refusal(

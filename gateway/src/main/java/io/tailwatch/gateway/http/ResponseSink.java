@@ -12,17 +12,19 @@ final class ResponseSink implements Sink {
     private final StreamTurns turns;
     private final HttpServerRequest request;
     private final HttpServerResponse response;
+    private final boolean counted;
 
     ResponseSink(StreamTurns turns, HttpServerRequest request) {
         this.turns = turns;
         this.request = request;
         response = request.response();
+        counted = Numbers.flag("counted", request.getParam("counted", "true"));
     }
 
     /** A reader of past results says so, since they are bound to be late. */
     @Override
     public boolean isSubscriber() {
-        return !"false".equals(request.getParam("counted"));
+        return counted;
     }
 
     @Override

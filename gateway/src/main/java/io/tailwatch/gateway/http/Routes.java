@@ -9,6 +9,7 @@ import io.vertx.core.Context;
 import io.vertx.core.Handler;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.ext.web.Route;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.util.Objects;
@@ -69,53 +70,76 @@ final class Routes {
     Router router(Context eventLoop, int maxStreams) {
         StreamRoutes results = new StreamRoutes(parts, queries, granted, maxStreams, eventLoop);
         Router router = Router.router(eventLoop.owner());
-        MemberPages members = new MemberPages(parts);
-        router.route().handler(members::admit);
+        OtherOrigins origins = new OtherOrigins(parts);
+        router.route().handler(origins::admit);
         if (parts.tokens() == null) {
             router.route().handler(new LocalOnly(parts.self().host())::check);
         }
-        router.post("/v1/positions").handler(access.with(Right.POSITIONS, json(positions::post)));
-        router.get("/v1/positions").handler(access.with(Right.EXPORT, audit.ofStream(exports::get)));
-        router.post("/v1/queries").handler(access.with(Right.QUERY, json(audit.of(queries::post))));
-        router.get("/v1/queries").handler(access.with(Right.QUERY, json(audit.of(listing::standing))));
-        router.get("/v1/queries/history").handler(access.with(Right.EXPORT, json(audit.of(listing::history))));
-        router.get("/v1/queries/version").handler(access.with(Right.QUERY, json(_ -> queries.version())));
-        router.put("/v1/queries/:id").handler(access.with(Right.QUERY, json(audit.of(queries::put))));
-        router.get("/v1/queries/:id").handler(access.with(Right.QUERY, json(audit.of(queries::get))));
-        router.delete("/v1/queries/:id").handler(access.with(Right.QUERY, json(audit.of(queries::delete))));
-        router.get("/v1/queries/:id/results")
+        Api api = new Api(router);
+        api.post("/v1/positions", "brief").handler(access.with(Right.POSITIONS, json(positions::post)));
+        api.get("/v1/positions", "from", "until").handler(access.with(Right.EXPORT, audit.ofStream(exports::get)));
+        api.post("/v1/queries", ChangeOrder.PARAMETER).handler(access.with(Right.QUERY, json(audit.of(queries::post))));
+        api.get("/v1/queries", "after", "limit").handler(access.with(Right.QUERY, json(audit.of(listing::standing))));
+        api.get("/v1/queries/history", "from", "after", "limit")
+                .handler(access.with(Right.EXPORT, json(audit.of(listing::history))));
+        api.get("/v1/queries/version").handler(access.with(Right.QUERY, json(_ -> queries.version())));
+        api.put("/v1/queries/:id", ChangeOrder.PARAMETER)
+                .handler(access.with(Right.QUERY, json(audit.of(queries::put))));
+        api.get("/v1/queries/:id").handler(access.with(Right.QUERY, json(audit.of(queries::get))));
+        api.delete("/v1/queries/:id", ChangeOrder.PARAMETER)
+                .handler(access.with(Right.QUERY, json(audit.of(queries::delete))));
+        api.get("/v1/queries/:id/results", StreamRoutes.parameters())
                 .handler(results::inTurn)
                 .handler(access.withQueryTokenOr(Right.QUERY, audit.ofStream(results::ofQuery)));
-        router.options("/v1/queries/:id/results").handler(access.withQueryTokenOr(Right.QUERY, access::preflight));
-        router.post("/v1/queries/:id/token")
+        api.post("/v1/queries/:id/token", "seconds", "origin", "paths")
                 .handler(access.with(Right.QUERY, json(audit.of(request -> access.issue(request, queries)))));
-        router.get("/v1/feeds/:feed/results")
+        api.get("/v1/feeds/:feed/results", StreamRoutes.parameters())
                 .handler(results::inTurn)
                 .handler(access.with(Right.QUERY, audit.ofStream(results::ofFeed)));
-        router.get("/v1/feeds/:feed/queries").handler(access.with(Right.QUERY, json(audit.of(queries::ofFeed))));
-        router.delete("/v1/feeds/:feed/queries").handler(access.with(Right.QUERY, json(audit.of(queries::deleteFeed))));
-        router.get("/v1/vehicles/:id/path")
+        api.get("/v1/feeds/:feed/queries", "limit").handler(access.with(Right.QUERY, json(audit.of(queries::ofFeed))));
+        api.delete("/v1/feeds/:feed/queries", ChangeOrder.PARAMETER)
+                .handler(access.with(Right.QUERY, json(audit.of(queries::deleteFeed))));
+        api.get("/v1/vehicles/:id/path", "coordinates")
                 .handler(access.withQueryTokenOr(Right.VEHICLES, json(audit.of(granted.ifListed(positions::path)))));
-        router.post("/v1/ticks/:tick/close").handler(access.with(Right.ADMIN, json(operator::closeTick)));
-        router.post("/v1/members").handler(access.with(Right.ADMIN, json(audit.of(operator::addMember))));
-        router.delete("/v1/members/:id").handler(access.with(Right.ADMIN, json(audit.of(operator::retireMember))));
-        router.put("/v1/zones").handler(access.with(Right.ADMIN, json(audit.of(operator::setZones))));
-        router.get("/v1/map/bounds").handler(access.with(Right.QUERY, json(_ -> map.bounds())));
-        router.get("/v1/map/roads/:z/:x/:y").handler(access.with(Right.QUERY, json(map::roads)));
-        router.get("/v1/map/regions").handler(access.with(Right.QUERY, json(_ -> map.regions())));
-        router.get("/v1/status").handler(access.withAnyRight(json(_ -> operator.status())));
+        api.post("/v1/ticks/:tick/close").handler(access.with(Right.ADMIN, json(operator::closeTick)));
+        api.post("/v1/members").handler(access.with(Right.ADMIN, json(audit.of(operator::addMember))));
+        api.delete("/v1/members/:id").handler(access.with(Right.ADMIN, json(audit.of(operator::retireMember))));
+        api.put("/v1/zones").handler(access.with(Right.ADMIN, json(audit.of(operator::setZones))));
+        api.get("/v1/map/bounds").handler(access.with(Right.QUERY, json(_ -> map.bounds())));
+        api.get("/v1/map/roads/:z/:x/:y").handler(access.with(Right.QUERY, json(map::roads)));
+        api.get("/v1/map/regions").handler(access.with(Right.QUERY, json(_ -> map.regions())));
+        api.get("/v1/status").handler(access.withAnyRight(json(_ -> operator.status())));
         router.get("/metrics").handler(access.withAnyRight(operator::metrics));
         router.get("/healthz").method(HttpMethod.HEAD).handler(json(_ -> OperatorRoutes.health()));
         router.get("/readyz").method(HttpMethod.HEAD).handler(json(_ -> operator.readiness()));
         router.errorHandler(
                 400, request -> refuse(request.request(), new Refusal(400, "the request's path or Host is malformed")));
-        pages.addTo(router, members);
+        pages.addTo(router, origins);
         router.errorHandler(404, request -> refuse(request.request(), unrouted(404, "there is nothing at ", request)));
         router.errorHandler(
                 405, request -> refuse(request.request(), unrouted(405, "this method is not allowed: ", request)));
         router.errorHandler(
                 500, request -> refuse(request.request(), Refusal.of(Objects.requireNonNull(request.failure()))));
         return router;
+    }
+
+    /** Adds routes, each with the parameters that it reads. */
+    private record Api(Router router) {
+        Route get(String path, String... parameters) {
+            return router.get(path).handler(Parameters.of(parameters));
+        }
+
+        Route post(String path, String... parameters) {
+            return router.post(path).handler(Parameters.of(parameters));
+        }
+
+        Route put(String path, String... parameters) {
+            return router.put(path).handler(Parameters.of(parameters));
+        }
+
+        Route delete(String path, String... parameters) {
+            return router.delete(path).handler(Parameters.of(parameters));
+        }
     }
 
     /** Answers a request that is not even HTTP, or whose first lines are too long. */
@@ -134,6 +158,10 @@ final class Routes {
         parts.registry()
                 .counter("tailwatch.refused.requests", "status", Integer.toString(refusal.status()))
                 .increment();
-        Replies.refuse(request.response(), refusal);
+        if (refusal.isPassing() && EventSources.sent(request)) {
+            EventSources.tryLater(request, refusal);
+        } else {
+            Replies.refuse(request.response(), refusal);
+        }
     }
 }

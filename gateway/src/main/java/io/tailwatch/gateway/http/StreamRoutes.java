@@ -2,6 +2,7 @@ package io.tailwatch.gateway.http;
 
 import io.tailwatch.gateway.streams.Format;
 import io.tailwatch.gateway.streams.Sink;
+import io.tailwatch.gateway.streams.Streams;
 import io.tailwatch.gateway.streams.Subject;
 import io.tailwatch.gateway.streams.Subscription;
 import io.tailwatch.model.Schedule;
@@ -11,12 +12,18 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Turns a request for results into a subscription. One instance serves one event loop. */
 final class StreamRoutes {
+    /** Libraries that stand in for EventSource put the last event's id in the address, under one of these names. */
+    private static final List<String> LAST_EVENT_IDS = List.of("lastEventId", "last_event_id", "evs_last_event_id");
+
     private static final long DEFAULT_KEEP_ALIVE_MILLIS = 15_000;
     private static final long MAX_KEEP_ALIVE_MILLIS = 300_000;
     private static final Duration FURTHEST_AHEAD = Duration.ofDays(3653);
@@ -33,6 +40,11 @@ final class StreamRoutes {
         this.granted = granted;
         this.maxStreams = maxStreams;
         turns = new StreamTurns(eventLoop);
+    }
+
+    static String[] parameters() {
+        return Stream.concat(Stream.of("from", "keepalive_ms", "counted"), LAST_EVENT_IDS.stream())
+                .toArray(String[]::new);
     }
 
     /** Opening a stream is dear and can wait, so a crowd of them goes behind positions and events that are due. */
@@ -56,7 +68,11 @@ final class StreamRoutes {
         boolean certain = from.isPresent()
                 && from.getAsLong() <= parts.book().fixedThrough()
                 && parts.book().lives(id).stream().anyMatch(life -> life.covers(from.getAsLong()));
-        open(request, Format.QUERY_EVENTS, !certain, () -> single(id, from, resumes(request.request())));
+        open(
+                request,
+                Format.QUERY_EVENTS,
+                !certain,
+                () -> single(id, from, lastEventId(request.request()).isPresent()));
     }
 
     private void ofGrant(RoutingContext request, long id, QueryTokens.Grant grant) {
@@ -122,21 +138,26 @@ final class StreamRoutes {
         if (response.closed()) {
             return;
         }
-        parts.streams()
-                .open(subscription, new ResponseSink(turns, request))
-                .ifPresentOrElse(
-                        stream -> response.closeHandler(_ -> stream.left())
-                                .setChunked(true)
-                                .putHeader("Content-Type", subscription.format().mediaType())
-                                .putHeader("Cache-Control", "no-store")
-                                .putHeader("X-Accel-Buffering", "no")
-                                .writeHead(),
-                        () -> response.setStatusCode(204).end());
+        Optional<Streams.Handle> stream = parts.streams().open(subscription, new ResponseSink(turns, request));
+        if (stream.isEmpty()) {
+            response.setStatusCode(204).end();
+            return;
+        }
+        response.closeHandler(_ -> stream.get().left())
+                .setChunked(true)
+                .putHeader("Content-Type", subscription.format().mediaType())
+                .putHeader("Cache-Control", "no-store")
+                .putHeader("X-Accel-Buffering", "no");
+        var _ = EventSources.sent(request) ? response.write(EventSources.RECONNECT_SOON) : response.writeHead();
     }
 
-    private static boolean resumes(HttpServerRequest request) {
-        String last = request.getHeader("Last-Event-ID");
-        return last != null && !last.isEmpty();
+    /** The header comes first, since a browser updates it and leaves the address as it was. */
+    private static Optional<String> lastEventId(HttpServerRequest request) {
+        return Stream.concat(
+                        Stream.ofNullable(request.getHeader("Last-Event-ID")),
+                        LAST_EVENT_IDS.stream().flatMap(name -> Stream.ofNullable(request.getParam(name))))
+                .filter(id -> !id.isEmpty())
+                .findFirst();
     }
 
     private OptionalLong fromTick(HttpServerRequest request) {
@@ -153,9 +174,9 @@ final class StreamRoutes {
     }
 
     private static OptionalLong namedTick(HttpServerRequest request) {
-        if (resumes(request)) {
-            String last = request.getHeader("Last-Event-ID");
-            return OptionalLong.of(Numbers.whole("Last-Event-ID", last, -1, Numbers.MAX_TICK) + 1);
+        Optional<String> last = lastEventId(request);
+        if (last.isPresent()) {
+            return OptionalLong.of(Numbers.whole("Last-Event-ID", last.get(), -1, Numbers.MAX_TICK) + 1);
         }
         String from = request.getParam("from");
         return from == null ? OptionalLong.empty() : OptionalLong.of(Numbers.tick("from", from));

@@ -6,6 +6,7 @@ import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.FeedCodec;
 import io.tailwatch.transport.Drain;
 import java.io.IOException;
@@ -116,6 +117,34 @@ class ManualStreamsTest {
         EventStream stream = api.stream("/v1/queries/7/results?from=0");
         close(0);
         assertThat(stream.nextSummary()).isEqualTo("0 [EXACT]");
+    }
+
+    @Test
+    void theLastEventsIdMayBeInTheAddressAndNoOtherParameterIsIgnored() throws IOException {
+        api.send("PUT", "/v1/queries/7", "{'rider':5,'from_tick':0}");
+        close(5);
+        String target = "/v1/queries/7/results?from=0&_=1699&lastEventId=3";
+        assertThat(api.stream(target).nextSummary()).isEqualTo("4 [EXACT]");
+        assertThat(api.stream(target, "Last-Event-ID", "4").nextSummary()).isEqualTo("5 [EXACT]");
+        api.get("/v1/queries/7/results?since=3").assertRefused(400, "'since'; this request takes from");
+        api.send("DELETE", "/v1/queries/7?dry_run=true", "").assertRefused(400, "'dry_run'");
+    }
+
+    @Test
+    void anIdThatJavaScriptWouldRoundComesAsTextToo() throws IOException {
+        String large = Long.toString((1L << 53) + 1);
+        api.cluster.answers = (query, tick) -> new Result(
+                query.id(), tick, Status.EXACT, 0, new long[] {1L << 53, (1L << 53) + 1}, new long[2], new int[2]);
+        String body = "{'rider':%s,'exclude':[1,%<s],'from_tick':0}".formatted(large);
+        assertThat(api.send("PUT", "/v1/queries/" + large, body).body()).contains("\"query_text\":\"" + large);
+        close(0);
+        assertThat(api.get("/v1/queries/" + large).body().replace(large, "N").replace('"', '\''))
+                .contains("'query_text':'N'", "'rider_text':'N'", "'exclude_text':['1','N']");
+        EventStream stream = api.stream("/v1/queries/" + large + "/results?from=0");
+        stream.line();
+        assertThat(stream.line().replace(large, "N").replace('"', '\''))
+                .contains("'query':N,'query_text':'N'", "'started_text':['N']", "'vehicle':N,'vehicle_text':'N'")
+                .containsOnlyOnce("vehicle_text");
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.Status;
+import io.tailwatch.roads.Point;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -13,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebElement;
 import org.openqa.selenium.interactions.Actions;
 
 /** The map as a safety agent uses it. */
@@ -76,10 +78,99 @@ class MapAgentBrowserTest extends MapInBrowser {
 
     @Test
     void anIdThatNeverReportedIsNoSilentRider() {
-        watchOnTheWallClock();
+        api = new TestGateway(Schedule.WALL);
+        prepare(api);
+        watch("/?rider=6");
+        awaitWhilePublishing("No positions from this id", Status.NO_PATH, Result.NOT_LIVE);
+        awaitText("[data-state=unseen] #explanation", "not an all-clear");
+    }
+
+    @Test
+    void aStandingQuerysRiderWhoFellSilentLongAgoRaisesTheAlarm() {
+        api = new TestGateway(Schedule.WALL);
+        prepare(api);
+        tick += 200;
         publish(Status.NO_PATH, Result.NOT_LIVE);
-        awaitText("[data-state=unseen] #banner", "No positions from this id");
-        awaitText("#explanation", "not an all-clear");
+        watch("/?query=7");
+        awaitWhilePublishing("RIDER SILENT for over", Status.NO_PATH, Result.NOT_LIVE);
+        screenshot("silent-long-ago");
+    }
+
+    @Test
+    void whatThePageSawBeforeItLookedAwayIsNotCalledTheLastPosition() {
+        watchOnTheWallClock();
+        publish(Status.EXACT, 0, 8);
+        awaitPaths(2);
+        lookAwayFor(200);
+        awaitWhilePublishing("RIDER SILENT for over", Status.NO_PATH, Result.NOT_LIVE);
+        awaitText("#explanation", "Later positions may have followed");
+        awaitPaths(2);
+        assertThat(ridersDot().getCssValue("opacity")).isEqualTo("0");
+        screenshot("looked-away");
+    }
+
+    @Test
+    void aSilentRidersDotIsTheLastPositionThoughThePageKeptALongerPath() {
+        watchOnTheWallClock();
+        publish(Status.EXACT, 0, 8);
+        awaitPaths(2);
+        block("*/path?*");
+        long lastTick = tick + 2;
+        synchronized (api.cluster) {
+            api.cluster.saved.clear();
+        }
+        api.cluster
+                .save(lastTick, new long[] {5}, new long[] {Point.of(1, 2000)})
+                .join();
+        for (int silentTicks : new int[] {1, 0, 1, 2, 3}) {
+            publish(Status.EXACT, silentTicks, 8);
+        }
+        awaitText("#explanation", "Last seen");
+        block();
+        await("the dot is at the far end of the road", () -> {
+            publish(Status.EXACT, (int) (tick + 1 - lastTick), 8);
+            java.util.concurrent.locks.LockSupport.parkNanos(50_000_000);
+            WebElement other = browser.findElement(By.cssSelector("#map [title='Vehicle 8']"));
+            return ridersDot().getLocation().x > other.getLocation().x + 50;
+        });
+        assertThat(ridersDot().getCssValue("opacity")).isEqualTo("1");
+    }
+
+    private void lookAwayFor(int ticks) {
+        type("rider", "8");
+        awaitText("#rider-name", "Rider 8");
+        api.cluster.answers = (query, at) -> Result.incomplete(query.id(), at);
+        api.cluster.publish(tick += ticks);
+        browser.navigate().back();
+        awaitText("#rider-name", "Rider 5");
+    }
+
+    private void awaitWhilePublishing(String title, Status status, int silentTicks) {
+        await(title, () -> {
+            publish(status, silentTicks);
+            java.util.concurrent.locks.LockSupport.parkNanos(50_000_000);
+            return browser.getTitle().startsWith(title);
+        });
+    }
+
+    private static WebElement ridersDot() {
+        return browser.findElement(By.cssSelector("#map [title='Vehicle 5']"));
+    }
+
+    @Test
+    void inAnOutageNothingThatTheAgentClicksHidesThatTheListIsStale() {
+        watchOnTheWallClock();
+        publish(Status.EXACT, 0, 8);
+        awaitText("#headline", "Exact and on time");
+        api.cluster.majority = false;
+        awaitText("#headline", "STALE: no new results");
+        browser.findElement(By.cssSelector("#suggestions button")).click();
+        assertThat(browser.getTitle()).startsWith("STALE");
+        screenshot("outage");
+        type("rider", "8");
+        assertThat(browser.getTitle()).startsWith("STALE");
+        browser.navigate().back();
+        assertThat(browser.getTitle()).startsWith("STALE");
     }
 
     @Test

@@ -12,8 +12,6 @@ import io.tailwatch.transport.Member;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -84,13 +82,17 @@ class MapFailoverBrowserTest extends MapInBrowser {
         browser.executeScript("loads.pop()");
         awaitText("#speaker", "Tailwatch 1.");
         assertThat(browser.findElement(By.id("on-time")).getText()).isEqualTo("75%");
+        awaitText("#servers", "100%");
+        api.cluster.majority = false;
+        awaitText("#problems", "cannot reach a majority");
+        assertThat(browser.findElement(By.id("cluster-view")).getText()).doesNotContain("%");
+        screenshot("no-majority");
     }
 
     @Test
     void aStartDuringAnOutageIsRetriedAndSoAreRoads() {
         api = new TestGateway(Schedule.MANUAL);
         api.cluster.majority = false;
-        browser.executeCdpCommand("Network.enable", Map.of());
         block("*/v1/*");
         open("/?rider=5");
         awaitText("#error", "Trying again");
@@ -102,10 +104,6 @@ class MapFailoverBrowserTest extends MapInBrowser {
         awaitText("#headline", "Exact and on time");
         block();
         awaitRoads();
-    }
-
-    private static void block(String... urls) {
-        browser.executeCdpCommand("Network.setBlockedURLs", Map.of("urls", List.of(urls)));
     }
 
     @Test
@@ -133,6 +131,43 @@ class MapFailoverBrowserTest extends MapInBrowser {
         awaitText("#error", "not one of this cluster's");
         awaitText("[data-state=stale] #headline", "no new results");
         assertThat(browser.findElement(By.id("token")).isDisplayed()).isTrue();
+    }
+
+    @Test
+    void aPageOfAnotherSiteFollowsItsQueryWithAPhonesTokenThroughAFault() throws IOException {
+        Tokens tokens = Tokens.create(folder.resolve("tokens.json"));
+        api = new TestGateway(Schedule.WALL, TestGateway.TWO_ROADS, null, tokens, HttpClient.newBuilder());
+        prepare(api);
+        String token = api.send(
+                        "POST",
+                        "/v1/queries/7/token",
+                        "",
+                        "Authorization",
+                        "Bearer " + secretFor(tokens, Tokens.Right.QUERY))
+                .json()
+                .get("token")
+                .asText();
+        try (TestGateway otherSite = new TestGateway(Schedule.MANUAL)) {
+            browser.get(otherSite.uri("/healthz").toString());
+        }
+        String results = api.uri("/v1/queries/7/results?from=" + (tick + 1)).toString();
+        browser.executeScript("""
+                const [results, token] = arguments;
+                const say = (text) => document.body.append(` ${text}`);
+                const source = new EventSource(`${results}&access_token=${token}`);
+                source.onmessage = ({lastEventId}) => say(lastEventId);
+                source.onerror = () => { window.errors = (window.errors ?? 0) + 1; };
+                document.body.replaceChildren();
+                return fetch(results, {headers: {Authorization: `Bearer ${token}`}}).then(({status}) => say(status))""", results, token);
+        long first = tick + 1;
+        publish(Status.EXACT, 0, 8);
+        awaitText("body", "200 " + first);
+        api.cluster.majority = false;
+        await("it has been refused twice", () -> (Boolean) browser.executeScript("return window.errors >= 3"));
+        publish(Status.EXACT, 0, 8);
+        publish(Status.EXACT, 0, 8);
+        api.cluster.majority = true;
+        awaitText("body", "200 %d %d %d".formatted(first, first + 1, first + 2));
     }
 
     /** Returns server 0. Server 1 is {@link #api}. */

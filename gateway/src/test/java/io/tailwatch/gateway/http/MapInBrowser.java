@@ -8,8 +8,13 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.model.Status;
 import io.tailwatch.roads.Point;
 import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -17,6 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.OutputType;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -138,6 +144,21 @@ abstract class MapInBrowser {
                 "roads are drawn",
                 () -> (Boolean) browser.executeScript("return [...document.querySelectorAll('#map canvas')].some("
                         + "c => c.getContext('2d').getImageData(0, 0, c.width, c.height).data.some(v => v > 0))"));
+    }
+
+    /** Leaves a picture in the build's folder, for a person to look at. */
+    static void screenshot(String name) {
+        try {
+            Files.write(Path.of("target", "map-" + name + ".png"), browser.getScreenshotAs(OutputType.BYTES));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Requests for these addresses fail, and no others. */
+    static void block(String... urls) {
+        browser.executeCdpCommand("Network.enable", Map.of());
+        browser.executeCdpCommand("Network.setBlockedURLs", Map.of("urls", List.of(urls)));
     }
 
     static void type(String id, String text) {

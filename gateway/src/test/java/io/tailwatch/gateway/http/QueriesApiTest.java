@@ -217,4 +217,21 @@ class QueriesApiTest {
                 .toList()
                 .toString();
     }
+
+    @Test
+    void aQueryAboutThePastIsRefusedUnlessItIsARepeatOrHasOnlyJustRunOut() {
+        try (TestGateway wall = new TestGateway(Schedule.WALL)) {
+            wall.cluster.publish(1000);
+            String body = "{'rider':5,'from_tick':1000,'until_tick':1010}";
+            String added = wall.send("PUT", "/v1/queries/1", body).body();
+            wall.cluster.publish(1020);
+            wall.send("PUT", "/v1/queries/1", body).assertJson(added);
+            wall.send("PUT", "/v1/queries/2", body).assertRefused(400, "until_tick 1010 has passed");
+            wall.send("POST", "/v1/queries", "[{'query':3,'rider':5,'until_tick':800}]")
+                    .assertRefused(400, "replay");
+            assertThat(wall.send("POST", "/v1/queries", "[{'query':4," + body.substring(1) + "]")
+                            .status())
+                    .isEqualTo(200);
+        }
+    }
 }

@@ -147,7 +147,7 @@ class QueryTokenTest {
     }
 
     @Test
-    void worksOnlyFromThePagesOfItsOrigin() throws IOException, InterruptedException {
+    void worksOnlyFromThePagesOfItsOriginIfItNamesOne() throws IOException, InterruptedException {
         String app = "https://app.example";
         String target = "/v1/vehicles/1/path?access_token=" + tokenByAll("?paths=true&origin=" + app);
         HttpResponse<String> reply = api.client.send(
@@ -157,7 +157,8 @@ class QueryTokenTest {
         assertThat(reply.statusCode()).isEqualTo(200);
         assertThat(reply.headers().firstValue("Access-Control-Allow-Origin")).isEqualTo(Optional.of(app));
         api.get(target, "Origin", "https://other.example").assertRefused(403, "not made for");
-        api.get("/v1/vehicles/1/path?access_token=" + token(""), "Origin", app).assertRefused(403, "not made for");
+        api.get("/v1/vehicles/1/path?access_token=" + tokenByAll("?paths=true"), "Origin", "capacitor://localhost")
+                .assertJson("{'positions':[]}");
         ask("?origin=" + app + "/").assertRefused(400, "no path");
     }
 

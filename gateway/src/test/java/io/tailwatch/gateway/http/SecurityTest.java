@@ -53,7 +53,8 @@ class SecurityTest {
                     .forEachEntry((path, item) -> item.forEachEntry((method, operation) -> {
                         if (operation.has("responses")) {
                             // With nonsense for parameters and body, a request that is let in changes nothing.
-                            String target = path.replaceAll("\\{\\w+}", "x") + "?from=x";
+                            String target = path.replaceAll("\\{\\w+}", "x")
+                                    + (method.equals("get") && path.matches(".*/(positions|results)") ? "?from=x" : "");
                             checkRights(
                                     api, tokens, method.toUpperCase(Locale.ROOT), target, operation.path("security"));
                         }

@@ -104,11 +104,19 @@ public final class ResultJson {
             }
             out.writeEndArray();
         }
+        List<String> texts = LargeIds.texts(event.started());
+        if (texts != null) {
+            out.writeFieldName("started_text");
+            out.writeArray(texts.toArray(String[]::new), 0, texts.size());
+        }
     }
 
     private static void resultFields(Result result, JsonGenerator out, char[] scratch) throws IOException {
         out.writeFieldName(QUERY);
         out.writeNumber(result.query());
+        if (LargeIds.needsText(result.query())) {
+            out.writeStringField("query_text", Long.toString(result.query()));
+        }
         out.writeFieldName(TICK);
         out.writeNumber(result.tick());
         Status status = result.status();
@@ -128,6 +136,9 @@ public final class ResultJson {
             out.writeStartObject();
             out.writeFieldName(VEHICLE);
             out.writeNumber(result.vehicles()[i]);
+            if (LargeIds.needsText(result.vehicles()[i])) {
+                out.writeStringField("vehicle_text", Long.toString(result.vehicles()[i]));
+            }
             out.writeFieldName(SCORE);
             long scoreDm = result.scoresDm()[i];
             int point = NumberOutput.outputLong(scoreDm / 10, scratch, 0);

@@ -5,10 +5,13 @@ import io.vertx.ext.web.RoutingContext;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Lets a map that one member served call any other, for when that one dies. Tokens are needed as ever. */
-record MemberPages(Gateway.Parts parts) {
+/**
+ * Says which sites' pages may call this server. With tokens any may, since a browser sends a token only for a page that
+ * has it. Without, only a map that another member served may, for when that one dies.
+ */
+record OtherOrigins(Gateway.Parts parts) {
     /** People type localhost for 127.0.0.1. */
-    List<String> origins() {
+    List<String> ofMembers() {
         return parts.liveness().members().stream()
                 .map(member -> member.origin(parts.keys() != null))
                 .flatMap(url -> Stream.of(url, url.replace("//127.0.0.1:", "//localhost:")))
@@ -22,13 +25,15 @@ record MemberPages(Gateway.Parts parts) {
 
     void admit(RoutingContext request) {
         String origin = request.request().getHeader("Origin");
-        if (origin != null && origins().contains(origin)) {
+        if (origin != null && (parts.tokens() != null || ofMembers().contains(origin))) {
             request.response().putHeader("Access-Control-Allow-Origin", origin).putHeader("Vary", "Origin");
         }
         if (sent(request) && request.request().method().equals(HttpMethod.OPTIONS)) {
             request.response()
                     .putHeader("Access-Control-Allow-Methods", "PUT, DELETE")
-                    .putHeader("Access-Control-Allow-Headers", "Authorization, Last-Event-ID")
+                    .putHeader(
+                            "Access-Control-Allow-Headers",
+                            "Authorization, Cache-Control, Content-Encoding, Content-Type, Last-Event-ID")
                     .putHeader("Access-Control-Max-Age", "600")
                     .setStatusCode(204)
                     .end();
