@@ -105,6 +105,7 @@ final class ByPlace implements Design {
     @Override
     public void step(long tick, Tally tally) {
         tally.migrated = -migrated();
+        tally.lookups = -lookups();
         load(viewsAt(tick), tally.urgentNanos);
         search(tick, queriesAt.apply(tick), tally);
         tally.newMap = mapFrom.containsKey(tick + 1);
@@ -115,8 +116,12 @@ final class ByPlace implements Design {
         QuerySet next = queriesAt.apply(tick + 1);
         Cpu.charge(tally.leisureNanos, server -> regions[server].prepare(next, Workers.INLINE, () -> false));
         tally.migrated += migrated();
+        tally.lookups += lookups();
+        if (mapFrom.containsKey(tick)) {
+            recent.clear();
+        }
         recent.add(tally);
-        if (recent.size() > window.period()) {
+        if (recent.size() > Cadence.TICKS_PER_REPORT) {
             recent.remove();
         }
         if (Cadence.reportsAfter(tick) && mapFrom.lastKey() <= tick) {
@@ -191,6 +196,10 @@ final class ByPlace implements Design {
                 profile.predictedNanos(),
                 profile.predictedNanos() * balancer.slowness(server),
                 regions[server].pathCount())));
+    }
+
+    private long lookups() {
+        return Stream.of(regions).mapToLong(Region::lookups).sum();
     }
 
     private long migrated() {

@@ -21,6 +21,7 @@ interface Design {
         long pathBytes;
         long serveNanos;
         long migrated;
+        long lookups;
         boolean newMap;
 
         Tally(int servers) {

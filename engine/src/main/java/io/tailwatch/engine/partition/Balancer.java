@@ -47,8 +47,9 @@ public final class Balancer {
                 .toArray();
         IntStream.of(joiners).forEach(calibration::join);
         int lost = current.servers().length + joiners.length - servers.length;
-        MapBuilder builder =
-                new MapBuilder(profiles, current, servers, calibration, new Loading(profiles, calibration, tickNanos));
+        Map<Integer, CostProfile> corrected = calibration.corrected(profiles);
+        MapBuilder builder = new MapBuilder(
+                corrected, current, servers, calibration, new Loading(corrected, calibration, tickNanos));
         if (lost > 0) {
             Inheritance.share(builder, lost);
         }

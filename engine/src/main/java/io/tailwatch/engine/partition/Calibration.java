@@ -5,18 +5,21 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Learns how long each server takes for a unit of predicted cost, against the others. A slow machine, one that is busy with
- * other work and a district that the cost model underrates look the same here, and call for the same cure: less cost on that server.
+ * Learns how long each server takes for a unit of predicted cost, against the others. It learns slowly, as a sudden change is
+ * more often in the work than in the machine. That is put down to the region's paths instead, so whoever takes some is not given too many.
  */
 final class Calibration {
     /** The part of an error that one report corrects: little if it could be noise, more if it is far beyond that. */
-    private static final double MIN_GAIN = 0.1;
+    private static final double MIN_GAIN = 0.15;
 
-    private static final double MAX_GAIN = 0.6;
+    private static final double MAX_GAIN = 0.5;
     private static final double GAIN_PER_ERROR = 4;
     private static final double NOISE = 0.05;
     private static final double MAX_ERROR = 2;
     private static final double MAX_SLOWNESS = 5;
+
+    /** A region's time may be this many times what was expected from noise alone, or from the first tick after a move. */
+    private static final double LEAST_SURPRISE = 1.15;
 
     private final Map<Integer, Double> slowness = new HashMap<>();
     private final Map<Integer, Long> learntTicks = new HashMap<>();
@@ -60,6 +63,25 @@ final class Calibration {
         double usual = Math.exp(
                 slowness.values().stream().mapToDouble(Math::log).average().orElse(0));
         slowness.replaceAll((_, value) -> Math.clamp(value / usual, 1 / MAX_SLOWNESS, MAX_SLOWNESS));
+    }
+
+    /** The profiles, each made as much dearer as its region has lately been slower than its cost and its server's speed explain. */
+    Map<Integer, CostProfile> corrected(Map<Integer, CostProfile> profiles) {
+        Map<Integer, Double> ratios = new TreeMap<>();
+        profiles.forEach((server, profile) -> {
+            if (profile.measuredNanos() > 0 && profile.predictedNanos() > 0) {
+                ratios.put(server, (double) profile.measuredNanos() / expected(server, profile));
+            }
+        });
+        double usual = ratios.values().stream()
+                .sorted()
+                .skip(Math.max(0, ratios.size() - 1) / 2)
+                .findFirst()
+                .orElse(1.0);
+        Map<Integer, CostProfile> corrected = new TreeMap<>(profiles);
+        corrected.replaceAll((server, profile) ->
+                profile.times(Math.max(1, ratios.getOrDefault(server, usual) / usual / LEAST_SURPRISE)));
+        return corrected;
     }
 
     private double expected(int server, CostProfile profile) {

@@ -84,6 +84,15 @@ public record CostProfile(long tick, List<Piece> pieces, long measuredNanos) {
         return Math.round(pieces.stream().mapToDouble(Piece::cost).sum());
     }
 
+    CostProfile times(double factor) {
+        return new CostProfile(
+                tick,
+                pieces.stream()
+                        .map(piece -> new Piece(piece.start, piece.cost * factor, piece.paths))
+                        .toList(),
+                measuredNanos);
+    }
+
     public byte[] encode() {
         ByteWriter out = new ByteWriter(16 * PIECES).signed(tick).unsigned(measuredNanos);
         for (Piece piece : pieces) {

@@ -219,6 +219,16 @@ class BalancerTest {
     }
 
     @Test
+    void workThatTheModelMissesIsNotDumpedOnAnotherServer() {
+        City city = new City(10, 16).settled();
+        int server = city.owner(city.map, 5000);
+        IntStream.range(0, PATHS).filter(i -> city.owner(city.map, i) == server).forEach(i -> city.unpredicted[i] = 4);
+        assertThat(city.busiest()).isGreaterThan(2.5);
+        city.step();
+        assertThat(city.busiest()).isLessThan(1.35);
+    }
+
+    @Test
     void aLostZoneIsLoadedInEqualPartsByAllTheOthers() {
         City city = new City(39, 15).settled();
         int[] survivors =
@@ -275,6 +285,10 @@ class BalancerTest {
     private static final class City {
         final Cut[] places = new Cut[PATHS];
         final float[] costs = new float[PATHS];
+
+        /** By path, its true cost over the predicted one. */
+        final double[] unpredicted = new double[PATHS];
+
         final double[] slowness = new double[40];
         Balancer balancer = new Balancer();
         final SplittableRandom random;
@@ -293,6 +307,7 @@ class BalancerTest {
                 costs[i] = (float) (random.nextDouble(50, 150) * (i > 20_000 && i < 22_000 ? 50 : 1));
             }
             Arrays.fill(slowness, 1);
+            Arrays.fill(unpredicted, 1);
         }
 
         City settled() {
@@ -339,7 +354,10 @@ class BalancerTest {
                 Collections.shuffle(paths, random);
                 float[] slotCosts = new float[paths.size()];
                 IntStream.range(0, slotCosts.length).forEach(slot -> slotCosts[slot] = costs[paths.get(slot)]);
-                double load = paths.stream().mapToDouble(i -> costs[i]).sum() * slowness[server];
+                double load = paths.stream()
+                                .mapToDouble(i -> costs[i] * unpredicted[i])
+                                .sum()
+                        * slowness[server];
                 long measured = (long) (3 * load * (1 + noise * random.nextGaussian()));
                 profiles.put(server, CostProfile.of(tick, under, slotCosts, slot -> places[paths.get(slot)], measured));
             }
@@ -348,7 +366,8 @@ class BalancerTest {
 
         double[] loads(RegionMap under) {
             double[] loads = new double[slowness.length];
-            IntStream.range(0, PATHS).forEach(i -> loads[owner(under, i)] += costs[i] * slowness[owner(under, i)]);
+            IntStream.range(0, PATHS)
+                    .forEach(i -> loads[owner(under, i)] += costs[i] * unpredicted[i] * slowness[owner(under, i)]);
             return loads;
         }
 

@@ -80,9 +80,9 @@ final class TickMeter {
 
     /** The time that this server needs for a tick of that map, with all of its threads; 0 if it is too early to say. */
     private long nanosPerTick(long map) {
-        // An epoch's worth if there is one, since planning falls on a few of its ticks.
+        // Some ticks of an epoch are dearer than others, but they are the same ones on every server.
         DoubleSummaryStatistics cpuMs = recent().reversed().stream()
-                .limit(Math.max(parts.window().period(), Cadence.TICKS_PER_REPORT))
+                .limit(Cadence.TICKS_PER_REPORT)
                 .filter(stats -> stats.map() == map)
                 .mapToDouble(TickStats::matchCpuMs)
                 .summaryStatistics();
