@@ -59,10 +59,13 @@ final class LeaderCalls {
         return unsettled && Math.max(now - startedAt, now - failingSince) < Rounds.PATIENCE.toNanos();
     }
 
-    /** During an election the replicas are tried in turn, which finds the winner sooner than its announcement comes. */
-    private int likelyLeader(int tries) {
+    /**
+     * During an election the replicas are tried in turn, which finds the winner sooner than its announcement comes. That is
+     * not worth its bytes for what is late already, which after a fault is most.
+     */
+    private int likelyLeader(int tries, boolean timely) {
         int known = shards.leader(shard);
-        List<Integer> replicas = known == Shards.NOBODY ? shards.replicas(shard) : List.of(known);
+        List<Integer> replicas = known == Shards.NOBODY && timely ? shards.replicas(shard) : List.of(known);
         return replicas.isEmpty() ? Shards.NOBODY : replicas.get(tries % replicas.size());
     }
 
@@ -119,7 +122,7 @@ final class LeaderCalls {
                     parts.clock().toldClosed(),
                     timely,
                     indexes.stream().map(batches::get).toList());
-            Futures.ifSucceeds(call(likelyLeader(tries), request), outcomes -> {
+            Futures.ifSucceeds(call(likelyLeader(tries, timely), request), outcomes -> {
                 var again = new ArrayList<Integer>();
                 for (int i = 0; i < indexes.size(); i++) {
                     known.set(indexes.get(i), known.get(indexes.get(i)).then(outcomes.get(i)));

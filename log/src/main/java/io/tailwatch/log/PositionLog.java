@@ -31,6 +31,11 @@ public interface PositionLog {
      */
     CompletableFuture<byte[]> save(long tick, long[] vehicles, long[] points);
 
+    /** Whether no shard has had a leader since this server started, as while all replay their logs. Nothing can be saved yet. */
+    default boolean isStarting() {
+        return false;
+    }
+
     /** A vehicle's saved positions in the window, oldest first, with every one acknowledged before the call. */
     CompletableFuture<List<Saved>> recent(long vehicle);
 

@@ -63,6 +63,7 @@ public final class ShardedLog implements PositionLog {
     private final PathReader reader;
     private final PathService service;
 
+    private volatile boolean starting = true;
     private Loop.Timer nextSeals = () -> {};
 
     public ShardedLog(
@@ -148,6 +149,14 @@ public final class ShardedLog implements PositionLog {
                 .save(save)
                 .thenCompose(outcomes -> CompletableFuture.supplyAsync(
                         () -> save.answer(outcomes), outcomes.isAllAccepted() ? Runnable::run : parts.lookups()));
+    }
+
+    @Override
+    public boolean isStarting() {
+        if (starting && IntStream.range(0, shards.count()).anyMatch(shard -> shards.leader(shard) != Shards.NOBODY)) {
+            starting = false;
+        }
+        return starting;
     }
 
     @Override

@@ -48,7 +48,7 @@ final class Numbering {
     }
 
     /** Gives each of the batch's vehicles its slot, and a number if it has none. */
-    int[] resolve(NumberedVehicles batch, VehicleSlots vehicleSlots) {
+    void resolve(NumberedVehicles batch, VehicleSlots vehicleSlots, int[] slots) {
         if (batch.given() > given || digests.get(batch.given()) != batch.digest()) {
             throw new IllegalStateException(
                     "this replica and the log's writer number " + batch.given() + " vehicles differently");
@@ -59,11 +59,15 @@ final class Numbering {
         }
         digests.put(given, digest);
         long[] numbers = batch.numbers();
-        int[] slots = new int[batch.count()];
-        for (int i = 0, next = 0; i < slots.length; i++) {
-            slots[i] = numbers[i] == 0 ? named[next++] : slotByNumber[(int) numbers[i]];
+        // Apart from the named ones, so that no branch depends on a cache miss.
+        for (int i = 0; i < batch.count(); i++) {
+            slots[i] = slotByNumber[(int) numbers[i]];
         }
-        return slots;
+        for (int i = 0, next = 0; next < named.length; i++) {
+            if (numbers[i] == 0) {
+                slots[i] = named[next++];
+            }
+        }
     }
 
     void addSlotsTo(BitSet set) {

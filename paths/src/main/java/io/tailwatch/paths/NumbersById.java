@@ -10,7 +10,10 @@ final class NumbersById {
     /** The lines fetched at once must still be cached when they are searched. */
     private static final int FETCH = 256;
 
-    /** Pairs of an id and its number, or 0 for none, with linear probing. At most three quarters are used. */
+    /** All but a few ids are within so many pairs of their first place. */
+    private static final int NEAR_PAIRS = 4;
+
+    /** Pairs of an id and its number, or 0 for none, with linear probing. At most 0.6 of them are used. */
     private long[] pairs;
 
     private int size;
@@ -18,7 +21,7 @@ final class NumbersById {
     private final long[] fetched = new long[FETCH];
 
     NumbersById(int expected) {
-        pairs = new long[2 * (expected + expected / 2 + 8)];
+        pairs = new long[4 * (expected + NEAR_PAIRS)];
     }
 
     int size() {
@@ -32,14 +35,16 @@ final class NumbersById {
             fetch(ids, from, length);
             for (int i = 0; i < length; i++) {
                 long id = ids[from + i];
-                numbers[from + i] = pairs[(fetched[i] == id ? places[i] : search(id, places[i])) + 1];
+                int at = places[i];
+                long near = numberAt(at, id) | numberAt(at + 2, id) | numberAt(at + 4, id) | numberAt(at + 6, id);
+                numbers[from + i] = near != 0 ? near : pairs[search(id, at) + 1];
             }
         }
     }
 
     /** Gives the next numbers to these ids, which must be new. */
     void addAll(long[] ids) {
-        if (8L * (size + ids.length) > 3L * pairs.length) {
+        if (10L * (size + ids.length) > 3L * pairs.length) {
             grow(size + ids.length);
         }
         for (int from = 0; from < ids.length; from += FETCH) {
@@ -51,19 +56,24 @@ final class NumbersById {
         }
     }
 
-    /** No branch depends on a miss here, so the misses overlap. */
+    /** Only reads, since misses overlap best in a short loop where nothing depends on them. */
     private void fetch(long[] ids, int from, int length) {
         for (int i = 0; i < length; i++) {
             places[i] = firstPlace(ids[from + i]);
         }
         for (int i = 0; i < length; i++) {
-            fetched[i] = pairs[places[i]];
+            fetched[i] = pairs[places[i]] + pairs[places[i] + 2 * NEAR_PAIRS - 1];
         }
+    }
+
+    /** The pair's number if it has this id, or else 0. Ids are not negative, so only equal ones give a sign here. */
+    private long numberAt(int at, long id) {
+        return pairs[at + 1] & ((pairs[at] ^ id) - 1) >> 63;
     }
 
     private void grow(int needed) {
         long[] old = pairs;
-        pairs = new long[4 * needed];
+        pairs = new long[5 * (needed + NEAR_PAIRS) & ~1];
         for (int at = 0; at < old.length; at += 2) {
             if (old[at + 1] != 0) {
                 put(old[at], old[at + 1], firstPlace(old[at]));
@@ -88,6 +98,8 @@ final class NumbersById {
 
     /** The hash is salted, since all of a shard's ids agree in some other one. */
     private int firstPlace(long id) {
-        return (int) (((HashCommon.murmurHash3(id ^ 0x5851F42D4C957F2DL) >>> 32) * pairs.length) >>> 32) & ~1;
+        return (int) (((HashCommon.murmurHash3(id ^ 0x5851F42D4C957F2DL) >>> 32) * (pairs.length - 2 * NEAR_PAIRS + 1))
+                        >>> 32)
+                & ~1;
     }
 }

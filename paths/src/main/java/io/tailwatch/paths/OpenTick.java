@@ -41,27 +41,27 @@ final class OpenTick {
     }
 
     /** The first position of a slot wins. Every slot is below the limit. */
-    void store(int[] newSlots, int slotLimit, long[] newPoints, byte[] outcomes) {
+    void store(int[] newSlots, int slotLimit, long[] newPoints, int count, byte[] outcomes) {
         if (slotLimit > present.length * Long.SIZE) {
             present = Arrays.copyOf(present, Math.ceilDiv(slotLimit, Long.SIZE));
         }
-        if (size + newSlots.length > slots.length) {
-            slots = Arrays.copyOf(slots, size + size / 4 + newSlots.length);
+        if (size + count > slots.length) {
+            slots = Arrays.copyOf(slots, size + size / 4 + count);
             points = Arrays.copyOf(points, slots.length);
         }
         chargedBytes = mostBytes(slots.length, slotLimit);
-        Arrays.fill(outcomes, 0, newSlots.length, ACCEPTED);
-        for (int i = 0; (i = claim(newSlots, newPoints, i)) < newSlots.length; i++) {
+        Arrays.fill(outcomes, 0, count, ACCEPTED);
+        for (int i = 0; (i = claim(newSlots, newPoints, i, count)) < count; i++) {
             outcomes[i] = repeat(point(newSlots[i]), newPoints[i]);
         }
     }
 
     /** Stores the points from this index on, up to the first whose slot has one already, and gives that index. */
-    private int claim(int[] newSlots, long[] newPoints, int from) {
+    private int claim(int[] newSlots, long[] newPoints, int from, int count) {
         int edge = greatestEdge;
         int offset = greatestOffset;
         int end = from;
-        for (; end < newSlots.length && (present[newSlots[end] >>> 6] & (1L << newSlots[end])) == 0; end++) {
+        for (; end < count && (present[newSlots[end] >>> 6] & (1L << newSlots[end])) == 0; end++) {
             present[newSlots[end] >>> 6] |= 1L << newSlots[end];
             edge = Math.max(edge, Point.edge(newPoints[end]));
             offset = Math.max(offset, Point.offset(newPoints[end]));

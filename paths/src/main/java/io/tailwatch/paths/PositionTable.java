@@ -43,6 +43,10 @@ public final class PositionTable {
     private final LongArrayList pinned = new LongArrayList();
 
     private OpenTick spare = new OpenTick();
+
+    /** The slots of the numbered batch that is being stored. */
+    private int[] resolved = {};
+
     private boolean closed;
     private long offloadedThrough = -1;
 
@@ -74,7 +78,7 @@ public final class PositionTable {
                 return;
             }
             if (tick > sealed) {
-                storeOpen(tick, slots.findOrAddAll(vehicles, count), points, outcomes);
+                storeOpen(tick, slots.findOrAddAll(vehicles, count), points, count, outcomes);
                 return;
             }
             found = slots.findAll(vehicles, count);
@@ -114,9 +118,10 @@ public final class PositionTable {
         if (closed || tick <= sealed || tick < TickSpans.startOf(retainedFrom)) {
             return;
         }
-        int[] found = numberingOf(tick).resolve(vehicles, slots);
+        resolved = resolved.length < vehicles.count() ? new int[vehicles.count()] : resolved;
+        numberingOf(tick).resolve(vehicles, slots, resolved);
         if (tick >= retainedFrom) {
-            storeOpen(tick, found, points, outcomes);
+            storeOpen(tick, resolved, points, vehicles.count(), outcomes);
         }
     }
 
@@ -272,13 +277,13 @@ public final class PositionTable {
         return (closed || tick >= retainedFrom ? Outcome.UNAVAILABLE : Outcome.EXPIRED).code();
     }
 
-    private void storeOpen(long tick, int[] found, long[] points, byte[] outcomes) {
+    private void storeOpen(long tick, int[] found, long[] points, int count, byte[] outcomes) {
         if (open.putIfAbsent(tick, spare) == null) {
             spare = new OpenTick();
         }
         OpenTick positions = Objects.requireNonNull(open.get(tick));
         openBytes -= positions.chargedBytes();
-        positions.store(found, slots.limit(), points, outcomes);
+        positions.store(found, slots.limit(), points, count, outcomes);
         openBytes += positions.chargedBytes();
         vehicleCount = slots.size();
     }

@@ -48,7 +48,7 @@ class ColumnTest {
 
     private static boolean accepts(OpenTick tick, int slot, long point) {
         byte[] outcome = new byte[1];
-        tick.store(new int[] {slot}, slot + 1, new long[] {point}, outcome);
+        tick.store(new int[] {slot}, slot + 1, new long[] {point}, 1, outcome);
         return outcome[0] == Outcome.ACCEPTED.code();
     }
 }

@@ -44,6 +44,7 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
     Executor loop = Runnable::run;
     public volatile boolean majority = true;
     volatile boolean ready = true;
+    volatile boolean starting;
     volatile long now;
     volatile boolean tls;
 
@@ -144,6 +145,11 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
             }
         }
         gathering.end();
+    }
+
+    @Override
+    public boolean isStarting() {
+        return starting;
     }
 
     @Override

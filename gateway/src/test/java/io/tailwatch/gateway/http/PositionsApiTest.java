@@ -257,6 +257,15 @@ class PositionsApiTest {
     }
 
     @Test
+    void readsNothingWhileTheServersStart() {
+        api.cluster.starting = true;
+        api.cluster.ready = false;
+        post("not even JSON").assertRefused(429, "still starting");
+        api.cluster.starting = false;
+        post("{'tick':1,'positions':[" + GOOD + "]}").assertJson("{'tick':1,'accepted':1,'rejected':[]}");
+    }
+
+    @Test
     void aPartialRefusalNamesItsCause() {
         api.cluster.noRoomFor = 6;
         String body = "{'tick':1,'positions':[" + GOOD + ",{'vehicle':6,'edge':17,'offset_m':1}]}";
