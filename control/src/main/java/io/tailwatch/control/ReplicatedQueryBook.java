@@ -41,7 +41,10 @@ public final class ReplicatedQueryBook implements QueryBook {
         syncs = new Batcher<>(
                 control.loop(), _ -> 0, all -> control.submit(Command.NOTHING).thenApply(_ -> all));
         pauses = new Pauses(
-                platform.newLoop("pauses"), platform::nanos, () -> view.state().version());
+                platform.newLoop("pauses"),
+                platform::nanos,
+                platform.wall(),
+                () -> view.state().version());
     }
 
     /** Through the log, since a leader that has been deposed without knowing it would give an old one. */

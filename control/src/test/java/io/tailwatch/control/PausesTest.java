@@ -5,16 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailwatch.testkit.SimulatedTime;
 import java.time.Duration;
 import java.time.Instant;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PausesTest {
     private final SimulatedTime time = new SimulatedTime(1, Instant.EPOCH);
     private long pausedNanos;
     private long version = 1;
 
-    @Test
-    void theVersionFromBeforeAPauseHoldsUntilTheSocketsAreDrained() {
-        Pauses pauses = new Pauses(time.newLoop("test"), () -> time.nanos() + pausedNanos, () -> version);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theVersionFromBeforeAPauseHoldsUntilTheSocketsAreDrained(boolean suspended) {
+        Pauses pauses = new Pauses(
+                time.newLoop("test"),
+                () -> time.nanos() + (suspended ? 0 : pausedNanos),
+                () -> time.wall().instant().plusNanos(pausedNanos),
+                () -> version);
         version = 2;
         time.advance(Duration.ofSeconds(1));
         assertThat(pauses.versionBefore()).isEmpty();

@@ -14,6 +14,8 @@ final class SimulatedReplica {
     /** So a long replay takes time. */
     private static final int APPLIED_AT_ONCE = 16;
 
+    private static final double LAG_SLICE_MILLIS = 500;
+
     /** The last committed index on its disk. */
     long held;
 
@@ -114,7 +116,16 @@ final class SimulatedReplica {
             committed = Math.max(committed, index);
             if (!applying && applied < committed) {
                 applying = true;
-                thread.later(world.between(0.05, 1 + server.jvm.host.applyLagMillis), this::applySome);
+                applyAfter(world.between(0.05, 1 + server.jvm.host.applyLagMillis));
+            }
+        }
+
+        /** A lag ends when the fault does. */
+        void applyAfter(double millis) {
+            if (millis <= LAG_SLICE_MILLIS || server.jvm.host.applyLagMillis == 0) {
+                thread.later(Math.min(millis, LAG_SLICE_MILLIS), this::applySome);
+            } else {
+                thread.later(LAG_SLICE_MILLIS, () -> applyAfter(millis - LAG_SLICE_MILLIS));
             }
         }
 

@@ -119,12 +119,23 @@ public record SimulatedGateway(
         if (unchangedSince.isPresent()) {
             return change.apply(unchangedSince.getAsLong());
         }
+        // As in ChangeOrder, a request that may have waited out a pause must not undo what was changed meanwhile.
+        OptionalLong beforePause = book.versionBeforePause();
+        if (beforePause.isPresent()) {
+            return change.apply(beforePause.getAsLong())
+                    .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                            isOvertaken(failure) ? new Refusal(503, "this request may be old") : failure));
+        }
         return book.version()
                 .thenComposeAsync(change::apply, eventLoop)
-                .exceptionallyCompose(failure -> Failures.cause(failure) instanceof ChangeException refused
-                                && refused.kind() == ChangeException.Kind.OVERTAKEN
+                .exceptionallyCompose(failure -> isOvertaken(failure)
                         ? change(unchangedSince, change)
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    private static boolean isOvertaken(Throwable failure) {
+        return Failures.cause(failure) instanceof ChangeException refused
+                && refused.kind() == ChangeException.Kind.OVERTAKEN;
     }
 
     private record Receipt(long tick, int accepted, List<Rejection> rejected) {}
