@@ -1,4 +1,7 @@
-"""Fails if a Markdown file under a folder links to a file or heading that the folder lacks."""
+"""Fails if a Markdown file under a folder links to a file or heading that the folder lacks.
+
+It also fails if the journal's index leaves out an entry.
+"""
 
 import re
 import sys
@@ -25,9 +28,15 @@ def dead_links(page: Path) -> list[str]:
     return dead
 
 
+def unlisted_entries(journal: Path) -> list[str]:
+    index = journal / "README.md"
+    listed = {name for name, _ in LINK.findall(prose(index))} | {index.name}
+    return [f"{index}: no line for {entry.name}" for entry in sorted(journal.glob("*.md")) if entry.name not in listed]
+
+
 def main(root: Path) -> None:
     pages = [*root.glob("*.md"), *root.glob("docs/**/*.md"), *root.glob("journal/**/*.md")]
-    dead = [link for page in sorted(pages) for link in dead_links(page)]
+    dead = [link for page in sorted(pages) for link in dead_links(page)] + unlisted_entries(root / "journal")
     if dead or not pages:
         sys.exit("\n".join(dead) or f"{root} has no pages")
 

@@ -1,5 +1,7 @@
 # Bunches, stays and a search from the roots
 
+> **Partly overturned.** Loose paths no longer keep traces: see [stays](stays.md).
+
 This replaced the first [forest](forest.md), whose last commit is `ba40abe`. Its loose paths have since become [stays alone](stays.md).
 
 ## The problem

@@ -1,5 +1,7 @@
 # A start at full load
 
+> **Partly overturned.** Drafts and backfills are gone: see [the-present](the-present.md).
+
 When a whole fleet began at once on new servers and a new client, up to 50 ticks were stale and millions of positions late.
 [That failed the largest scaling runs](scaling.md#still-open).
 

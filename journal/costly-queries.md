@@ -1,6 +1,6 @@
 # One costly query among 50,000
 
-Budgets and tiers have since given way to [the forest](forest.md).
+> **Overturned.** Budgets and tiers are gone: see [forest](forest.md).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Delivering results without letting one subscriber cost another
 
+> **Partly overturned.** No stream waits for a backfill now: see [two-copies](two-copies.md).
+
 ## The problem
 
 Under [the first design](streams.md) each stream claimed up to 64 ticks ahead, on its connection's event loop, and nothing bounded the sum.

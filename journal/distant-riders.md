@@ -1,6 +1,6 @@
 # A thousand riders far from everyone
 
-Bundles and the frontier have since given way to [the forest](forest.md).
+> **Overturned.** Bundles and the frontier are gone: see [forest](forest.md).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Matching a tick before it closes
 
+> **Overturned.** Drafts were deleted, as the last section says.
+
 ## The problem
 
 On 40 servers of 2 cores the city's p99 was 160 ms against a goal of 100, and its *median* was 91. A server's matching took

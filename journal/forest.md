@@ -1,6 +1,6 @@
 # A forest for the riders that prediction does not suit
 
-It has since given way to [bunches](bunches.md).
+> **Overturned.** This forest was replaced: see [bunches](bunches.md).
 
 ## The problem
 

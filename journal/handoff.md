@@ -1,5 +1,7 @@
 # Storing paths and handing them to regions
 
+> **Partly overturned.** The store that it describes was replaced: see [store](store.md).
+
 Every position is stored on three replicas and then sent to the region that owns its path: 6M stores and 2M transfers a
 second, out of a budget of 4 core-seconds. Paths also change owner in mid-window, while replicas and owners die, and one
 lost or doubled position would corrupt a ranking without any sign.

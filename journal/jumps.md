@@ -1,6 +1,6 @@
 # Jumps, ties and lonely riders
 
-Strays and bundles have since given way to [the forest](forest.md).
+> **Overturned.** Only the rule for parked ties is left: see [forest](forest.md).
 
 Prediction leans on two things: a k-th score that changes slowly, and a key that holds most of each contender's score.
 Each case here breaks one of them. Figures are CPU milliseconds a tick on the city from `MatchingBenchmark`, on a busy

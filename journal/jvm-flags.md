@@ -1,5 +1,7 @@
 # The compiler and the heap on small machines
 
+> **Partly overturned.** The compiler no longer has a low priority: see [warm-up](warm-up.md).
+
 On 40 servers of 2 cores the optimising compiler was the largest single cost: 4.4 of 14 core-seconds a tick three minutes after the start,
 and 59% of all samples in the first nine seconds of load. Each server sees a fortieth of the traffic and compiles the same code.
 

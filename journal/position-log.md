@@ -1,6 +1,6 @@
 # The position log
 
-The slots and relays described here have given way to [rounds](rounds.md).
+> **Partly overturned.** Slots and relays are gone; the rules for seals and retention hold: see [rounds](rounds.md).
 
 The city sends 2M positions a second in 1,000 batches. Each must be on two disks before its acknowledgement (p99 50 ms),
 and the log's share of the CPU budget is about 1.5 cores for the whole cluster. Every batch touches every shard, so

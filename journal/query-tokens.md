@@ -1,5 +1,7 @@
 # Tokens for one query
 
+> **Partly overturned.** The audit log now has a share for each token: see [secrets](secrets.md).
+
 A backend's `query` token could locate any vehicle and left no trace, so nothing could be given to a phone. These choices were reasoned,
 not measured.
 

@@ -1,5 +1,7 @@
 # How regions get their paths and finish a query together
 
+> **Partly overturned.** Lost results are no longer computed again, and a joiner no longer rehearses: see [two-copies](two-copies.md) and [forty-regions](forty-regions.md).
+
 **Problem.** A path has one owner, but a query near a border needs paths from several. Any server may die between any two
 messages, and a careless handoff corrupts rankings without a trace.
 

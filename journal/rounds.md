@@ -1,6 +1,6 @@
 # Saving in rounds
 
-Relays and adaptive rounds have given way to [fixed rounds](saving-through-faults.md).
+> **Partly overturned.** Rounds are now fixed, and relays are gone: see [saving-through-faults](saving-through-faults.md).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # A cheaper steady tick
 
+> **Partly overturned.** Ticks are no longer amended: see [drafts](drafts.md).
+
 ## The problem
 
 The engine took 0.34 core-seconds a tick alone and up to three times that in a cluster, and in one run of seven its plans took two

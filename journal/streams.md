@@ -1,5 +1,7 @@
 # The gateway and its streams
 
+> **Overturned.** This design was replaced; the findings on clients hold: see [delivery](delivery.md).
+
 Unless it says otherwise, a figure is from one gateway over in-memory fakes of the cluster, limited to 4 processors, with its
 clients in the same JVM on loopback. CPU is thread time of the gateway's own threads. The machine (AMD EPYC, 32 cores) had a load
 average of 28 to 82 from other work, so wall times are pessimistic and cache misses dear.

@@ -1,5 +1,7 @@
 # What the log costs, running and restarting
 
+> **Partly overturned.** Replicas do replay early, in another way: see [power-cut](power-cut.md).
+
 The goals were 1.5 core-seconds a tick for the clean city on five servers, and positions saved within 10 s of a power cut's end. Both are missed there.
 [Later work](the-cost-of-a-position.md) has the roofline. Each figure is one run on five virtual machines of 4 cores, unless it says otherwise.
 

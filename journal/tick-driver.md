@@ -1,5 +1,7 @@
 # One driver for a tick, and what overload may cost
 
+> **Partly overturned.** Backfills, drafts and slices are gone: see [the-present](the-present.md) and [drafts](drafts.md).
+
 ## The problem
 
 A tick's state was spread over six classes and three kinds of thread. Each waited by polling the others' `BooleanSupplier`s every 15 or

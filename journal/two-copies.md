@@ -1,6 +1,6 @@
 # Two copies of each result, and no waiting for the past
 
-[Copy first](copy-first.md) has since closed the gaps that this entry admits.
+> **Partly overturned.** A result is now copied before it is delivered: see [copy-first](copy-first.md).
 
 ## The problem
 

@@ -3,9 +3,12 @@
 import { persist, status } from './api.js';
 import { ClusterView } from './cluster.js';
 import { byId, showError } from './dom.js';
+import { IncidentView } from './incident.js';
 import { isId, RiderView } from './rider.js';
 import { createMap } from './roads.js';
 import { hasToken, setToken } from './servers.js';
+
+const VIEWS = ['rider', 'cluster', 'incident'];
 
 let views = null;
 let roads = null;
@@ -20,7 +23,11 @@ async function start() {
   } else {
     const base = await createMap(signal);
     roads = base.roads;
-    views = { rider: new RiderView(base.map, go), cluster: new ClusterView(base.map, base.bounds) };
+    views = {
+      rider: new RiderView(base.map, go),
+      cluster: new ClusterView(base.map, base.bounds),
+      incident: new IncidentView(base.map),
+    };
   }
   showError(null);
   views.rider.suggest();
@@ -29,8 +36,8 @@ async function start() {
 
 function showAddress(afresh) {
   const parameters = new URLSearchParams(location.search);
-  const shown = parameters.get('view') === 'cluster' ? 'cluster' : 'rider';
-  for (const name of ['rider', 'cluster']) {
+  const shown = VIEWS.find((name) => name === parameters.get('view')) ?? 'rider';
+  for (const name of VIEWS) {
     byId(`${name}-view`).hidden = name !== shown;
     byId(`show-${name}`).ariaPressed = name === shown;
     views?.[name].setVisible(name === shown);
@@ -56,6 +63,7 @@ function complain(input, message) {
 
 byId('show-rider').onclick = () => go({ view: null });
 byId('show-cluster').onclick = () => go({ view: 'cluster' });
+byId('show-incident').onclick = () => go({ view: 'incident' });
 addEventListener('popstate', () => showAddress(false));
 
 byId('pick').onsubmit = (event) => {

@@ -21,6 +21,7 @@ final class Pages {
             "api.js",
             "servers.js",
             "list.js",
+            "incident.js",
             "dom.js",
             "roads.js",
             "rider.js",

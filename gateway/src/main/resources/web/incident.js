@@ -1,0 +1,83 @@
+// Shows the paths.geojson of an incident, one window at a time. The file never leaves the browser.
+
+import { badge, byId, colour, element, setText } from './dom.js';
+
+const SHOWN_MATCHES = 10;
+const CLOSEST_ZOOM = 17;
+
+export class IncidentView {
+  #map;
+  #layer = L.layerGroup();
+  #incident = null;
+
+  constructor(map) {
+    this.#map = map;
+    byId('incident-file').onchange = () => this.#open(byId('incident-file').files[0]);
+    byId('incident-tick').oninput = () => this.#draw();
+    // A file may have been chosen while the roads were loading.
+    this.#open(byId('incident-file').files[0]);
+  }
+
+  setVisible(visible) {
+    this.#layer[visible ? 'addTo' : 'removeFrom'](this.#map);
+  }
+
+  async #open(file) {
+    this.#incident = file ? await file.text().then(read).catch(() => null) : null;
+    setText('incident-problem', file && !this.#incident ? `“${file.name}” is not a paths.geojson from tailwatch incident.` : '');
+    byId('incident').hidden = !this.#incident;
+    this.#layer.clearLayers();
+    if (!this.#incident) return;
+    const { query, from, until, rider } = this.#incident;
+    setText('incident-rider', `Rider ${rider.vehicle}`);
+    setText('incident-query', `query ${query}, ticks ${from} to ${until}`);
+    Object.assign(byId('incident-tick'), { min: 0, max: until - from }).value = until - from;
+    if (rider.places.length > 0) {
+      this.#map.fitBounds(L.latLngBounds(rider.places).pad(0.2), { maxZoom: CLOSEST_ZOOM, animate: false });
+    }
+    this.#draw();
+  }
+
+  /** The rider's whole way is faint. The window that ends at the chosen tick is drawn as the live view draws it. */
+  #draw() {
+    const { from, window, rider, matches } = this.#incident;
+    const tick = from + Number(byId('incident-tick').value);
+    const inWindow = ({ ticks, places }) => places.filter((_, i) => ticks[i] > tick - window && ticks[i] <= tick);
+    const present = matches.filter((match) => inWindow(match).length > 0).slice(0, SHOWN_MATCHES);
+    this.#layer.clearLayers();
+    L.polyline(rider.places, { color: '#fff', weight: 2, opacity: 0.35, interactive: false }).addTo(this.#layer);
+    this.#drawPath(inWindow(rider), { color: '#fff', weight: 9, opacity: 0.85 }, element('span', 'rider-dot'), 2000);
+    present.toReversed().forEach((match) =>
+      this.#drawPath(inWindow(match), { color: colour(match.number - 1), weight: 3 }, mark(match), 1000 - match.number));
+    setText('incident-time', `Tick ${tick}`);
+    byId('incident-matches').replaceChildren(...present.map((match) => element('tr', '',
+      element('td', '', mark(match)),
+      element('td', 'id', match.vehicle),
+      element('td', 'number', match.bestRank),
+      element('td', 'number', match.ticksListed))));
+  }
+
+  #drawPath(path, style, html, zIndexOffset) {
+    if (path.length === 0) return;
+    L.polyline(path, { ...style, interactive: false }).addTo(this.#layer);
+    const icon = L.divIcon({ html, className: '', iconSize: [24, 24] });
+    L.marker(path.at(-1), { icon, zIndexOffset, keyboard: false }).addTo(this.#layer);
+  }
+}
+
+const mark = ({ number }) => badge(number, colour(number - 1));
+
+/** Throws if the text is no such file. The rider comes first in it, and then the longest listed. */
+function read(text) {
+  const { query_text: query, from_tick: from, until_tick: until, window, features } = JSON.parse(text);
+  const [rider, ...matches] = features.map(({ properties, geometry }, number) => ({
+    number,
+    vehicle: String(properties.vehicle_text),
+    bestRank: String(properties.best_rank),
+    ticksListed: String(properties.ticks_listed),
+    ticks: [...properties.ticks],
+    places: (geometry?.type === 'Point' ? [geometry.coordinates] : geometry?.coordinates ?? []).map(([lon, lat]) => L.latLng(lat, lon)),
+  }));
+  if (!rider || ![from, until, window].every(Number.isInteger)) throw new TypeError('not an incident');
+  return { query, from, until, window, rider, matches };
+}

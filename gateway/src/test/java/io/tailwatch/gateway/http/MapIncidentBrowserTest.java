@@ -1,0 +1,46 @@
+package io.tailwatch.gateway.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.model.Schedule;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+
+@EnabledIfSystemProperty(named = "browser", matches = "true")
+class MapIncidentBrowserTest extends MapInBrowser {
+    private static final String PATHS = """
+            {"type":"FeatureCollection","query_text":"7","from_tick":10,"until_tick":30,"window":5,"features":[
+            {"properties":{"vehicle_text":"5","ticks":[9,10,30]},
+             "geometry":{"type":"LineString","coordinates":[[20,10],[20,10.001],[20.002,10.001]]}},
+            {"properties":{"vehicle_text":"9223372036854775805","ticks":[29,30],"best_rank":1,"ticks_listed":2},
+             "geometry":{"type":"LineString","coordinates":[[20,10.001],[20.001,10.001]]}},
+            {"properties":{"vehicle_text":"<b>8</b>","ticks":[10],"best_rank":3,"ticks_listed":1},
+             "geometry":{"type":"Point","coordinates":[20,10]}}]}""";
+
+    @Test
+    void showsTheWindowThatEndsAtTheChosenTickAndRefusesOtherFiles(@TempDir Path folder) throws IOException {
+        api = new TestGateway(Schedule.MANUAL);
+        open("/?view=incident");
+
+        choose(Files.writeString(folder.resolve("paths.geojson"), PATHS));
+        awaitText("#incident-matches", "1 " + FOLLOWER + " 1 2");
+        awaitPaths(3);
+        browser.findElement(By.id("incident-tick")).sendKeys(Keys.HOME);
+        awaitText("#incident-time", "Tick 10");
+        assertThat(browser.findElement(By.id("incident-matches")).getText()).isEqualTo("2 <b>8</b> 3 1");
+
+        choose(Files.writeString(folder.resolve("other.json"), "{\"features\":[]}"));
+        awaitText("#incident-problem", "is not a paths.geojson");
+        awaitPaths(0);
+    }
+
+    private static void choose(Path file) {
+        browser.findElement(By.id("incident-file")).sendKeys(file.toString());
+    }
+}
