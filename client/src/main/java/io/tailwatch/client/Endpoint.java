@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /** One server, and what this client has seen of its health. */
 final class Endpoint {
     /** Each request in flight holds a connection, so a stalled server must not collect them without limit. */
-    private static final int MAX_IN_FLIGHT = 2 * Outbox.LANES;
+    private static final int MAX_IN_FLIGHT = 2 * Outbox.REQUEST_PERMITS;
 
     /** A stall holds up requests at every server, and thousands of TLS handshakes at once would outlast it by far. */
     private static final int MAX_IN_FLIGHT_TO_ALL = 640;

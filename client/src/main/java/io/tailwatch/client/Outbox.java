@@ -16,11 +16,11 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class Outbox {
     /** Twice what the city keeps busy. With more, an overload makes queues in the servers, where the newest cannot go first. */
-    static final int LANES = 256;
+    static final int REQUEST_PERMITS = 256;
 
     /**
-     * A bundle waits this long for company once half of the lanes are taken. All replies wait for an election, and the
-     * lanes must last until it is over: a position that has reached a server by the close is in time. So they are
+     * A bundle waits this long for company once half of the permits are taken. All replies wait for an election, and the
+     * permits must last until it is over: a position that has reached a server by the close is in time. So they are
      * doubled while no server replies.
      */
     private static final Duration LINGER = Duration.ofMillis(20);
@@ -48,7 +48,7 @@ final class Outbox {
     private final Router router;
 
     /** The newest tick goes first. */
-    private final Turnstile lanes = new Turnstile(LANES);
+    private final Turnstile permits = new Turnstile(REQUEST_PERMITS);
 
     /** Counted in positions. */
     private final Semaphore room = new Semaphore(MAX_POSITIONS);
@@ -106,19 +106,19 @@ final class Outbox {
     private void deliver(Bundle bundle) {
         try {
             Backoff backoff = new Backoff(router.options.giveUpAfter());
-            boolean hasLane;
+            boolean hasPermit;
             try {
-                if (lanes.free() <= LANES / 2) {
+                if (permits.free() <= REQUEST_PERMITS / 2) {
                     Thread.sleep(LINGER.toMillis());
                 }
-                hasLane = (router.hasLongHadNoReply() && lanes.overdraw(LANES))
-                        || lanes.enter(bundle.tick(), backoff.left());
+                hasPermit = (router.hasLongHadNoReply() && permits.overdraw(REQUEST_PERMITS))
+                        || permits.enter(bundle.tick(), backoff.left());
             } finally {
                 depart(bundle);
             }
             Delivery delivery = new Delivery(bundle.takePositions());
             try {
-                if (hasLane) {
+                if (hasPermit) {
                     repeatUntilSettled(delivery, backoff);
                 }
             } finally {
@@ -132,7 +132,7 @@ final class Outbox {
         }
     }
 
-    /** The caller has entered a lane. */
+    /** The caller has taken a permit. */
     private void repeatUntilSettled(Delivery delivery, Backoff backoff) throws InterruptedException {
         boolean again = true;
         while (again && delivery.tick() > closed.get()) {
@@ -141,10 +141,10 @@ final class Outbox {
                 repeatInTurn(delivery, backoff);
                 return;
             }
-            again = again && lanes.enter(delivery.tick(), backoff.left());
+            again = again && permits.enter(delivery.tick(), backoff.left());
         }
         if (again) {
-            lanes.leave();
+            permits.leave();
             repeatInTurn(delivery, backoff);
         }
     }
@@ -157,7 +157,7 @@ final class Outbox {
             boolean again = oldPositions.addAndGet(positions) <= MAX_OLD_POSITIONS;
             while (again && turns.tryAcquire(weight, backoff.left().toNanos(), TimeUnit.NANOSECONDS)) {
                 try {
-                    again = lanes.enter(delivery.tick(), backoff.left()) && attempt(delivery, backoff);
+                    again = permits.enter(delivery.tick(), backoff.left()) && attempt(delivery, backoff);
                 } finally {
                     turns.release(weight);
                 }
@@ -167,7 +167,7 @@ final class Outbox {
         }
     }
 
-    /** Uses and gives back the lane that the caller has entered. Returns whether to try again, having paused if so. */
+    /** Uses and gives back the permit that the caller has taken. Returns whether to try again, having paused if so. */
     private boolean attempt(Delivery delivery, Backoff backoff) throws InterruptedException {
         int unsettled = delivery.unsettled();
         Reply reply;
@@ -178,7 +178,7 @@ final class Outbox {
                 closed.accumulateAndGet(delivery.tick(), Math::max);
             }
         } finally {
-            lanes.leave();
+            permits.leave();
         }
         room.release(unsettled - delivery.unsettled());
         return delivery.unsettled() > 0 && backoff.pauseAfter(reply);

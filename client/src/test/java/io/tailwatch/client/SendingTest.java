@@ -168,7 +168,7 @@ class SendingTest {
         try (FakeServer one = new FakeServer(slow);
                 FakeServer other = new FakeServer(slow);
                 TailwatchClient client = new TailwatchClient(options(one, other))) {
-            IntStream.range(0, Outbox.LANES)
+            IntStream.range(0, Outbox.REQUEST_PERMITS)
                     .mapToObj(tick -> client.send(new PositionBatch(tick, new long[1], new int[1], new int[1])))
                     .toList()
                     .forEach(CompletableFuture::join);
@@ -270,7 +270,7 @@ class SendingTest {
                     reply(exchange, 200, conflictsOf(batch));
                 });
                 TailwatchClient client = new TailwatchClient(options(server).withPatience(Duration.ofMinutes(1)))) {
-            for (int lane = 0; lane < Outbox.LANES; lane++) {
+            for (int permit = 0; permit < Outbox.REQUEST_PERMITS; permit++) {
                 var _ = client.send(FOUR);
                 arrived.acquire();
             }
@@ -293,7 +293,7 @@ class SendingTest {
                                 .toList());
             }
             // Each tick's five batches are a full bundle and one more.
-            assertThat(server.requests()).isEqualTo(Outbox.LANES + 4);
+            assertThat(server.requests()).isEqualTo(Outbox.REQUEST_PERMITS + 4);
         }
     }
 
@@ -306,11 +306,11 @@ class SendingTest {
                     Thread.sleep(Long.MAX_VALUE);
                 });
                 TailwatchClient client = new TailwatchClient(options(server).withPatience(Duration.ofMillis(10)))) {
-            // In groups, so that all have left long before the first attempt times out and frees its lane.
+            // In groups, so that all have left long before the first attempt times out and frees its permit.
             int group = 32;
-            for (int lane = 1; lane <= 2 * Outbox.LANES; lane++) {
-                var _ = client.send(new PositionBatch(lane, new long[1], new int[1], new int[1]));
-                if (lane % group == 0) {
+            for (int permit = 1; permit <= 2 * Outbox.REQUEST_PERMITS; permit++) {
+                var _ = client.send(new PositionBatch(permit, new long[1], new int[1], new int[1]));
+                if (permit % group == 0) {
                     assertThat(arrived.tryAcquire(group, 5, TimeUnit.SECONDS)).isTrue();
                 }
             }
@@ -318,7 +318,7 @@ class SendingTest {
     }
 
     @Test
-    void aBacklogForClosedTicksLeavesTheLanesToOpenOnes() throws IOException {
+    void aBacklogForClosedTicksLeavesThePermitsToOpenOnes() throws IOException {
         CountDownLatch recovered = new CountDownLatch(1);
         int size = Bundle.MAX_POSITIONS;
         try (FakeServer server = new FakeServer((_, exchange) -> {
@@ -334,7 +334,7 @@ class SendingTest {
                 TailwatchClient client = new TailwatchClient(options(server))) {
             assertThat(client.send(FOUR).join().outcome(0)).isEqualTo(Outcome.LATE);
             PositionBatch old = new PositionBatch(6, new long[size], new int[size], new int[size]);
-            List<CompletableFuture<Receipt>> backlog = IntStream.range(0, 2 * Outbox.LANES)
+            List<CompletableFuture<Receipt>> backlog = IntStream.range(0, 2 * Outbox.REQUEST_PERMITS)
                     .mapToObj(_ -> client.send(old))
                     .toList();
             for (int tick = 8; tick < 20; tick++) {
@@ -347,7 +347,7 @@ class SendingTest {
     }
 
     @Test
-    void aRefusedRequestGivesBackItsLaneAndItsRoom() throws IOException {
+    void aRefusedRequestGivesBackItsPermitAndItsRoom() throws IOException {
         int size = PositionBatch.MAX_SIZE;
         PositionBatch large = new PositionBatch(7, new long[size], new int[size], new int[size]);
         try (FakeServer server = new FakeServer((_, exchange) -> {

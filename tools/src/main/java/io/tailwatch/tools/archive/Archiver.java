@@ -22,8 +22,8 @@ import java.util.function.Consumer;
 
 /** Follows a cluster's export into an archive, through any outage of the cluster. */
 public final class Archiver {
-    /** The log lets go of its ticks a little later than it must. */
-    private static final int SPARE_TICKS = 60;
+    /** This many of the newest fixed ticks may not have closed yet. */
+    private static final int OPEN_TICKS = 3;
 
     private static final Duration PAUSE = Duration.ofSeconds(1);
     private static final Duration CHORES_EVERY = Duration.ofSeconds(10);
@@ -91,8 +91,7 @@ public final class Archiver {
             Thread.sleep(PAUSE.dividedBy(10));
             return;
         }
-        long oldestLikely = fixedThrough - 2L * origin.window() - Schedule.KEPT_TICKS - SPARE_TICKS;
-        while (true) {
+        for (boolean searched = false; ; searched = true) {
             try (PositionExport export = client.export(nextTick, Query.FOREVER)) {
                 while (true) {
                     archive(client, export.next());
@@ -101,12 +100,32 @@ public final class Archiver {
                 if (e.status() != 404) {
                     throw e;
                 }
-                nextTick = Math.max(nextTick + 1, oldestLikely);
+                // The log moves on during the search, and single steps then overtake it.
+                nextTick = searched ? nextTick + 1 : oldestInLog(client, nextTick, fixedThrough - OPEN_TICKS);
                 if (nextTick > fixedThrough) {
                     return;
                 }
             }
         }
+    }
+
+    /** How far back the log reaches depends on the length of a tick and on any outage, so it is found by halving. */
+    private static long oldestInLog(TailwatchClient client, long goneTick, long recentTick) throws InterruptedException {
+        long gone = goneTick;
+        long kept = Math.max(gone + 1, recentTick);
+        while (kept - gone > 1) {
+            long middle = gone + (kept - gone) / 2;
+            try (PositionExport export = client.export(middle, middle)) {
+                export.next();
+                kept = middle;
+            } catch (ClientException e) {
+                if (e.status() != 404) {
+                    throw e;
+                }
+                gone = middle;
+            }
+        }
+        return kept;
     }
 
     private void archive(TailwatchClient client, PositionBatch tick) throws IOException, InterruptedException {
