@@ -92,7 +92,7 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | Entry | Question | Answer | Still holds? |
 | --- | --- | --- | --- |
 | [moving](moving.md) | How does a cluster change its map or release with no gap? | Clients send to both for two windows | Yes |
-| [archive](archive.md) | How are days of positions kept, and an incident's results got back? | Each vehicle's change of speed, deflated; then brute force | Yes |
+| [archive](archive.md) | How are days of positions kept, and an incident's results got back? | Each vehicle's change of speed, deflated; then a running score for every vehicle | Yes |
 | [secrets](secrets.md) | How are tokens and certificates replaced with no restart? | Servers follow their files, and commands check before each step | Yes |
 | [query-tokens](query-tokens.md) | What can a rider's phone be given? | A signed token for one query | In part. The audit log now has a share for each token: see [secrets](secrets.md). |
 

@@ -84,11 +84,7 @@ public final class TailwatchClient implements AutoCloseable {
     public void moveSubscriptions() throws InterruptedException {
         synchronized (steps) {
             Cluster next = moving().get(1);
-            if (next.missedAChange.getAndSet(false)) {
-                throw new ClientException(
-                        ClientException.NO_REPLY,
-                        "the new cluster has missed a change of queries; run tailwatch move again, and then repeat this");
-            }
+            requireEveryChange(next, "the new cluster has missed a change of queries; run tailwatch move again");
             serveFrom(next);
         }
     }
@@ -104,8 +100,18 @@ public final class TailwatchClient implements AutoCloseable {
     /** Leaves the new cluster. Subscriptions that have moved go back. */
     public void abandonMove() throws InterruptedException {
         synchronized (steps) {
-            serveFrom(moving().get(0));
+            Cluster old = moving().get(0);
+            requireEveryChange(
+                    old, "the old cluster has missed a change of queries since subscriptions left it; make it there");
+            serveFrom(old);
             keepOnly(moving().get(0));
+        }
+    }
+
+    /** Refuses once, since only the caller can know when the change has been made good. */
+    private static void requireEveryChange(Cluster cluster, String problem) {
+        if (cluster.missedAChange.getAndSet(false)) {
+            throw new ClientException(ClientException.NO_REPLY, problem + ", and then repeat this");
         }
     }
 

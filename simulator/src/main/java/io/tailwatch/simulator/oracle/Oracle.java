@@ -71,7 +71,8 @@ public final class Oracle {
         }
         Map<Integer, long[]> riderSearches = new HashMap<>();
         Origin[] origins = new Origin[window];
-        Arrays.setAll(origins, slot -> new Origin(path[slot], node -> riderSearches.computeIfAbsent(node, search)));
+        Arrays.setAll(
+                origins, slot -> new Origin(graph, path[slot], node -> riderSearches.computeIfAbsent(node, search)));
 
         Set<Long> excluded = new HashSet<>(query.exclude());
         TreeSet<Match> best = new TreeSet<>(BEST_FIRST);
@@ -159,35 +160,5 @@ public final class Oracle {
             searches.put(node, distances);
         }
         return distances;
-    }
-
-    /** One of the rider's positions, with the distances from both ends of its edge to every node. */
-    private final class Origin {
-        private final int edge;
-        private final long offset;
-        private final long rest;
-        private final long[] viaFrom;
-        private final long[] viaTo;
-
-        Origin(long point, Function<Integer, long[]> search) {
-            edge = Point.edge(point);
-            offset = Point.offset(point);
-            rest = graph.lengthDm(edge) - offset;
-            viaFrom = search.apply(graph.from(edge));
-            viaTo = search.apply(graph.to(edge));
-        }
-
-        long distanceTo(long point) {
-            int otherEdge = Point.edge(point);
-            long otherOffset = Point.offset(point);
-            long round = Math.min(
-                    toNode(graph.from(otherEdge)) + otherOffset,
-                    toNode(graph.to(otherEdge)) + graph.lengthDm(otherEdge) - otherOffset);
-            return otherEdge == edge ? Math.min(round, Math.abs(offset - otherOffset)) : round;
-        }
-
-        private long toNode(int node) {
-            return Math.min(offset + viaFrom[node], rest + viaTo[node]);
-        }
     }
 }

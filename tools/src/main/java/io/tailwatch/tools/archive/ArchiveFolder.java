@@ -147,7 +147,7 @@ public record ArchiveFolder(Path path) {
     }
 
     /** The newest whole tick. */
-    OptionalLong lastTick() throws IOException {
+    public OptionalLong lastTick() throws IOException {
         long[] last = {-1};
         for (Path file : files().descendingMap().values()) {
             read(file, Long.MAX_VALUE, frame -> last[0] = frame.kind() == Frame.POSITIONS ? frame.tick() : last[0]);

@@ -99,12 +99,8 @@ final class ArchiveWriter implements AutoCloseable {
     }
 
     String describeSize() {
-        return String.format(
-                Locale.ROOT,
-                "%,d positions in %,d bytes, %.2f each",
-                positions,
-                bytes,
-                (double) bytes / Math.max(1, positions));
+        String each = positions == 0 ? "" : String.format(Locale.ROOT, ", %.2f each", (double) bytes / positions);
+        return String.format(Locale.ROOT, "%,d positions in %,d bytes%s", positions, bytes, each);
     }
 
     @Override

@@ -7,7 +7,6 @@ import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
-import io.tailwatch.model.Schedule;
 import io.tailwatch.runtime.disk.DurableFiles;
 import io.tailwatch.tools.ListedQuery;
 import java.io.IOException;
@@ -110,7 +109,8 @@ public final class Archiver {
     }
 
     /** How far back the log reaches depends on the length of a tick and on any outage, so it is found by halving. */
-    private static long oldestInLog(TailwatchClient client, long goneTick, long recentTick) throws InterruptedException {
+    private static long oldestInLog(TailwatchClient client, long goneTick, long recentTick)
+            throws InterruptedException {
         long gone = goneTick;
         long kept = Math.max(gone + 1, recentTick);
         while (kept - gone > 1) {

@@ -1,16 +1,18 @@
 package io.tailwatch.tools.archive;
 
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.distance.RoadIndexes;
-import io.tailwatch.simulator.oracle.Oracle;
 import io.tailwatch.tools.ListedQuery;
 import io.tailwatch.tools.Progress;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,13 +21,17 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 
-/** One query's results over some ticks, worked out again from an archive by brute force. */
+/** One query's results over some ticks, worked out again from an archive by scoring every vehicle. */
 public final class Incident {
-    /** This many ticks are answered side by side, and kept in memory beside two windows. */
-    private static final int TICKS_AT_ONCE = 16;
+    /** A stretch of ticks that is scored on a thread of its own also reads two windows before it, so it is no shorter. */
+    private static final long LEAST_WINDOWS_A_STRETCH = 8;
+
+    /** A generous share of the heap for each byte of a file, at 8 bytes a slot against about one a position. */
+    private static final int HEAP_PER_FILE_BYTE = 16;
 
     private final ArchiveFolder archive;
     private final RoadGraph graph;
@@ -47,7 +53,7 @@ public final class Incident {
         query = standing.query();
         this.fromTick = Math.max(fromTick, standing.firstTick());
         this.untilTick = Math.min(untilTick, standing.lastTick());
-        requireTicks(oldestNeeded(), this.untilTick);
+        requireTicks(oldestNeededBy(this.fromTick), this.untilTick);
         graph = RoadIndexes.openGraph(graphFolder);
     }
 
@@ -64,8 +70,8 @@ public final class Incident {
     }
 
     /** A slot of the path at tick t can need a position from t - 2W + 2. */
-    private long oldestNeeded() {
-        return Math.max(0, fromTick - 2L * window + 2);
+    private long oldestNeededBy(long tick) {
+        return Math.max(0, tick - 2L * window + 2);
     }
 
     private void requireTicks(long from, long until) throws IOException {
@@ -121,23 +127,43 @@ public final class Incident {
     }
 
     public List<Result> results() throws IOException {
-        Oracle oracle = new Oracle(graph, window);
-        List<Result> results = new ArrayList<>();
-        try (Progress progress = new Progress("Matching", untilTick - fromTick + 1)) {
-            archive.readTicks(oldestNeeded(), untilTick, tick -> {
-                oracle.add(tick);
-                long unanswered = fromTick + results.size();
-                if (tick.tick() - unanswered + 1 == TICKS_AT_ONCE || tick.tick() == untilTick) {
-                    results.addAll(LongStream.rangeClosed(unanswered, tick.tick())
-                            .parallel()
-                            .mapToObj(due -> oracle.answer(query, due))
-                            .toList());
-                    oracle.forgetBefore(tick.tick() - 2L * window);
-                    progress.at(results.size());
-                }
+        long ticks = untilTick - fromTick + 1;
+        int stretches = Math.clamp(ticks / (LEAST_WINDOWS_A_STRETCH * window), 1, mostStretchesAtOnce());
+        AtomicLong done = new AtomicLong();
+        try (Progress progress = new Progress("Matching", ticks)) {
+            return inParallel(stretches, stretch -> {
+                long first = fromTick + ticks * stretch / stretches;
+                long last = fromTick + ticks * (stretch + 1) / stretches - 1;
+                return results(first, last, () -> progress.at(done.incrementAndGet()));
             });
         }
-        if (results.size() != untilTick - fromTick + 1) {
+    }
+
+    private int mostStretchesAtOnce() throws IOException {
+        long largest = 1;
+        for (Path file : archive.filesOf(fromTick, untilTick).values()) {
+            largest = Math.max(largest, Files.size(file));
+        }
+        long each = HEAP_PER_FILE_BYTE * largest * Math.ceilDiv(window, ArchiveWriter.TICKS_A_FILE);
+        return Math.clamp(
+                Runtime.getRuntime().maxMemory() / each, 1, Runtime.getRuntime().availableProcessors());
+    }
+
+    private List<Result> results(long first, long last, Runnable afterEach) throws IOException {
+        RunningScores scores = new RunningScores(graph, window, query);
+        List<Result> results = new ArrayList<>();
+        long[] next = {oldestNeededBy(first)};
+        archive.readTicks(next[0], last, tick -> {
+            if (tick.tick() == next[0]) {
+                next[0]++;
+                scores.add(tick);
+                if (tick.tick() >= first) {
+                    results.add(scores.result());
+                    afterEach.run();
+                }
+            }
+        });
+        if (next[0] <= last) {
             throw new IOException("files of " + archive.path() + " were deleted while they were read");
         }
         return results;
@@ -146,7 +172,38 @@ public final class Incident {
     /** The paths that those results were made from, as GeoJSON. */
     public byte[] paths(List<Result> results) throws IOException {
         IncidentPaths paths = new IncidentPaths(graph, window, query, results);
-        archive.readTicks(oldestNeeded(), untilTick, paths::add);
+        long first = Math.max(0, fromTick - window + 1);
+        List<Long> starts = List.copyOf(archive.filesOf(first, untilTick).keySet());
+        int stretches = Math.min(starts.size(), mostStretchesAtOnce());
+        inParallel(stretches, stretch -> {
+                    int next = starts.size() * (stretch + 1) / stretches;
+                    List<PositionBatch> wanted = new ArrayList<>();
+                    archive.readTicks(
+                            starts.get(starts.size() * stretch / stretches),
+                            next < starts.size() ? starts.get(next) - 1 : untilTick,
+                            tick -> wanted.add(paths.wantedOf(tick)));
+                    return wanted;
+                })
+                .forEach(paths::add);
         return paths.toGeoJson();
+    }
+
+    private interface Stretch<T> {
+        List<T> read(int number) throws IOException;
+    }
+
+    /** The stretches' lists, end to end. */
+    private static <T> List<T> inParallel(int count, Stretch<T> stretch) {
+        return IntStream.range(0, count)
+                .parallel()
+                .mapToObj(number -> {
+                    try {
+                        return stretch.read(number);
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                })
+                .flatMap(List::stream)
+                .toList();
     }
 }

@@ -12,6 +12,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 
 /** The positions of a rider and its matches, as one GeoJSON feature each: the rider, and then the longest listed. */
 final class IncidentPaths {
@@ -56,14 +58,21 @@ final class IncidentPaths {
         }
     }
 
-    /** Keeps a vehicle's positions from the window in which it was first listed until it was last. */
-    void add(PositionBatch tick) {
-        for (int i = 0; i < tick.size(); i++) {
-            Track track = tracks.get(tick.vehicles()[i]);
-            if (track != null && tick.tick() > track.firstListed - window && tick.tick() <= track.lastListed) {
-                track.ticks.add(tick.tick());
-                track.points.add(graph.point(tick.edgeIds()[i], tick.offsetsDm()[i]));
-            }
+    /** A vehicle's positions from the window in which it was first listed until it was last. On any thread. */
+    PositionBatch wantedOf(PositionBatch tick) {
+        return tick.select(IntStream.range(0, tick.size())
+                .filter(i -> {
+                    Track track = tracks.get(tick.vehicles()[i]);
+                    return track != null && tick.tick() > track.firstListed - window && tick.tick() <= track.lastListed;
+                })
+                .toArray());
+    }
+
+    void add(PositionBatch wanted) {
+        for (int i = 0; i < wanted.size(); i++) {
+            Track track = Objects.requireNonNull(tracks.get(wanted.vehicles()[i]));
+            track.ticks.add(wanted.tick());
+            track.points.add(graph.point(wanted.edgeIds()[i], wanted.offsetsDm()[i]));
         }
     }
 

@@ -37,7 +37,11 @@ final class QueryCopy {
      * @param changed how many queries this pass started or ended on the new one
      * @param problem why the new cluster may still lack a query
      */
-    record Pass(int standing, int changed, Set<String> feeds, Optional<String> problem) {}
+    record Pass(int standing, int changed, Set<String> feeds, Optional<String> problem) {
+        Pass after(Pass earlier) {
+            return new Pass(standing, earlier.changed + changed, feeds, problem);
+        }
+    }
 
     private record Difference(long version, OldQueries.Listing old, Map<Long, ListedQuery> onNew, long oldTick) {
         List<ListedQuery> missing() {
@@ -82,7 +86,6 @@ final class QueryCopy {
             }
             taken.add(query.query());
         }
-        // An id that has just been freed is taken in the next pass, under a version that is newer than its end.
         List<ListedQuery> missing =
                 now.missing().stream().filter(suspects::contains).toList();
         List<ListedQuery> free =
@@ -92,7 +95,9 @@ final class QueryCopy {
             List<ListedQuery> batch = free.subList(from, Math.min(free.size(), from + BATCH));
             started += change("POST", "/v1/queries", batch, now.version()) ? batch.size() : 0;
         }
-        return summary(now, started, ended, missing.size() - started);
+        Pass done = summary(now, started, ended, missing.size() - started);
+        // An id that has just been freed can be taken only under a version that is newer than its end.
+        return ended > 0 && free.size() < missing.size() ? pass().after(done) : done;
     }
 
     private Pass summary(Difference seen, int started, int ended, int uncopied) throws InterruptedException {

@@ -1,0 +1,191 @@
+package io.tailwatch.tools.archive;
+
+import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.Result;
+import io.tailwatch.model.Status;
+import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.simulator.ShortestPaths;
+import io.tailwatch.simulator.oracle.Origin;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every vehicle's score for one query, tick after tick. When two paths both move on by a tick, their score loses one
+ * term and gains one, so a tick costs two distances a vehicle. The oracle takes about ten times as long for a tick.
+ */
+final class RunningScores {
+    /** Bounds the memory of remembered searches, each of which has one distance a node. */
+    private static final int REMEMBERED_DISTANCES = 4_000_000;
+
+    private static final long UNUSED = -1;
+
+    private final RoadGraph graph;
+    private final int window;
+    private final Query query;
+    private final Map<Integer, long[]> searches = new HashMap<>();
+    private final Long2IntOpenHashMap columnOf = new Long2IntOpenHashMap();
+    private final IntArrayList unusedColumns = new IntArrayList();
+
+    /** The paths: a row for each slot, at its tick modulo W, and a column for each vehicle whose trip may go on. */
+    private final long[][] slots;
+
+    /** The rider's path, likewise. Empty while no scores are kept. */
+    private final List<Origin> rider = new ArrayList<>();
+
+    private long[] vehicles = {};
+    private long[] reportedAt = {};
+    private long[] reported = {};
+    private long[] scores = {};
+    private boolean[] startsTrip = {};
+    private int columns;
+    private long tick;
+
+    RunningScores(RoadGraph graph, int window, Query query) {
+        this.graph = graph;
+        this.window = window;
+        this.query = query;
+        slots = new long[window][0];
+        columnOf.defaultReturnValue(-1);
+    }
+
+    /** Ticks must come in order, with none left out. */
+    void add(PositionBatch batch) {
+        tick = batch.tick();
+        long[] points = graph.points(batch.edgeIds(), batch.offsetsDm());
+        int[] known = new int[batch.size()];
+        // In a pass of its own, so that the cache misses overlap.
+        Arrays.setAll(known, i -> columnOf.get(batch.vehicles()[i]));
+        for (int i = 0; i < known.length; i++) {
+            int column = known[i] >= 0 ? known[i] : newColumn(batch.vehicles()[i]);
+            reported[column] = points[i];
+            reportedAt[column] = tick;
+        }
+        int riderColumn = columnOf.get(query.rider());
+        if (riderColumn < 0 || startsTrip[riderColumn] || !isLive(riderColumn)) {
+            rider.clear();
+        }
+        moveOn(rider.isEmpty() ? null : new Origin(graph, reported[riderColumn], this::search));
+    }
+
+    /** The newest slot takes the oldest one's row, and holds each vehicle's latest position. */
+    private void moveOn(@Nullable Origin newest) {
+        int row = Math.floorMod(tick, window);
+        Origin oldest = newest == null ? null : rider.set(row, newest);
+        long[] points = slots[row];
+        for (int column = 0; column < columns; column++) {
+            if (vehicles[column] == UNUSED) {
+                continue;
+            }
+            if (startsTrip[column]) {
+                startTrip(column);
+            } else if (!isLive(column)) {
+                // Its next position will be more than W ticks after its last, and so on another trip.
+                columnOf.remove(vehicles[column]);
+                vehicles[column] = UNUSED;
+                unusedColumns.add(column);
+            } else {
+                if (newest != null && oldest != null) {
+                    scores[column] += newest.distanceTo(reported[column]) - oldest.distanceTo(points[column]);
+                }
+                points[column] = reported[column];
+            }
+        }
+    }
+
+    /** A trip's first position fills the slots before it. */
+    private void startTrip(int column) {
+        startsTrip[column] = false;
+        for (long[] row : slots) {
+            row[column] = reported[column];
+        }
+        scores[column] = 0;
+        for (Origin origin : rider) {
+            scores[column] += origin.distanceTo(reported[column]);
+        }
+    }
+
+    private boolean isLive(int column) {
+        return tick - reportedAt[column] < window;
+    }
+
+    /** The result of the last tick that was added. */
+    Result result() {
+        int riderColumn = columnOf.get(query.rider());
+        if (riderColumn < 0) {
+            return Result.noPath(query.id(), tick);
+        }
+        if (rider.isEmpty()) {
+            scoreAfresh(riderColumn);
+        }
+        TreeSet<Integer> best = new TreeSet<>(Comparator.comparingLong((Integer column) -> scores[column])
+                .thenComparingLong(column -> vehicles[column]));
+        long limit = Long.MAX_VALUE;
+        for (int column = 0; column < columns; column++) {
+            long vehicle = vehicles[column];
+            if (scores[column] <= limit
+                    && vehicle != UNUSED
+                    && column != riderColumn
+                    && !query.exclude().contains(vehicle)) {
+                best.add(column);
+                if (best.size() > query.k()) {
+                    best.removeLast();
+                    limit = scores[best.last()];
+                }
+            }
+        }
+        return new Result(
+                query.id(),
+                tick,
+                Status.EXACT,
+                (int) (tick - reportedAt[riderColumn]),
+                best.stream().mapToLong(column -> vehicles[column]).toArray(),
+                best.stream().mapToLong(column -> scores[column]).toArray(),
+                best.stream()
+                        .mapToInt(column -> (int) (tick - reportedAt[column]))
+                        .toArray());
+    }
+
+    private void scoreAfresh(int riderColumn) {
+        Arrays.fill(scores, 0);
+        for (long[] points : slots) {
+            Origin origin = new Origin(graph, points[riderColumn], this::search);
+            rider.add(origin);
+            for (int column = 0; column < columns; column++) {
+                scores[column] += origin.distanceTo(points[column]);
+            }
+        }
+    }
+
+    private long[] search(int node) {
+        if (!searches.containsKey(node) && (long) searches.size() * graph.nodeCount() > REMEMBERED_DISTANCES) {
+            searches.clear();
+        }
+        return searches.computeIfAbsent(node, from -> new ShortestPaths(graph, from).distancesDm());
+    }
+
+    private int newColumn(long vehicle) {
+        int column = unusedColumns.isEmpty() ? columns++ : unusedColumns.popInt();
+        if (column == vehicles.length) {
+            int room = column + column / 4 + 1024;
+            vehicles = Arrays.copyOf(vehicles, room);
+            reportedAt = Arrays.copyOf(reportedAt, room);
+            reported = Arrays.copyOf(reported, room);
+            scores = Arrays.copyOf(scores, room);
+            startsTrip = Arrays.copyOf(startsTrip, room);
+            Arrays.setAll(slots, row -> Arrays.copyOf(slots[row], room));
+        }
+        vehicles[column] = vehicle;
+        startsTrip[column] = true;
+        columnOf.put(vehicle, column);
+        return column;
+    }
+}
