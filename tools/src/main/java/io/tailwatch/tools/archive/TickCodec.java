@@ -3,7 +3,6 @@ package io.tailwatch.tools.archive;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
@@ -27,9 +26,6 @@ final class TickCodec {
     private static final int NO_EDGE = -1;
 
     private final Long2IntOpenHashMap numbers = new Long2IntOpenHashMap();
-
-    /** By edge, the one that the last vehicle to leave it went to. Most of the next ones do the same. */
-    private final Int2IntOpenHashMap usualTurns = new Int2IntOpenHashMap();
 
     private final LongArrayList vehicles = new LongArrayList();
 
@@ -77,7 +73,7 @@ final class TickCodec {
             } else {
                 int edge = tick.edgeIds()[i];
                 codes.unsigned(ON_ANOTHER_EDGE);
-                newEdges.unsigned(usualTurns.put(edges[number], edge) == edge ? 0 : edge + 1L);
+                newEdges.unsigned(edge);
                 newOffsets.unsigned(tick.offsetsDm()[i]);
                 enter(number, edge, tick.offsetsDm()[i]);
             }
@@ -108,10 +104,7 @@ final class TickCodec {
                 continue;
             }
             if (code == ON_ANOTHER_EDGE) {
-                long turn = newEdges.unsigned();
-                int edge = turn == 0 ? usualTurns.get(edges[number]) : (int) (turn - 1);
-                usualTurns.put(edges[number], edge);
-                enter(number, edge, newOffsets.unsignedInt());
+                enter(number, newEdges.unsignedInt(), newOffsets.unsignedInt());
             } else {
                 long change = ((code - FIRST_MOVE) >>> 1) ^ -((code - FIRST_MOVE) & 1);
                 moveAlong(number, (int) (change + offsets[number] + speeds[number]));
