@@ -8,7 +8,6 @@ import io.tailwatch.roads.distance.Plane;
 import io.tailwatch.roads.distance.RoadIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -38,26 +37,37 @@ final class Bunches {
     private final PathStore paths;
     private final Rows rows;
     private final int window;
-    private final int middle;
     private final Pool<Slacks.Meter> meters;
     private Level[] levels = {};
     private int[] firstMembers = {0};
 
-    /** A planting is meant to last for {@code life} ticks. */
-    Bunches(RoadIndex roads, PathStore paths, int life) {
+    /** The middle of the ticks for which the planting is to serve. */
+    private long middleTick;
+
+    /** The bunches under this have been measured. */
+    private int measured;
+
+    Bunches(RoadIndex roads, PathStore paths) {
         this.roads = roads;
         this.paths = paths;
         window = paths.window();
         rows = new Rows(window, 1);
         tree = new BoxTree(rows);
-        middle = Math.min(window - 1, (window + life / 2) / 2 + life / 5);
         members = new Slacks(paths);
         meters = new Pool<>(() -> members.new Meter(roads.newDistances()));
     }
 
-    /** Takes the slots, and lists those that stray too far for a bunch. */
-    void plant(int[] slots, IntArrayList strays, Workers workers) {
-        int[] starts = sortIntoSquares(slots, workers);
+    /**
+     * Sorts the slots into bunches and those into the tree. It can be searched once all are {@link #measureUpTo measured}.
+     *
+     * @param lastTick the last that it is meant to serve
+     */
+    void plant(int[] slots, long lastTick, Workers workers) {
+        // The newest tick counts twice in a slack, which draws the middle towards it.
+        middleTick = lastTick - window * 11 / 20;
+        measured = 0;
+        int middle = middle();
+        int[] starts = sortIntoSquares(slots, middle, workers);
         int count = starts.length - 1;
         long[] centres = new long[count];
         rows.reserve(count);
@@ -85,11 +95,15 @@ final class Bunches {
         for (int level = 1; level < levels.length; level++) {
             chooseCentres(level, workers);
         }
-        measure(strays, workers, meter -> meter.measureWindow(middle));
+    }
+
+    /** The index in the loaded window that is nearest to the middle tick. */
+    private int middle() {
+        return Math.clamp(window - 1 + middleTick - paths.tick(), 0, window - 1);
     }
 
     /** Returns where each square's slots start, and then their end. */
-    private int[] sortIntoSquares(int[] slots, Workers workers) {
+    private int[] sortIntoSquares(int[] slots, int middle, Workers workers) {
         long[] keys = new long[slots.length];
         workers.inBatches(slots.length, SLOTS_PER_TASK, (from, to) -> {
             long[] points = new long[to - from];
@@ -130,16 +144,34 @@ final class Bunches {
                 }));
     }
 
-    /** Takes in the newest points, once for each tick, and lists the paths that have strayed. */
-    void advance(IntArrayList strays, Workers workers) {
-        measure(strays, workers, Slacks.Meter::measureNewest);
+    /** Measures the windows of more bunches, up to this share of all members, and lists the paths that stray too far for one. */
+    void measureUpTo(double share, IntArrayList strays, Workers workers) {
+        int from = measured;
+        while (measured < tree.count(0) && firstMembers[measured] < share * firstMembers[tree.count(0)]) {
+            measured++;
+        }
+        int middle = middle();
+        measure(from, strays, workers, (meter, first, end, own) -> meter.measureWindows(first, end, middle, own));
     }
 
-    private void measure(IntArrayList strays, Workers workers, Consumer<Slacks.Meter> step) {
+    /** Takes in the measured bunches' newest points, once for each tick, and lists the paths that have strayed. */
+    void advance(IntArrayList strays, Workers workers) {
+        measure(0, strays, workers, Slacks.Meter::measureNewest);
+    }
+
+    private interface Measurement {
+        void take(Slacks.Meter meter, int firstMember, int end, IntArrayList strays);
+    }
+
+    private void measure(int first, IntArrayList strays, Workers workers, Measurement measurement) {
         Level bunches = levels[0];
-        workers.inBatches(tree.count(0), BUNCHES_PER_TASK, (from, to) -> {
-            meters.lend(meter -> meter.forEachRun(firstMembers[from], firstMembers[to], step, strays));
-            for (int bunch = from; bunch < to; bunch++) {
+        workers.inBatches(measured - first, BUNCHES_PER_TASK, (from, to) -> {
+            IntArrayList own = new IntArrayList();
+            meters.lend(meter -> measurement.take(meter, firstMembers[first + from], firstMembers[first + to], own));
+            synchronized (strays) {
+                strays.addAll(own);
+            }
+            for (int bunch = first + from; bunch < first + to; bunch++) {
                 bunches.slacks[bunch] = members.most(firstMembers[bunch], firstMembers[bunch + 1]);
                 bunches.reaches[bunch] = bunches.slacks[bunch];
             }

@@ -36,10 +36,7 @@ final class CoarseReadings {
             words += landmarks.touch(points[i]);
         }
         prefetch.keep(words);
-        landmarks.sum(points, count, 1, Integer.MAX_VALUE, values);
-        for (int i = 0; i < count * LANDMARKS; i++) {
-            values[i] >>= shift;
-        }
+        landmarks.read(points, count, shift, values);
     }
 
     /** The widest gap in any reading between two of these arrays' points. */

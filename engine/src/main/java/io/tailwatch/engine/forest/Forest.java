@@ -38,6 +38,11 @@ public final class Forest {
     private int arrivals;
     private long version;
     private @Nullable Trees trees;
+    private @Nullable Planting planting;
+
+    /** The bunches before the present ones, whose arrays the next planting uses. */
+    private @Nullable Bunches spare;
+
     private volatile long wantedTick;
 
     /** The planting or the finding of movers that the next search must wait for, if any. */
@@ -70,12 +75,12 @@ public final class Forest {
     }
 
     private void wake(Workers workers) {
-        trees = new Trees(
-                new Bunches(roads, paths, life),
+        Trees awake = new Trees(
+                new Bunches(roads, paths),
                 new LoosePaths(roads.landmarks(), paths),
                 new LoosePaths(roads.landmarks(), paths),
                 new Steps(roads, paths));
-        plant(trees, workers);
+        finishPlanting(awake, new Planting(paths, awake.bunches, awake.loose, life, workers), workers);
     }
 
     private void gatherMovers(Trees awake, Workers workers) {
@@ -96,6 +101,9 @@ public final class Forest {
 
     public void removed(int slot) {
         members.clear(slot);
+        if (planting != null) {
+            planting.removed(slot);
+        }
     }
 
     /** Call it after every load. */
@@ -103,6 +111,8 @@ public final class Forest {
         boolean idle = Math.abs(paths.tick() - wantedTick) > Math.max(paths.window(), LEAST_IDLE_TICKS);
         if (idle || paths.tick() < settledTick || paths.tick() > settledTick + 1) {
             trees = null;
+            planting = null;
+            spare = null;
         }
         pending = new SharedJob();
     }
@@ -110,7 +120,7 @@ public final class Forest {
     /**
      * Between ticks, brings the trees up to the loaded one.
      *
-     * @param goodTime whether this tick has time for planting them again
+     * @param goodTime whether this pause and the next few have time for planting the bunches again
      */
     public void settle(boolean goodTime, Workers workers) {
         Trees awake = trees;
@@ -120,29 +130,51 @@ public final class Forest {
         BitSet arrived = newcomers();
         arrivals += arrived.cardinality();
         long age = paths.tick() - plantedTick;
-        if ((goodTime && age > life / 2) || age > 3L * life || arrivals > paths.pathCount() / PATHS_PER_ARRIVAL) {
-            plant(awake, workers);
-        } else if (isBehind() || !arrived.isEmpty()) {
+        boolean crowded = arrivals > paths.pathCount() / PATHS_PER_ARRIVAL;
+        boolean behind = isBehind();
+        if (!behind && arrived.isEmpty()) {
+            return;
+        }
+        awake.loose.retain(members);
+        if (behind) {
+            awake.loose.advance(life, workers);
+        }
+        if (crowded) {
+            finishPlanting(awake, new Planting(paths, spareBunches(), awake.loose, life, workers), workers);
+        } else if (behind && planting != null && planting.goOn(workers)) {
+            finishPlanting(awake, planting, workers);
+        } else {
             IntArrayList loose = listOf(arrived);
-            awake.loose.retain(members);
-            if (isBehind()) {
+            if (behind) {
                 awake.bunches.advance(loose, workers);
-                awake.loose.advance(workers);
             }
             members.or(arrived);
             finishSettling(awake, loose, workers);
+            if (planting == null && ((goodTime && age > life / 2) || age > 3L * life)) {
+                planting = new Planting(paths, spareBunches(), awake.loose, life + Planting.LATER_PAUSES, workers);
+            }
         }
     }
 
-    private void plant(Trees awake, Workers workers) {
+    private Bunches spareBunches() {
+        spare = spare == null ? new Bunches(roads, paths) : spare;
+        return spare;
+    }
+
+    /** The new bunches take the place of the old, and every other path is loose. */
+    private void finishPlanting(Trees awake, Planting done, Workers workers) {
+        BitSet bunched = done.finish(workers);
+        planting = null;
+        spare = trees == null ? null : awake.bunches;
+        trees = new Trees(done.bunches, awake.loose, awake.movers, awake.steps);
         plantedTick = paths.tick();
         arrivals = 0;
+        BitSet loose = paths.shown();
         members.clear();
-        members.or(paths.shown());
-        IntArrayList strays = new IntArrayList();
-        awake.bunches.plant(members.stream().toArray(), strays, workers);
-        awake.loose.clear();
-        finishSettling(awake, strays, workers);
+        members.or(loose);
+        loose.andNot(bunched);
+        awake.loose.retain(loose);
+        finishSettling(awake, listOf(loose), workers);
     }
 
     private void finishSettling(Trees awake, IntArrayList loose, Workers workers) {

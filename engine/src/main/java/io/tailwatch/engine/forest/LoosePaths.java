@@ -16,10 +16,14 @@ import java.util.stream.IntStream;
 final class LoosePaths {
     private static final int ROWS_PER_TASK = 512;
 
+    /** So many paths are fetched together. */
+    private static final int FETCHED = 8;
+
     final BoxTree tree;
     private final Landmarks landmarks;
     private final PathStore paths;
     private final int window;
+    private final int leap;
     private final Rows rows;
     private final BitSet held = new BitSet();
     private int size;
@@ -31,6 +35,7 @@ final class LoosePaths {
         this.landmarks = landmarks;
         this.paths = paths;
         window = paths.window();
+        leap = new Stays(landmarks, window).leap;
         rows = new Rows(window, 2);
         tree = new BoxTree(rows);
     }
@@ -84,20 +89,54 @@ final class LoosePaths {
         return returned;
     }
 
-    /** Takes in the newest points. Call it once for each tick, and then {@link #add}. */
-    void advance(Workers workers) {
+    /** Takes out of the set the paths whose rows have two stays too far apart for any bunch. */
+    void clearLeaping(BitSet slots) {
+        for (int row = 0; row < size; row++) {
+            if (rows.spread(row) > 2 * leap) {
+                slots.clear(rows.number(row));
+            }
+        }
+    }
+
+    /**
+     * Takes in the newest points. Call it once for each tick, and then {@link #add}. A row's slack only grows, so each is drawn afresh
+     * once in {@code life} ticks.
+     */
+    void advance(int life, Workers workers) {
         int bit = Math.floorMod(paths.tick(), window);
-        int leap = new Stays(landmarks, window).leap;
         workers.inBatches(size, ROWS_PER_TASK, (from, to) -> {
             CoarseReadings readings = new CoarseReadings(landmarks, to - from);
             for (int row = from; row < to; row++) {
                 readings.points[row - from] = Math.max(0, paths.latest(rows.number(row)));
             }
             readings.read(to - from);
+            IntArrayList stale = new IntArrayList();
             for (int row = from; row < to; row++) {
-                rows.replace(row, bit, readings.values, row - from, leap);
+                if ((rows.number(row) + paths.tick()) % life == 0) {
+                    stale.add(rows.number(row));
+                } else {
+                    rows.replace(row, bit, readings.values, row - from, leap);
+                }
             }
+            draw(stale, 0, stale.size());
         });
+    }
+
+    /** Writes the rows of some of these slots. */
+    private void draw(IntArrayList slots, int from, int to) {
+        Stays stays = new Stays(landmarks, window);
+        Prefetch prefetch = new Prefetch();
+        int[] next = new int[FETCHED];
+        for (int done = from; done < to; done += FETCHED) {
+            int count = Math.min(FETCHED, to - done);
+            slots.getElements(done, next, 0, count);
+            prefetch.keep(paths.touchWhole(next, count));
+            for (int i = 0; i < count; i++) {
+                paths.copy(next[i], 0, window, stays.readings.points, 0);
+                stays.draw(paths.tick());
+                rows.write(rowOf[next[i]], next[i], stays);
+            }
+        }
     }
 
     private boolean claim(int slot) {
@@ -114,16 +153,10 @@ final class LoosePaths {
         rows.reserve(size);
         rowOf = IntArrays.grow(rowOf, paths.slotCount());
 
-        workers.inBatches(loose.size(), ROWS_PER_TASK, (from, to) -> {
-            Stays stays = new Stays(landmarks, window);
-            for (int row = first + from; row < first + to; row++) {
-                int slot = loose.getInt(row - first);
-                paths.copy(slot, 0, window, stays.readings.points, 0);
-                stays.draw(paths.tick());
-                rows.write(row, slot, stays);
-                rowOf[slot] = row;
-            }
-        });
+        for (int i = 0; i < loose.size(); i++) {
+            rowOf[loose.getInt(i)] = first + i;
+        }
+        workers.inBatches(loose.size(), ROWS_PER_TASK, (from, to) -> draw(loose, from, to));
         tree.plant(IntStream.range(0, size).toArray(), workers);
     }
 }

@@ -138,6 +138,15 @@ final class Rows {
         return least <= lastGaps[row] + units;
     }
 
+    /** The gap between the row's first two stays, or 0 if either is empty. */
+    int spread(int row) {
+        int widest = 0;
+        for (int landmark = 0; landmark < LANDMARKS; landmark++) {
+            widest = Math.max(widest, Math.abs(get(row, 0, landmark) - get(row, 1, landmark)));
+        }
+        return get(row, 0, SIZES) == 0 || get(row, 1, SIZES) == 0 ? 0 : widest;
+    }
+
     /** See {@link Prefetch}. */
     long touch(int row) {
         return (long) cells[row * rowSize] + cells[row * rowSize + rowSize / 2] + lastGaps[row];

@@ -2,16 +2,16 @@ package io.tailwatch.engine.forest;
 
 import io.tailwatch.engine.store.PathStore;
 import io.tailwatch.engine.store.Prefetch;
-import io.tailwatch.roads.Point;
 import io.tailwatch.roads.distance.Distances;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.function.Consumer;
 
 /**
- * The members of the {@link Bunches}, bunch after bunch. A member's slack is at least the sum of its distances to its
- * centre over every tick that has been in the window since the planting, with the newest counted twice.
- * So it also holds for the next window if the member stays where it is. Those are measured, so no speed is assumed.
+ * The members of the {@link Bunches}, bunch after bunch. A member's slack is at least the sum of its distances to its centre over every
+ * tick that has been in the window since the planting, with the newest counted twice. So it also holds for the next window if the
+ * member stays where it is. The distances are measured, so no speed is assumed.
+ *
+ * <p>Only the first point on each edge, its <em>mark</em>, needs the road index. Any other is at most as far as the mark and the way along the edge.
  */
 final class Slacks {
     /** The slack of a member that has been removed or has strayed. */
@@ -21,7 +21,11 @@ final class Slacks {
     private static final int LEAST_STRAY_DM = 3000;
     private static final int STRAY_DM_PER_TICK = 85;
 
+    /** So many members are measured together in a tick. */
     private static final int RUN = 256;
+
+    /** About so many points are measured together in a planting. */
+    private static final int POINTS_TOGETHER = 2048;
 
     private final PathStore paths;
     private final int window;
@@ -33,7 +37,7 @@ final class Slacks {
     /** The slacks with the newest tick counted once. */
     private int[] sums = {};
 
-    /** A point on the edge that the member was on last, and the length of a way from there to its centre. */
+    /** The mark on the edge that the member was on last, and the length of a way from there to its centre. */
     private long[] marks = {};
 
     private int[] ways = {};
@@ -59,7 +63,6 @@ final class Slacks {
     void enter(int first, int[] entering, int from, int to, long centre) {
         System.arraycopy(entering, from, slots, first, to - from);
         Arrays.fill(centres, first, first + to - from, centre);
-        Arrays.fill(sums, first, first + to - from, 0);
     }
 
     int slot(int member) {
@@ -78,107 +81,149 @@ final class Slacks {
         return found;
     }
 
-    /** Measures a run of members, one tick at a time. Only a member that has changed its edge needs the road index. */
+    /** Measures members, and lists the slots of those that stray. One thread at a time. */
     final class Meter {
         final Distances distances;
         private final Prefetch prefetch = new Prefetch();
-        private final IntArrayList strayed = new IntArrayList();
-        private final int[] runSlots = new int[RUN];
-        private final long[] points = new long[RUN];
-        private int first;
-        private int size;
+        private final int pathsTogether = Math.max(1, POINTS_TOGETHER / window);
+        private final int room = Math.max(RUN, pathsTogether * (window + 2) + 1);
+        private final int[] runSlots = new int[room];
+        private final long[] points = new long[room];
 
-        // Those that have changed their edge.
-        private final int[] turned = new int[RUN];
-        private final long[] starts = new long[RUN];
-        private final long[] ends = new long[RUN];
-        private final long[] lengths = new long[RUN];
+        /** By point, the number of its mark. */
+        private final int[] markOf = new int[room];
+
+        // By mark: the point, the centre, and the length of a way between them.
+        private final long[] newMarks = new long[room];
+        private final long[] starts = new long[room];
+        private final long[] lengths = new long[room];
+
+        // Some of the marks, and the points between which they are measured.
+        private final int[] chosen = new int[room];
+        private final long[] ends = new long[room];
+        private final long[] detours = new long[room];
 
         Meter(Distances distances) {
             this.distances = distances;
         }
 
-        void forEachRun(int from, int to, Consumer<Meter> step, IntArrayList strays) {
-            for (first = from; first < to; first += RUN) {
-                size = Math.min(RUN, to - first);
+        /** Measures whole windows. It goes outwards from the middle, where paths are nearest to their centres. */
+        void measureWindows(int from, int to, int middle, IntArrayList strays) {
+            for (int first = from; first < to; first += pathsTogether) {
+                int size = Math.min(pathsTogether, to - first);
                 System.arraycopy(slots, first, runSlots, 0, size);
-                step.accept(this);
-            }
-            synchronized (strays) {
-                strays.addAll(strayed);
-            }
-            strayed.clear();
-        }
-
-        /** Goes outwards from the middle, where paths are nearest to their centres. */
-        void measureWindow(int middle) {
-            prefetch.keep(paths.touchWhole(runSlots, size));
-            measureTicks(middle - 1, -1);
-            measureTicks(middle, 1);
-        }
-
-        private void measureTicks(int from, int step) {
-            System.arraycopy(centres, first, marks, first, size);
-            Arrays.fill(ways, first, first + size, 0);
-            for (int index = from; index >= 0 && index < window; index += step) {
-                paths.points(runSlots, size, index, points);
-                addPoints();
-            }
-        }
-
-        void measureNewest() {
-            paths.latest(runSlots, size, points);
-            for (int i = 0; i < size; i++) {
-                if (points[i] == Point.NONE) {
-                    sums[first + i] = GONE;
+                prefetch.keep(paths.touchWhole(runSlots, size));
+                int count = 0;
+                for (int i = 0; i < size; i++) {
+                    paths.copy(runSlots[i], 0, window, points, i * window);
+                    int start = count;
+                    count = listMarks(centres[first + i], i * window + middle - 1, middle, -1, count);
+                    count = listMarks(centres[first + i], i * window + middle, window - middle, 1, count);
+                    Arrays.fill(starts, start, count, centres[first + i]);
+                }
+                measureMarks(count);
+                for (int i = 0; i < size; i++) {
+                    sumWindow(first + i, i * window, strays);
                 }
             }
-            addPoints();
         }
 
-        private void addPoints() {
-            int count = 0;
-            for (int i = 0; i < size; i++) {
-                turned[count] = i;
-                count += (-((points[i] ^ marks[first + i]) >>> Integer.SIZE) & ~sums[first + i]) < 0 ? 1 : 0;
+        /** The centre is the first mark. A branch here would often be mispredicted. */
+        private int listMarks(long centre, int first, int ticks, int step, int count) {
+            newMarks[count] = centre;
+            long last = centre;
+            for (int n = 0, at = first; n < ticks; n++, at += step) {
+                long point = points[at];
+                newMarks[count + 1] = point;
+                count += (int) (-((point ^ last) >>> Integer.SIZE) >>> 63);
+                markOf[at] = count;
+                last = point;
             }
-            moveMarks(count);
-            for (int i = 0, member = first; i < size; i++, member++) {
-                long term = ways[member] + Math.abs(points[i] - marks[member]);
-                if (sums[member] != GONE) {
-                    sums[member] = sums[member] + term > most ? stray(member) : (int) (sums[member] + term);
+            return count + 1;
+        }
+
+        /** A mark that is too far from the centre for a quick answer may still be near the mark before. */
+        private void measureMarks(int count) {
+            distances.nearWays(starts, newMarks, count, lengths);
+            int far = 0;
+            for (int mark = 0; mark < count; mark++) {
+                if (lengths[mark] > most) {
+                    starts[far] = newMarks[mark - 1];
+                    ends[far] = newMarks[mark];
+                    chosen[far++] = mark;
                 }
-                slacks[member] = (sums[member] + (int) term) | sums[member] >> 31;
+            }
+            distances.nearWays(starts, ends, far, detours);
+            for (int n = 0; n < far; n++) {
+                lengths[chosen[n]] = Math.min(most + 1L, lengths[chosen[n] - 1] + detours[n]);
             }
         }
 
-        private int stray(int member) {
-            strayed.add(slots[member]);
-            return GONE;
+        private void sumWindow(int member, int first, IntArrayList strays) {
+            long sum = 0;
+            for (int at = first; at < first + window - 1; at++) {
+                sum += lengths[markOf[at]] + Math.abs(points[at] - newMarks[markOf[at]]);
+            }
+            int newest = first + window - 1;
+            marks[member] = newMarks[markOf[newest]];
+            ways[member] = (int) lengths[markOf[newest]];
+            sums[member] = paths.holds(slots[member]) ? (int) Math.min(sum, most + 1L) : GONE;
+            addPoint(member, points[newest], strays);
         }
 
-        /** A point that is too far from the centre for a quick answer may still be near the mark before. */
-        private void moveMarks(int count) {
+        /** Adds the newest tick. */
+        void measureNewest(int from, int to, IntArrayList strays) {
+            for (int first = from; first < to; first += RUN) {
+                int size = Math.min(RUN, to - first);
+                System.arraycopy(slots, first, runSlots, 0, size);
+                paths.latest(runSlots, size, points);
+                int count = 0;
+                for (int i = 0, member = first; i < size; i++, member++) {
+                    sums[member] |= (int) (points[i] >> 63);
+                    chosen[count] = i;
+                    count += (int) ((-((points[i] ^ marks[member]) >>> Integer.SIZE) & ~sums[member]) >>> 63);
+                }
+                moveMarks(first, count);
+                for (int i = 0; i < size; i++) {
+                    addPoint(first + i, points[i], strays);
+                }
+            }
+        }
+
+        private void addPoint(int member, long point, IntArrayList strays) {
+            long term = ways[member] + Math.abs(point - marks[member]);
+            if (sums[member] != GONE && sums[member] + term > most) {
+                strays.add(slots[member]);
+                sums[member] = GONE;
+            }
+            int gone = sums[member] >> 31;
+            sums[member] = (sums[member] + (int) term) | gone;
+            slacks[member] = (sums[member] + (int) term) | gone;
+        }
+
+        /** For the chosen members, which have changed their edge. */
+        private void moveMarks(int first, int count) {
             for (int n = 0; n < count; n++) {
-                starts[n] = centres[first + turned[n]];
-                ends[n] = points[turned[n]];
+                starts[n] = centres[first + chosen[n]];
+                ends[n] = points[chosen[n]];
             }
             distances.nearWays(starts, ends, count, lengths);
             int far = 0;
             for (int n = 0; n < count; n++) {
-                int member = first + turned[n];
+                int member = first + chosen[n];
+                long point = ends[n];
                 if (lengths[n] > most) {
                     starts[far] = marks[member];
-                    ends[far] = ends[n];
-                    turned[far++] = turned[n];
+                    ends[far] = point;
+                    chosen[far++] = chosen[n];
                 } else {
                     ways[member] = (int) lengths[n];
                 }
-                marks[member] = ends[n];
+                marks[member] = point;
             }
             distances.nearWays(starts, ends, far, lengths);
             for (int n = 0; n < far; n++) {
-                ways[first + turned[n]] = (int) Math.min(most + 1L, ways[first + turned[n]] + lengths[n]);
+                ways[first + chosen[n]] = (int) Math.min(most + 1L, ways[first + chosen[n]] + lengths[n]);
             }
         }
     }

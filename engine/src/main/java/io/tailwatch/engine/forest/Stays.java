@@ -21,6 +21,8 @@ final class Stays {
     private static final int LEAP_DM = 10_000;
     private static final int SWAY_DM = 80;
 
+    private static final int SHORT_STEP_DM = 500;
+
     /** Its points are the path's, oldest first. */
     final CoarseReadings readings;
 
@@ -68,8 +70,11 @@ final class Stays {
         Arrays.fill(ticks, 0);
         count = 0;
         int[] values = readings.values;
+        long[] points = readings.points;
         for (int point = 0, stay = 0, bit = Math.floorMod(tick + 1, window); point < window; point++) {
-            if (point == 0 || gap(values, point, values, firstPoints[stay]) > leap) {
+            // A short step along one edge is no leap, and most such steps are not even looked at.
+            boolean shortStep = point % 8 != 0 && Math.abs(points[point] - points[point - 1]) < SHORT_STEP_DM;
+            if (point == 0 || (!shortStep && gap(values, point, values, firstPoints[stay]) > leap)) {
                 stay = choose(point);
             }
             stayOfPoint[point] = stay;

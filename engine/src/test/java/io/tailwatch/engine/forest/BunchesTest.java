@@ -33,7 +33,7 @@ class BunchesTest {
         Seats seats = new Seats(traffic.riders());
         int[] slots = IntStream.range(0, VEHICLES).toArray();
         PathStore paths = new PathStore(WINDOW);
-        Bunches bunches = new Bunches(roads, paths, 5);
+        Bunches bunches = new Bunches(roads, paths);
         IntArrayList strays = new IntArrayList();
         Distances distances = roads.newDistances();
         for (int tick = 0; tick < WINDOW + 12; tick++) {
@@ -44,9 +44,11 @@ class BunchesTest {
             }
             load(paths, tick, slots, points);
             if (tick == WINDOW) {
-                bunches.plant(slots.clone(), strays, Workers.INLINE);
+                bunches.plant(slots.clone(), tick + 5, Workers.INLINE);
+                bunches.measureUpTo(0.5, strays, Workers.INLINE);
             } else if (tick > WINDOW) {
                 bunches.advance(strays, Workers.INLINE);
+                bunches.measureUpTo(1, strays, Workers.INLINE);
                 assertThat(checkReaches(bunches, paths, distances) + strays.size())
                         .isEqualTo(VEHICLES);
             }

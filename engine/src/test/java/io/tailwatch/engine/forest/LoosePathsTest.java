@@ -58,7 +58,7 @@ class LoosePathsTest {
             paths.append(slots, points, tick == 0 ? 0 : VEHICLES);
             paths.endLoad();
             if (tick >= window) {
-                loose.advance(Workers.INLINE);
+                loose.advance(50, Workers.INLINE);
                 loose.add(new IntArrayList(slots, 0, tick == window ? VEHICLES : 0), Workers.INLINE);
                 check(loose, paths, window, random.nextInt(VEHICLES));
             }

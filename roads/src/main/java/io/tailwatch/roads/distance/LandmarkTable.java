@@ -81,8 +81,15 @@ final class LandmarkTable implements Landmarks {
         Arrays.fill(sums, 0, blocks * LANDMARKS, 0);
         for (int i = 0; i < blocks * ticks; i++) {
             for (int landmark = 0; landmark < LANDMARKS; landmark++) {
-                sums[i / ticks * LANDMARKS + landmark] += Math.min(landmark(points[i], landmark), cap);
+                sums[i / ticks * LANDMARKS + landmark] += Math.min(reading(points[i], landmark), cap);
             }
+        }
+    }
+
+    @Override
+    public void read(long[] points, int count, int shift, int[] readings) {
+        for (int i = 0; i < count * LANDMARKS; i++) {
+            readings[i] = reading(points[i / LANDMARKS], i % LANDMARKS) >> shift;
         }
     }
 
@@ -91,7 +98,7 @@ final class LandmarkTable implements Landmarks {
         return records.get(JAVA_INT_UNALIGNED, Point.edge(point) * RECORD);
     }
 
-    private int landmark(long point, int landmark) {
+    private int reading(long point, int landmark) {
         long at = Point.edge(point) * RECORD + (long) landmark * Integer.BYTES;
         int offset = Math.min(Point.offset(point), CAP);
         return Math.min(

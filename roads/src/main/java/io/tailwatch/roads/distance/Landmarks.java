@@ -17,6 +17,9 @@ public interface Landmarks {
      */
     void sum(long[] points, int blocks, int ticks, int cap, int[] sums);
 
+    /** Sets each point's readings, in units of two to the power {@code shift} and rounded down. */
+    void read(long[] points, int count, int shift, int[] readings);
+
     /** Reads a word of what the point's readings are made from, so that a later call finds it in the cache. */
     int touch(long point);
 }

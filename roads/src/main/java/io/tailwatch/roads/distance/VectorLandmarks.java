@@ -5,6 +5,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
 /** The vector twin of {@link LandmarkTable}. */
@@ -48,6 +49,23 @@ final class VectorLandmarks implements Landmarks {
                     .min(cap)
                     .add(IntVector.fromArray(INTS, sums, at + landmark))
                     .intoArray(sums, at + landmark);
+        }
+    }
+
+    @Override
+    public void read(long[] points, int count, int shift, int[] readings) {
+        for (int i = 0; i < count; i++) {
+            int offset = Math.min(Point.offset(points[i]), LandmarkTable.CAP);
+            for (int landmark = 0; landmark < LANDMARKS; landmark += INTS.length()) {
+                long address = Point.edge(points[i]) * LandmarkTable.RECORD + (long) landmark * Integer.BYTES;
+                IntVector viaFrom = IntVector.fromMemorySegment(INTS, records, address, ByteOrder.nativeOrder());
+                IntVector viaTo = IntVector.fromMemorySegment(
+                        INTS, records, address + LandmarkTable.HALF, ByteOrder.nativeOrder());
+                viaFrom.add(offset)
+                        .min(viaTo.sub(offset))
+                        .lanewise(VectorOperators.ASHR, shift)
+                        .intoArray(readings, i * LANDMARKS + landmark);
+            }
         }
     }
 

@@ -51,8 +51,12 @@ class LowerBoundsTest {
             int cap = Math.min(Integer.MAX_VALUE / 3, index.landmarks().greatest() / (1 + seed % 3));
             int[] sums = random.ints(2 * Landmarks.LANDMARKS).toArray();
             index.landmarks().sum(points, 2, 3, cap, sums);
+            int[] coarse = new int[2 * Landmarks.LANDMARKS];
+            index.landmarks().read(points, 2, seed % 9, coarse);
             for (int landmark = 0; landmark < Landmarks.LANDMARKS; landmark++) {
                 int at = 2 + landmark;
+                assertThat(coarse[Landmarks.LANDMARKS + landmark])
+                        .isEqualTo(readings(index, points[1])[at] >> seed % 9);
                 assertThat((long) sums[Landmarks.LANDMARKS + landmark])
                         .isEqualTo(Arrays.stream(points, 3, 6)
                                 .map(point -> Math.min(cap, readings(index, point)[at]))
