@@ -52,6 +52,9 @@ public final class ForestCursor {
     /** Whether it is a probe that the floors alone answered last time. */
     boolean dismissed;
 
+    /** After a list that was too long, it is searched only after the close until this tick. */
+    long nextListTick = Long.MIN_VALUE;
+
     private @Nullable FieldMemory distances;
     private @Nullable Shortlist shortlist;
 
@@ -150,7 +153,7 @@ public final class ForestCursor {
 
     /** Whether its next search would gain from a shortlist. */
     public boolean wantsShortlist() {
-        return !dismissed;
+        return !dismissed && limitTick >= nextListTick;
     }
 
     public int keptCount() {

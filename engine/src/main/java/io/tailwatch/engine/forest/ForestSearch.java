@@ -22,6 +22,9 @@ public final class ForestSearch {
     /** A probe with an empty list tries once in so many ticks whether it could do without one. */
     private static final int TICKS_PER_TRY = 4;
 
+    /** A search whose list is too long to keep is wasted, so the next waits for this many ticks. */
+    private static final int TICKS_AFTER_LONG_LIST = 16;
+
     private final Forest forest;
     private final PathStore paths;
     private final Effort effort;
@@ -117,6 +120,8 @@ public final class ForestSearch {
                     && isProbe(cursor)
                     && list.isEmpty()
                     && filter.dismisses(trees, swept.stays, search.guards.guard(0));
+        } else {
+            cursor.nextListTick = paths.tick() + TICKS_AFTER_LONG_LIST;
         }
     }
 

@@ -21,8 +21,8 @@ final class Scores {
     /** So many paths are measured at once, so that their cache misses overlap. */
     static final int BATCH = 32;
 
-    /** Holds a cursor's paths to 500 kB. */
-    private static final int MOST_KEPT = 32_768;
+    /** Holds a cursor's paths to 2 MB. */
+    private static final int MOST_KEPT = 1 << 17;
 
     private static final int USUAL_SEATS = 700;
 

@@ -113,7 +113,7 @@ final class Collector {
         }
         size = 0;
         if (found.size() > 2 * room) {
-            lowerGuard(forecast.mostPairs());
+            lowerGuard(forecast.mostPairs(guard));
         }
     }
 

@@ -15,6 +15,15 @@ public final class Forecast {
     /** Margins stop growing with the score at this distance a tick: a far score moves no faster than a near one. */
     private static final long MARGIN_BASE_DM = 5000;
 
+    /** A distance a tick, about the forest's usual slack. */
+    private static final long CLOSE_DM = 1500;
+
+    private static final int MOST_PAIRS = 1000;
+    private static final int MOST_CLOSE_PAIRS = 8000;
+
+    /** A try that gathered thousands of pairs in vain was dear, so the next waits for this many more cycles. */
+    private static final int CYCLES_AFTER_CROWD = 3;
+
     private final long marginBase;
     private final Indexes indexes;
     public final Question question;
@@ -25,8 +34,8 @@ public final class Forecast {
     /** The index that all this belongs to. */
     PathIndex index;
 
-    /** The newest index when prediction last gave the rider up. */
-    private PathIndex givenUpIn;
+    /** The generation of the last index under which a rider that was given up stays so. */
+    private long givenUpThrough = UNKNOWN;
 
     private boolean givenUp;
     int gridsSeen;
@@ -44,7 +53,6 @@ public final class Forecast {
         this.indexes = indexes;
         this.question = question;
         index = indexes.none;
-        givenUpIn = indexes.none;
         marginBase = MARGIN_BASE_DM * indexes.horizon.window();
         pairs = new Pairs(indexes.horizon);
         sketch = new Sketch(indexes.horizon);
@@ -53,7 +61,7 @@ public final class Forecast {
     /** Drops the predictions and the guesses, as when the rider's path does not continue the one that they were made for. */
     public void forget() {
         index = indexes.none;
-        givenUpIn = indexes.none;
+        givenUpThrough = UNKNOWN;
         expected = UNKNOWN;
     }
 
@@ -67,9 +75,14 @@ public final class Forecast {
         return expected != UNKNOWN && expected < Pairs.MOST / 2 && !givenUp && !crowded;
     }
 
-    /** Beyond this the forest is quicker. It also bounds the heap that one search takes. */
-    int mostPairs() {
-        return 1000 + 20 * question.k;
+    /** The most pairs that are worth keeping for a k-th score. Beyond that the forest is quicker. */
+    int mostPairs(long score) {
+        return (isClose(score) ? MOST_CLOSE_PAIRS : MOST_PAIRS) + 20 * question.k;
+    }
+
+    /** Whether matches with this score are too close for the forest to tell them from the other paths nearby. */
+    boolean isClose(long score) {
+        return score <= CLOSE_DM * indexes.horizon.window();
     }
 
     /** Whether the previous index still serves it. */
@@ -78,9 +91,10 @@ public final class Forecast {
     }
 
     void giveUp() {
-        dropPredictions();
+        boolean dear = crowded && pairs.size() > 2 * MOST_PAIRS;
+        givenUpThrough = indexes.newest().generation + (dear ? CYCLES_AFTER_CROWD : 0);
         givenUp = true;
-        givenUpIn = indexes.newest();
+        dropPredictions();
     }
 
     /** Takes the k-th score that a prediction found. */
@@ -91,12 +105,13 @@ public final class Forecast {
 
     /** Whether prediction gave the rider up under an index that still serves. */
     public boolean isGivenUp() {
-        return givenUp && givenUpIn.serves();
+        return givenUp && indexes.oldest().generation <= givenUpThrough;
     }
 
     /** Whether it is not ordinary, and prediction has not been tried under the newest index. */
     public boolean deservesAnotherTry() {
-        return expected != UNKNOWN && !ordinary() && (givenUp ? givenUpIn : index) != indexes.newest();
+        long tried = givenUp ? givenUpThrough : index.generation;
+        return expected != UNKNOWN && !ordinary() && tried < indexes.newest().generation;
     }
 
     /** The heap that {@link #dropPredictions} would free. */

@@ -138,6 +138,11 @@ public final class Indexes {
         return slot < 0 ? 0 : sketches.touchWhole(slot);
     }
 
+    /** Of those that serve. */
+    PathIndex oldest() {
+        return previous.serves() ? previous : newest;
+    }
+
     PathIndex newest() {
         return newest;
     }

@@ -75,7 +75,7 @@ final class Pairs {
         }
     }
 
-    /** The caller must read its tail before asking for its floor. */
+    /** The caller must set its tail, or floors for it, before asking for its floor. */
     int add(int slot, long keyFloor) {
         set(STATE, size, slot);
         set(HEAD_READ, size, 0);
@@ -152,6 +152,12 @@ final class Pairs {
 
     /** Takes the {@code count} terms of the tail, oldest first, as it is when the head holds this many ticks. */
     void setTail(int pair, int head, long[] terms, int at, int count) {
+        setTailFloors(pair, head, terms, at, count);
+        increase(STATE, pair, TAIL_READ);
+    }
+
+    /** The same for floors under those terms, which leaves the tail still to be read. */
+    void setTailFloors(int pair, int head, long[] terms, int at, int count) {
         long sum = 0;
         for (int i = count; i > 0; i--) {
             if (FIRST_TAIL + head + i < firstBlock) {
@@ -160,7 +166,6 @@ final class Pairs {
             sum += terms[at + i - 1];
         }
         set(FIRST_TAIL + head, pair, sum);
-        increase(STATE, pair, TAIL_READ);
     }
 
     /** Replaces the key's floor with its terms. */

@@ -1,5 +1,6 @@
 package io.tailwatch.engine.prediction;
 
+import io.tailwatch.engine.Engine;
 import io.tailwatch.engine.Matches;
 import io.tailwatch.engine.store.Ranking;
 import io.tailwatch.engine.store.Rider;
@@ -40,12 +41,19 @@ public final class Predictor {
     /** A key is read before the close if the pair is likely to be this close to the k-th score. */
     private static final double LIKELY_RISE = 0.015;
 
+    /** With more pairs listed, a batch wakes no sleepers. Those forecasts are searched alone, which bounds the heap that it takes. */
+    private static final int MOST_DUE_TOGETHER = 8192;
+
+    /** With more pairs due than this and twice k, their ends get floors before they are read. */
+    private static final int MANY_DUE = 64;
+
     private final Horizon horizon;
     private final long stepDm;
     private final long farthest;
     private final Predicate<Rider> leaps;
     private final TermReader reader;
     private final Forecaster forecaster;
+    private final EndFloors endFloors;
     private final Ranking ranking;
     private final LongArrayList unread = new LongArrayList();
     private final Listing due = new Listing();
@@ -55,6 +63,9 @@ public final class Predictor {
     /** The last k-th score that this thread found. Riders come in order of place, so it is a cold watch's best guess. */
     private long neighbourScore;
 
+    /** Whether the last listing left out pairs for a floor that they do not keep. */
+    private boolean thinned;
+
     /** With a negative distance it predicts nothing. */
     public Predictor(Indexes indexes, long farthestDm, Predicate<Rider> leaps) {
         this.leaps = leaps;
@@ -62,6 +73,7 @@ public final class Predictor {
         stepDm = STEP_DM * horizon.window();
         farthest = farthestDm * horizon.window();
         ranking = new Ranking(indexes.paths);
+        endFloors = new EndFloors(indexes);
         reader = new TermReader(indexes);
         forecaster = new Forecaster(indexes, reader);
     }
@@ -158,11 +170,17 @@ public final class Predictor {
         return predict(forecast, forecast.above(forecast.expected, RISE)) != null;
     }
 
-    /** A steady rider is never inspected for leaps. */
+    /**
+     * A rider that leaps and still has close matches leaps with a crowd, as when a district's phones are misled, and prediction
+     * suits that. So a rider is inspected for leaps only once its k-th score is not close.
+     */
     private @Nullable Matches searchAlone(Forecast forecast, long limit) {
+        Rider rider = forecast.question.rider;
         long guess = Math.min(limit, firstGuess(forecast));
-        boolean inspected = !forecast.ordinary();
-        if (guess > farthest || (inspected && leaps.test(forecast.question.rider))) {
+        boolean newProbe = forecast.expected == Forecast.UNKNOWN && rider.slot() == Engine.ABSENT;
+        boolean steady = forecast.ordinary();
+        boolean inspected = !steady && !forecast.isClose(newProbe ? limit : guess);
+        if (guess > farthest || (inspected && leaps.test(rider))) {
             return null;
         }
         forecaster.catchUp(forecast);
@@ -177,9 +195,10 @@ public final class Predictor {
                 return conclude(forecast);
             }
             guess = Math.min(bar, Math.max(unsettled, step(settled)));
-            if (!inspected && bar > step(forecast.guard)) {
+            boolean jumped = steady && ranking.vacancies() == 0 && bar > step(forecast.guard);
+            if (!inspected && !forecast.isClose(jumped ? bar : guess)) {
                 inspected = true;
-                if (leaps.test(forecast.question.rider)) {
+                if (leaps.test(rider)) {
                     break;
                 }
             }
@@ -218,11 +237,12 @@ public final class Predictor {
         while (sleepers.floor(woken) <= bar) {
             woken++;
         }
-        if (pairs.size() + woken > forecast.mostPairs()) {
-            forecast.crowded = true;
+        forecast.crowded |= pairs.size() + woken > forecast.mostPairs(bar);
+        if (woken > 0 && (forecast.crowded || due.size > MOST_DUE_TOGETHER)) {
             bar = sleepers.floor(0) - 1;
             woken = 0;
         }
+        int first = due.size;
         due.reserve(pairs.size() + woken);
         if (forNext) {
             pairs.listLacking(forecast.index.head(), bar, due);
@@ -233,6 +253,8 @@ public final class Predictor {
         for (; woken > 0; woken--, sleepers.removeFirst()) {
             due.pairs[due.size++] = pairs.add(sleepers.slot(0), sleepers.floor(0));
         }
+        thinned = due.size - first > MANY_DUE + 2 * forecast.question.k
+                && endFloors.thin(forecast, due, first, bar, forNext ? 1 : 0);
         due.close(forecast);
         return bar;
     }
@@ -279,6 +301,9 @@ public final class Predictor {
 
     /** A floor for every path that the round left unsettled. */
     private long lowestFloorAbove(Forecast forecast, long settled) {
+        if (thinned) {
+            return settled + 1;
+        }
         long lowest = Math.min(forecast.guard + 1, forecast.sleepers.floor(0));
         Pairs pairs = forecast.pairs;
         int head = forecast.index.head();

@@ -88,7 +88,9 @@ public final class PathStore implements PathSink {
             workers.inBatches(slotCount, CHUNK_SLOTS, (from, to) -> {
                 long[] rings = points[chunk(from)];
                 for (int slot = from, at = newest; slot < to; slot++, at += window) {
-                    rings[at] = newestPoint(slot);
+                    if (latest[slot] != Point.NONE) {
+                        rings[at] = latest[slot];
+                    }
                 }
             });
         }
@@ -102,6 +104,7 @@ public final class PathStore implements PathSink {
     @Override
     public void remove(int slot) {
         slotByVehicle.remove(vehicle(slot));
+        points[chunk(slot)][within(slot) * window + newest] = latest[slot];
         latest[slot] = Point.NONE;
         held.clear(slot);
         hidden.clear(slot);
@@ -191,6 +194,21 @@ public final class PathStore implements PathSink {
 
     public long point(int slot, int index) {
         return index == window - 1 ? newestPoint(slot) : points[chunk(slot)][within(slot) * window + place(index)];
+    }
+
+    /**
+     * Whether the slot's path has these points at the window's first so many ticks. A removed path's ring stays as it was until the
+     * slot is used again, so it still answers for the ticks up to its removal.
+     */
+    boolean hadPoints(int slot, long[] window, int count) {
+        for (int index = 0; index < count; index++) {
+            long own =
+                    holds(slot) ? point(slot, index) : points[chunk(slot)][within(slot) * window.length + place(index)];
+            if (own != window[index]) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Copies the slots' points at one tick of the window. */

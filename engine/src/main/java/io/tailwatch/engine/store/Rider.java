@@ -11,6 +11,9 @@ public final class Rider {
     private int slot = Engine.ABSENT;
     private long[] remote = NO_POINTS;
 
+    /** The store's count when the slot was last known to be the rider's; see {@link PathStore#recycle}. */
+    private long recyclings;
+
     public Rider(PathStore paths) {
         this.paths = paths;
     }
@@ -20,7 +23,8 @@ public final class Rider {
      * points are used only if the slot is {@link Engine#ABSENT}.
      */
     public boolean follow(int newSlot, long[] points, long earlierTick) {
-        boolean continues = newSlot == Engine.ABSENT ? continuesAs(points, earlierTick) : newSlot == slot;
+        boolean continues = (newSlot != Engine.ABSENT && newSlot == slot) || continuesAs(newSlot, points, earlierTick);
+        recyclings = paths.recyclings();
         slot = newSlot;
         if (newSlot != Engine.ABSENT) {
             remote = NO_POINTS;
@@ -32,13 +36,18 @@ public final class Rider {
         return continues;
     }
 
-    private boolean continuesAs(long[] points, long earlierTick) {
-        int window = points.length;
-        if (remote.length == 0 || earlierTick > paths.tick() || earlierTick <= paths.tick() - window) {
+    /** A rider that crosses a border changes between a slot and points, and its path goes on. */
+    private boolean continuesAs(int newSlot, long[] points, long earlierTick) {
+        int window = paths.window();
+        if (earlierTick > paths.tick() || earlierTick <= paths.tick() - window) {
             return false;
         }
         int passed = (int) (paths.tick() - earlierTick);
-        return Arrays.equals(remote, passed, window, points, 0, window - passed);
+        long[] now = newSlot == Engine.ABSENT ? points : paths.path(newSlot).points();
+        if (slot != Engine.ABSENT) {
+            return recyclings >= paths.recyclings() - 1 && paths.hadPoints(slot, now, window - passed);
+        }
+        return remote.length > 0 && Arrays.equals(remote, passed, window, now, 0, window - passed);
     }
 
     public int slot() {

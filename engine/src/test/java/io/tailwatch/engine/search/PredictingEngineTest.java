@@ -18,8 +18,10 @@ import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.city.CityGenerator;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.roads.distance.RoadIndexes;
+import io.tailwatch.simulator.Followers;
 import io.tailwatch.simulator.Scenario;
 import io.tailwatch.simulator.Traffic;
+import io.tailwatch.simulator.WrongPlace;
 import io.tailwatch.testkit.OddGraphs;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -225,6 +227,15 @@ class PredictingEngineTest {
         });
     }
 
+    /** A third of the town and half of its riders report one spot for longer than a window, and then recover at once. */
+    @ParameterizedTest
+    @CsvSource({"1, 150, 0", "2, 150, 12", "4, 0, 5"})
+    void equalsTheOracleWhileADistrictIsMisled(int seed, double radius, double speed) {
+        WrongPlace place = new WrongPlace(35, 50, 3000, radius, speed, 20, 35);
+        Traffic traffic = new Traffic(TOWN.graph(), Scenario.WRONG_PLACE, 3000, 8, seed, Followers.DEFAULT, 0, place);
+        new Trial(TOWN, 24, traffic.riders(), seed).run(85, traffic::next);
+    }
+
     /** A pair's sums stop at an int's range. Each leap here is a tenth of that or more, and must leave the window without a trace. */
     @ParameterizedTest
     @CsvSource({"12, 110000000", "12, 600000000", "30, 300000000", "6, 2000000000", "2, 1073740000", "2, 2000000000"})
@@ -270,6 +281,30 @@ class PredictingEngineTest {
                 .average()
                 .orElseThrow();
         assertThat((double) costs[engine.slotOf(rider)]).isGreaterThan(5 * mean);
+    }
+
+    @Test
+    void aWatchStaysWarmWhenItsRiderLeavesAndComesBack() {
+        Traffic traffic = new Traffic(TOWN.graph(), Scenario.STEADY, 3000, 1, 5);
+        long rider = traffic.riders()[0];
+        TwoRegions regions = new TwoRegions(TOWN, 60);
+        Engine engine = regions.engine(0);
+        Watch watch = engine.watch(10, new long[] {rider});
+        regions.advance(traffic.next(0), _ -> false);
+        long[] first = watch.search(engine.slotOf(rider), Watch.NO_LIMIT).vehicles();
+        long[] points = engine.path(engine.slotOf(rider)).points();
+        long cold = engine.lookups();
+
+        regions.migrate(vehicle -> vehicle == rider);
+        assertThat(watch.search(points, Watch.NO_LIMIT).vehicles()).isEqualTo(first);
+        regions.migrate(vehicle -> vehicle == rider);
+        assertThat(watch.search(engine.slotOf(rider), Watch.NO_LIMIT).vehicles())
+                .isEqualTo(first);
+        assertThat(engine.lookups() - cold).isLessThan(cold / 10);
+
+        points[30] = Point.of(Point.edge(points[30]) + 1, 0);
+        watch.search(points, Watch.NO_LIMIT);
+        assertThat(engine.lookups() - cold).isGreaterThan(cold / 2);
     }
 
     @Test

@@ -35,7 +35,11 @@ final class VectorDistances implements Distances {
     private final long[] points = new long[BATCH];
     private final long[] others = new long[BATCH];
     private final int[] runOfPair = new int[BATCH];
+    private final long[] pairSpans = new long[BATCH];
+    private final long[] pairOtherSpans = new long[BATCH];
+    private final long[] pairCorners = new long[BATCH];
     private final long[] answers = new long[BATCH];
+    private final long[] farOrder = new long[BATCH];
     // By run.
     private final long[] edges = new long[BATCH];
     private final long[] ends = new long[BATCH];
@@ -97,7 +101,13 @@ final class VectorDistances implements Distances {
             near.read(corner, runs);
         }
         checkCorners(runs);
-        if (!measure(count)) {
+        spreadRuns(count);
+        measure(count);
+        long missing = 0;
+        for (int i = 0; i < count; i++) {
+            missing |= answers[i];
+        }
+        if (missing < 0) {
             measureMissing(count, exact);
         }
         System.arraycopy(answers, 0, out, outAt, count);
@@ -113,9 +123,6 @@ final class VectorDistances implements Distances {
             edges[run] = both;
             runOfPair[i] = run;
             previous = both;
-        }
-        for (int i = count; i % LONGS.length() != 0; i++) {
-            runOfPair[i] = 0;
         }
         return run + 1;
     }
@@ -177,14 +184,22 @@ final class VectorDistances implements Distances {
         }
     }
 
-    /** Answers -1 where a corner is missing, and returns whether none was. */
-    private boolean measure(int count) {
-        // Not a vector: the compiler may lose the class of one that is carried round a loop, and then boxes it.
-        boolean anyMissing = false;
+    /** A vector gather is no quicker, and brings range checks that can send {@link #measure} back to the interpreter. */
+    private void spreadRuns(int count) {
+        for (int i = 0; i < count; i++) {
+            int run = runOfPair[i];
+            pairSpans[i] = spans[run];
+            pairOtherSpans[i] = otherSpans[run];
+            pairCorners[i] = corners[run];
+        }
+    }
+
+    /** Answers -1 where a corner is missing. It has no branch that depends on the data, so it is compiled only once. */
+    private void measure(int count) {
         for (int i = 0; i < count; i += LONGS.length()) {
-            LongVector span = LongVector.fromArray(LONGS, spans, 0, runOfPair, i);
-            LongVector otherSpan = LongVector.fromArray(LONGS, otherSpans, 0, runOfPair, i);
-            LongVector four = LongVector.fromArray(LONGS, corners, 0, runOfPair, i);
+            LongVector span = LongVector.fromArray(LONGS, pairSpans, i);
+            LongVector otherSpan = LongVector.fromArray(LONGS, pairOtherSpans, i);
+            LongVector four = LongVector.fromArray(LONGS, pairCorners, i);
             LongVector signedX =
                     LongVector.fromArray(LONGS, points, i).and(LOW_INT).add(span.lanewise(ASHR, 32));
             LongVector signedY =
@@ -205,16 +220,23 @@ final class VectorDistances implements Distances {
             LongVector answer =
                     direct.min(fromFirst.add(x)).min(fromLast.add(restX)).blend(-1, four.eq(-1));
             answer.intoArray(answers, i);
-            anyMissing |= answer.eq(-1).anyTrue();
         }
-        return !anyMissing;
     }
 
+    /** Far pairs go in order of their first point's chain, as {@link FarDistances} is several times quicker while that stays the same. */
     private void measureMissing(int count, boolean exact) {
+        int far = 0;
         for (int i = 0; i < count; i++) {
-            if (answers[i] < 0) {
-                answers[i] = exact ? scalar.between(points[i], others[i]) : scalar.nearWay(points[i], others[i]);
+            if (answers[i] < 0 && exact) {
+                farOrder[far++] = ends[runOfPair[i]] * BATCH + i;
+            } else if (answers[i] < 0) {
+                answers[i] = scalar.nearWay(points[i], others[i]);
             }
+        }
+        Arrays.sort(farOrder, 0, far);
+        for (int n = 0; n < far; n++) {
+            int i = (int) farOrder[n] & (BATCH - 1);
+            answers[i] = scalar.between(points[i], others[i]);
         }
     }
 }
