@@ -34,11 +34,11 @@ final class EndFloors {
     }
 
     /**
-     * Takes off the list, from this place on, the pairs that score above the bar even by those floors. Says whether there were any.
+     * Takes off the list, from this place on, the pairs that score above the bar even by those floors. They keep the floors.
      *
      * @param ticksAhead 1 if the bar is for the next tick, and else 0
      */
-    boolean thin(Forecast forecast, Listing due, int first, long bar, int ticksAhead) {
+    void thin(Forecast forecast, Listing due, int first, long bar, int ticksAhead) {
         Pairs pairs = forecast.pairs;
         int head = forecast.index.head();
         // In a ring the head and the tail are next to each other.
@@ -55,20 +55,22 @@ final class EndFloors {
             for (int i = 0; i < count; i++) {
                 int pair = due.pairs[done + i];
                 findTerms(i);
-                if (!pairs.tailRead(pair)) {
-                    pairs.setTailFloors(pair, head, terms, head, ends - head);
-                }
-                long floor = pairs.floor(pair, head + ticksAhead);
+                long floor = pairs.keyAndHead(pair);
+                long unread = 0;
                 for (int tick = pairs.headRead(pair); tick < head; tick++) {
+                    unread += terms[tick];
+                }
+                for (int tick = head + ticksAhead; tick < ends; tick++) {
                     floor += terms[tick];
                 }
-                due.pairs[kept] = pair;
-                kept += floor <= bar ? 1 : 0;
+                if (floor + unread > bar) {
+                    pairs.setEndFloors(pair, head, terms, head, ends - head, unread);
+                } else {
+                    due.pairs[kept++] = pair;
+                }
             }
         }
-        boolean thinned = kept < due.size;
         due.size = kept;
-        return thinned;
     }
 
     private void readEnds(int count, int from) {

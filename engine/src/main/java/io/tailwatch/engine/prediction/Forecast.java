@@ -85,9 +85,13 @@ public final class Forecast {
         return score <= CLOSE_DM * indexes.horizon.window();
     }
 
+    public boolean isOnNewest() {
+        return index == indexes.newest();
+    }
+
     /** Whether the previous index still serves it. */
     public boolean isBehind() {
-        return index != indexes.newest() && index.serves();
+        return !isOnNewest() && index.serves();
     }
 
     void giveUp() {
@@ -108,10 +112,9 @@ public final class Forecast {
         return givenUp && indexes.oldest().generation <= givenUpThrough;
     }
 
-    /** Whether it is not ordinary, and prediction has not been tried under the newest index. */
+    /** For one that is not ordinary: whether it is time to try prediction again. */
     public boolean deservesAnotherTry() {
-        long tried = givenUp ? givenUpThrough : index.generation;
-        return expected != UNKNOWN && !ordinary() && tried < indexes.newest().generation;
+        return expected != UNKNOWN && givenUpThrough < indexes.newest().generation;
     }
 
     /** The heap that {@link #dropPredictions} would free. */
@@ -146,8 +149,8 @@ public final class Forecast {
         return guard + question.k + sleepers.touch() + pairs.touchRow(0) + sketch.centre();
     }
 
-    /** The next step after {@link #touch}, for a search so many ticks from now. */
-    public long touchPairs(int ticksAhead, boolean forTurn) {
-        return pairs.touch(Math.clamp(index.head(), 0, indexes.horizon.lastHead()) + ticksAhead, forTurn);
+    /** The next step after {@link #touch}. */
+    public long touchPairs(boolean forTurn) {
+        return pairs.touch(Math.clamp(index.head(), 0, indexes.horizon.lastHead()), forTurn);
     }
 }

@@ -15,8 +15,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 public final class Indexes {
     private static final int SLOTS_PER_TASK = 2048;
 
-    /** Of the work of a turn, sketching is about a third and the grid a fifteenth. */
-    private static final double SKETCHING_SHARE = 0.35;
+    /** Of the work of a turn, with the grid. */
+    private static final double SKETCHING_SHARE = 0.27;
 
     public final Horizon horizon;
     final RoadIndex roads;
@@ -33,6 +33,8 @@ public final class Indexes {
 
     /** The slots under this have the block that follows the newest key. */
     private int sketchedAhead;
+
+    private long advancedGeneration;
 
     public Indexes(RoadIndex roads, Horizon horizon, PathStore paths) {
         this.roads = roads;
@@ -108,24 +110,30 @@ public final class Indexes {
     }
 
     /**
-     * Does this pause's share of building the next index. Returns how many pauses, this one included, are to share the watches that
-     * have yet to move to the newest; 0 if none should move now.
+     * Does this pause's share of building the next index. Returns the share of the watches that are not on the newest which should
+     * move to it now, so that each pause of the turn has as much work.
      */
-    public int advance(Workers workers) {
-        int pause = newest.head() - horizon.period();
-        if (newest.serves() && pause >= 0) {
-            double sketchingPauses = SKETCHING_SHARE * (horizon.lastHead() - horizon.period() + 1);
-            double share = Math.min(1, (pause + 1) / sketchingPauses);
+    public double advance(Workers workers) {
+        if (newest.serves() && newest.head() >= horizon.period()) {
+            double share = Math.min(1, doneAfter(newest.head()) / SKETCHING_SHARE);
             sketchAhead(Math.max(sketchedAhead, (int) (share * paths.slotCount())), workers);
             if (share < 1) {
                 return 0;
             }
             build(newest.cycle + horizon.period(), workers);
-            if (previous.head() < horizon.lastHead()) {
-                return 0;
-            }
         }
-        return previous.serves() ? horizon.lastHead() - previous.head() + 1 : 0;
+        boolean rebuilt = advancedGeneration != newest.generation;
+        advancedGeneration = newest.generation;
+        if (!previous.serves()) {
+            return rebuilt ? 1 : 0;
+        }
+        double before = Math.max(SKETCHING_SHARE, doneAfter(previous.head() - 1));
+        return (doneAfter(previous.head()) - before) / (1 - before);
+    }
+
+    /** The share of a turn that should be done after the pause in which the old key's head holds so many ticks. */
+    private double doneAfter(int head) {
+        return (head - horizon.period() + 1.0) / (horizon.lastHead() - horizon.period() + 1);
     }
 
     /** Whether this pause is the first after a turn, and so has time for other work. */

@@ -113,6 +113,10 @@ final class Pairs {
         listing.size = count;
     }
 
+    long keyAndHead(int pair) {
+        return get(KEY_AND_HEAD, pair);
+    }
+
     int slot(int pair) {
         return (int) (get(STATE, pair) & (TAIL_READ - 1));
     }
@@ -152,13 +156,17 @@ final class Pairs {
 
     /** Takes the {@code count} terms of the tail, oldest first, as it is when the head holds this many ticks. */
     void setTail(int pair, int head, long[] terms, int at, int count) {
-        setTailFloors(pair, head, terms, at, count);
+        setEndFloors(pair, head, terms, at, count, 0);
         increase(STATE, pair, TAIL_READ);
     }
 
-    /** The same for floors under those terms, which leaves the tail still to be read. */
-    void setTailFloors(int pair, int head, long[] terms, int at, int count) {
-        long sum = 0;
+    /**
+     * The same for floors under those terms, and one under the head terms that have not been read. The tail's rows hold both,
+     * so the tail must be read again together with those terms.
+     */
+    void setEndFloors(int pair, int head, long[] terms, int at, int count, long unreadHead) {
+        set(STATE, pair, get(STATE, pair) & ~TAIL_READ);
+        long sum = unreadHead;
         for (int i = count; i > 0; i--) {
             if (FIRST_TAIL + head + i < firstBlock) {
                 set(FIRST_TAIL + head + i, pair, sum);
@@ -261,7 +269,7 @@ final class Pairs {
 
     /** Starts loading the rows that a search will use, and if wanted those for {@link #nextCycle}. See {@link Prefetch}. */
     long touch(int head, boolean forTurn) {
-        long sum = touchRow(Math.min(FIRST_TAIL + head, firstBlock));
+        long sum = touchRow(FIRST_TAIL + head);
         for (int row = 0; row < (head > period ? FIRST_TAIL : LATE_HEAD); row++) {
             sum += touchRow(row);
         }

@@ -47,6 +47,7 @@ public final class Predictor {
     /** With more pairs due than this and twice k, their ends get floors before they are read. */
     private static final int MANY_DUE = 64;
 
+    private final Indexes indexes;
     private final Horizon horizon;
     private final long stepDm;
     private final long farthest;
@@ -63,12 +64,10 @@ public final class Predictor {
     /** The last k-th score that this thread found. Riders come in order of place, so it is a cold watch's best guess. */
     private long neighbourScore;
 
-    /** Whether the last listing left out pairs for a floor that they do not keep. */
-    private boolean thinned;
-
     /** With a negative distance it predicts nothing. */
     public Predictor(Indexes indexes, long farthestDm, Predicate<Rider> leaps) {
         this.leaps = leaps;
+        this.indexes = indexes;
         horizon = indexes.horizon;
         stepDm = STEP_DM * horizon.window();
         farthest = farthestDm * horizon.window();
@@ -78,23 +77,18 @@ public final class Predictor {
         forecaster = new Forecaster(indexes, reader);
     }
 
-    /** Moves {@link Forecast#ordinary} forecasts to the newest index, if they are not on it. */
-    public void moveToNewest(Forecast[] forecasts, int count) {
-        forecaster.moveToNewest(forecasts, count);
-    }
-
     /**
-     * Between ticks, reads what the next search is likely to want of the ticks that are known: the pairs that it will wake or catch
-     * up, and their keys. The forecasts must be {@link Forecast#ordinary} and have one index.
+     * Between ticks, moves {@link Forecast#ordinary} forecasts to the newest index. It then reads what the next search is likely to
+     * want of the ticks that are known: the pairs that it will wake or catch up, and their keys.
      */
-    public void prepareTogether(Forecast[] forecasts, int count) {
-        int head = forecasts[0].index.head();
+    public void turnTogether(Forecast[] forecasts, int count) {
+        forecaster.moveToNewest(forecasts, count);
+        int head = indexes.newest().head();
         if (head >= horizon.lastHead()) {
             return;
         }
         due.clear();
         for (int i = 0; i < count; i++) {
-            forecaster.catchUp(forecasts[i]);
             listDue(forecasts[i], firstGuess(forecasts[i]), true);
         }
         reader.readEnds(due);
@@ -253,8 +247,9 @@ public final class Predictor {
         for (; woken > 0; woken--, sleepers.removeFirst()) {
             due.pairs[due.size++] = pairs.add(sleepers.slot(0), sleepers.floor(0));
         }
-        thinned = due.size - first > MANY_DUE + 2 * forecast.question.k
-                && endFloors.thin(forecast, due, first, bar, forNext ? 1 : 0);
+        if (due.size - first > MANY_DUE + 2 * forecast.question.k) {
+            endFloors.thin(forecast, due, first, bar, forNext ? 1 : 0);
+        }
         due.close(forecast);
         return bar;
     }
@@ -301,9 +296,6 @@ public final class Predictor {
 
     /** A floor for every path that the round left unsettled. */
     private long lowestFloorAbove(Forecast forecast, long settled) {
-        if (thinned) {
-            return settled + 1;
-        }
         long lowest = Math.min(forecast.guard + 1, forecast.sleepers.floor(0));
         Pairs pairs = forecast.pairs;
         int head = forecast.index.head();

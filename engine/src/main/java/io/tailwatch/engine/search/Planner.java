@@ -6,6 +6,7 @@ import io.tailwatch.engine.forest.ForestSearch;
 import io.tailwatch.engine.prediction.Indexes;
 import io.tailwatch.engine.store.PathStore;
 import io.tailwatch.paths.Workers;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -27,7 +28,7 @@ final class Planner {
     private long plannedTick = Long.MIN_VALUE;
 
     /** See {@link Indexes#advance}. */
-    private int pausesLeft;
+    private double turningShare;
 
     Planner(PathStore paths, Indexes indexes, Forest forest, Supplier<Searcher> ownSearcher) {
         this.paths = paths;
@@ -42,13 +43,13 @@ final class Planner {
         boolean first = plannedTick != paths.tick() && !hurry.getAsBoolean();
         if (first) {
             plannedTick = paths.tick();
-            pausesLeft = indexes.advance(workers);
+            turningShare = indexes.advance(workers);
         }
         forest.settle(first && indexes.hasJustTurned(), workers);
-        workers.inBatches(searched.length, WATCHES_PER_TASK, (from, to) -> {
-            if (!hurry.getAsBoolean()) {
-                boolean turns = pausesLeft > 0 && from / WATCHES_PER_TASK % pausesLeft == 0;
-                ownSearcher.get().plan(searched, from, to, turns, hurry);
+        workers.inBatches(turningShare > 0 ? searched.length : 0, WATCHES_PER_TASK, (from, to) -> {
+            double draw = (HashCommon.murmurHash3(paths.tick() << Integer.SIZE | from) >>> 11) * 0x1p-53;
+            if (draw < turningShare && !hurry.getAsBoolean()) {
+                ownSearcher.get().turn(searched, from, to, hurry);
             }
         });
         if (forest.isAwake() && !hurry.getAsBoolean()) {

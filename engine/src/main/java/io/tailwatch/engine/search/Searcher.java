@@ -10,6 +10,7 @@ import io.tailwatch.engine.prediction.Predictor;
 import io.tailwatch.engine.store.PathStore;
 import io.tailwatch.engine.store.Prefetch;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +82,7 @@ final class Searcher {
             trackers[count] = tracker;
             count += tracker.awaitsSearch() ? 1 : 0;
         }
-        touch(trackers, 0, count, 0, false);
+        touch(trackers, count, false);
         // A batch has one index, and those on the previous one go first.
         for (int pass = 0; pass < 2; pass++) {
             for (int i = 0; i < count; i++) {
@@ -111,30 +112,23 @@ final class Searcher {
         }
     }
 
-    /**
-     * Between ticks, reads for ordinary riders what the next search will want of the ticks that are known.
-     *
-     * @param turns whether those on the previous index move to the newest now, which gives prediction another try at costly riders
-     */
-    void plan(Tracker[] trackers, int from, int to, boolean turns, BooleanSupplier hurry) {
-        touch(trackers, from, to, 1, turns);
-        for (int i = from; turns && i < to && !hurry.getAsBoolean(); i++) {
-            if (trackers[i].canBePlanned() && trackers[i].forecast.deservesAnotherTry()) {
-                tryPrediction(trackers[i]);
+    /** Between ticks, moves ordinary riders to the newest index, and gives prediction another try at the others. */
+    void turn(Tracker[] trackers, int from, int to, BooleanSupplier hurry) {
+        Tracker[] behind = Arrays.stream(trackers, from, to)
+                .filter(tracker -> !tracker.forecast.isOnNewest())
+                .toArray(Tracker[]::new);
+        touch(behind, behind.length, true);
+        for (Tracker tracker : behind) {
+            if (tracker.canBePlanned() && tracker.forecast.ordinary()) {
+                add(tracker);
+            } else if (tracker.canBePlanned() && tracker.forecast.deservesAnotherTry() && !hurry.getAsBoolean()) {
+                tryPrediction(tracker);
+            }
+            if (size == joined.length) {
+                turnBatch();
             }
         }
-        for (int pass = turns ? 1 : 0; pass < 2 && !hurry.getAsBoolean(); pass++) {
-            for (int i = from; i < to; i++) {
-                Forecast forecast = trackers[i].forecast;
-                boolean inPass = turns || forecast.isBehind() == (pass == 0);
-                if (inPass && forecast.ordinary() && trackers[i].canBePlanned()) {
-                    add(trackers[i]);
-                }
-                if (size == joined.length || (size > 0 && i == to - 1)) {
-                    planBatch(pass == 0);
-                }
-            }
-        }
+        turnBatch();
     }
 
     private void tryPrediction(Tracker tracker) {
@@ -146,11 +140,8 @@ final class Searcher {
         tracker.fitBudget();
     }
 
-    private void planBatch(boolean behind) {
-        if (!behind) {
-            predictor.moveToNewest(forecasts, size);
-        }
-        predictor.prepareTogether(forecasts, size);
+    private void turnBatch() {
+        predictor.turnTogether(forecasts, size);
         for (int i = 0; i < size; i++) {
             joined[i].fitBudget();
         }
@@ -158,15 +149,15 @@ final class Searcher {
     }
 
     /** Starts loading the trackers' state. Each loop follows one step of the way to it, for all of them. */
-    private void touch(Tracker[] trackers, int from, int to, int ticksAhead, boolean turns) {
+    private void touch(Tracker[] trackers, int count, boolean turns) {
         long words = 0;
-        for (int i = from; i < to; i++) {
+        for (int i = 0; i < count; i++) {
             words += trackers[i].touch();
         }
-        for (int i = from; i < to; i++) {
-            words += trackers[i].forecast.touchPairs(ticksAhead, turns) + paths.touchLatest(trackers[i].rider.slot());
+        for (int i = 0; i < count; i++) {
+            words += trackers[i].forecast.touchPairs(turns) + paths.touchLatest(trackers[i].rider.slot());
         }
-        for (int i = from; turns && i < to; i++) {
+        for (int i = 0; turns && i < count; i++) {
             words += indexes.touchSketch(trackers[i].rider.slot());
         }
         prefetch.keep(words);

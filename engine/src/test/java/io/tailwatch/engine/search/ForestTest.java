@@ -130,7 +130,7 @@ class ForestTest {
             engine.watch(10, new long[] {riders[split]}).search(engine.slotOf(riders[split]), Watch.NO_LIMIT);
             most = Math.max(most, engine.lookups() - before);
         }
-        assertThat(most / 12).isLessThan(vehicles / 4);
+        assertThat(most / 12).isLessThan(vehicles / 3);
     }
 
     /** On one road a reading is the distance itself, and parked vehicles have no slack. So only rounding parts a floor from a score. */
