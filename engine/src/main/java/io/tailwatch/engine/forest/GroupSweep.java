@@ -41,6 +41,7 @@ final class GroupSweep {
         private final long[] guards = new long[Guards.MOST_PLACES];
         private final long[] offsets = new long[Guards.MOST_PLACES];
         private int bar;
+        private int opened;
         private boolean swept;
 
         private Member(Stays stays, int window) {
@@ -74,7 +75,6 @@ final class GroupSweep {
     private final Prefetch prefetch = new Prefetch();
     private final List<Member> members = new ArrayList<>();
     private final int[] slots = new int[ForestCursor.mostLeaders(Query.MAX_K)];
-    private final int[] floors = new int[2 * FAN_OUT];
     private final int size;
 
     /** By level: the members that go on to each child of the node being opened, and how many those are. */
@@ -82,8 +82,9 @@ final class GroupSweep {
 
     private final int[][] visitorCounts = new int[MOST_LEVELS][FAN_OUT];
 
-    /** By member, the nodes that it opened. */
-    private final int[] opened;
+    // By visitor of the node being opened: its children's floors, and a bit for each that passed.
+    private final int[][] floors;
+    private final int[] passes;
 
     GroupSweep(RoadIndex roads, PathStore paths) {
         this.roads = roads;
@@ -91,7 +92,8 @@ final class GroupSweep {
         size = sizeFor(paths.window());
         ends = new CoarseReadings(roads.landmarks(), 2 * slots.length);
         visitors = new int[MOST_LEVELS][FAN_OUT * size];
-        opened = new int[size];
+        floors = new int[size][2 * FAN_OUT];
+        passes = new int[size];
     }
 
     /** The most riders in a group. Each holds its whole window. */
@@ -110,7 +112,7 @@ final class GroupSweep {
             member.stays.draw(cursors.get(i).question.rider, paths.tick());
             member.rows.clear();
             member.swept = estimate(member, cursors.get(i));
-            opened[i] = 0;
+            member.opened = 0;
             visitors[tree.height()][count] = i;
             count += member.swept ? 1 : 0;
         }
@@ -124,7 +126,7 @@ final class GroupSweep {
     }
 
     long nanos(int index) {
-        return (long) opened[index] * Effort.NODE;
+        return (long) members.get(index).opened * Effort.NODE;
     }
 
     /** Moves the loaded tick's best scores on by the readings of two terms. Says whether that gave every place a guard. */
@@ -169,15 +171,12 @@ final class GroupSweep {
         int[] going = visitorCounts[level];
         Arrays.fill(going, 0);
         int any = 0;
-        for (int n = from; n < from + count; n++) {
-            int i = visitors[level][n];
-            Member member = members.get(i);
-            opened[i]++;
-            int passed = tree.siftBoxes(level, node, member.parts, member.bar, floors);
-            any |= passed;
-            for (; passed != 0; passed &= passed - 1) {
+        siftForAll(tree, level, node, from, count);
+        for (int n = 0; n < count; n++) {
+            any |= passes[n];
+            for (int passed = passes[n]; passed != 0; passed &= passed - 1) {
                 int child = Integer.numberOfTrailingZeros(passed);
-                below[child * size + going[child]++] = i;
+                below[child * size + going[child]++] = visitors[level][from + n];
             }
         }
         long words = 0;
@@ -191,16 +190,26 @@ final class GroupSweep {
         }
     }
 
+    /** No branch here waits for a floor, so one member's arithmetic overlaps the next one's. */
+    private void siftForAll(BoxTree tree, int level, int node, int from, int count) {
+        for (int n = 0; n < count; n++) {
+            Member member = members.get(visitors[level][from + n]);
+            member.opened++;
+            passes[n] = tree.sift(level, node, member.parts, member.bar, floors[n]);
+        }
+    }
+
     private void visitLeaf(BoxTree tree, int leaf, int from, int count) {
-        for (int n = from; n < from + count; n++) {
-            int i = visitors[1][n];
-            Member member = members.get(i);
-            opened[i]++;
-            int passed = tree.sift(1, leaf, member.parts, member.bar, floors);
-            for (; passed != 0 && member.rows.size() <= MOST_ROWS; passed &= passed - 1) {
+        siftForAll(tree, 1, leaf, from, count);
+        for (int n = 0; n < count; n++) {
+            for (int passed = passes[n]; passed != 0; passed &= passed - 1) {
+                Member member = members.get(visitors[1][from + n]);
                 int child = Integer.numberOfTrailingZeros(passed);
-                long blurred = tree.isBlurred(leaf * FAN_OUT + child, member.stays, member.parts) ? BLURRED : 0;
-                member.rows.add((long) floors[child] << Integer.SIZE | blurred | tree.item(leaf * FAN_OUT + child));
+                int row = leaf * FAN_OUT + child;
+                if (member.rows.size() <= MOST_ROWS) {
+                    long blurred = tree.isBlurred(row, member.stays, member.parts) ? BLURRED : 0;
+                    member.rows.add((long) floors[n][child] << Integer.SIZE | blurred | tree.item(row));
+                }
             }
         }
     }
