@@ -1,5 +1,6 @@
 package io.tailwatch.engine.forest;
 
+import io.tailwatch.engine.Engine;
 import io.tailwatch.engine.store.PathStore;
 import io.tailwatch.engine.store.Question;
 import io.tailwatch.engine.store.SlotKeys;
@@ -48,9 +49,6 @@ public final class ForestCursor {
 
     /** How far the last guard's rank was above the k-th score. */
     long spareDm;
-
-    /** Whether it is a probe that the floors alone answered last time. */
-    boolean dismissed;
 
     /** After a list that was too long, it is searched only after the close until this tick. */
     long nextListTick = Long.MIN_VALUE;
@@ -151,9 +149,13 @@ public final class ForestCursor {
         return prepared ? Math.ceilDiv(nanos(), SHORTLIST_GAIN) : nanos();
     }
 
-    /** Whether its next search would gain from a shortlist. */
+    boolean isProbe() {
+        return question.rider.slot() == Engine.ABSENT;
+    }
+
+    /** A probe's next limit is not known, and a search under a safe guess at it costs half as much again as one after the close. */
     public boolean wantsShortlist() {
-        return !dismissed && limitTick >= nextListTick;
+        return !isProbe() && limitTick >= nextListTick;
     }
 
     public int keptCount() {

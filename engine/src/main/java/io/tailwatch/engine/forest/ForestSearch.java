@@ -1,6 +1,5 @@
 package io.tailwatch.engine.forest;
 
-import io.tailwatch.engine.Engine;
 import io.tailwatch.engine.Matches;
 import io.tailwatch.engine.store.PathStore;
 import io.tailwatch.engine.store.Ranking;
@@ -18,9 +17,6 @@ import java.util.function.IntConsumer;
 public final class ForestSearch {
     /** Scores this far above the k-th help to estimate the next guards. */
     private static final long LEADER_DM = 10_000;
-
-    /** A probe with an empty list tries once in so many ticks whether it could do without one. */
-    private static final int TICKS_PER_TRY = 4;
 
     /** A search whose list is too long to keep is wasted, so the next waits for this many ticks. */
     private static final int TICKS_AFTER_LONG_LIST = 16;
@@ -73,10 +69,7 @@ public final class ForestSearch {
     private Matches searchNow(Forest.Trees trees, ForestCursor cursor) {
         effort.spend(Effort.CHECK);
         stays.draw(cursor.question.rider, paths.tick());
-        cursor.dismissed = isProbe(cursor)
-                && (cursor.size == 0 || cursor.dismissed)
-                && filter.dismisses(trees, stays, cursor.limit);
-        if (cursor.dismissed) {
+        if (cursor.isProbe() && cursor.leaderCount == 0 && filter.dismisses(trees, stays, cursor.limit)) {
             cursor.empty();
             return Matches.NONE;
         }
@@ -89,10 +82,6 @@ public final class ForestSearch {
         return ranking.matches();
     }
 
-    private static boolean isProbe(ForestCursor cursor) {
-        return cursor.question.rider.slot() == Engine.ABSENT;
-    }
-
     /**
      * Makes shortlists for the next tick, for riders that were answered in the loaded one. The forest must be settled.
      *
@@ -103,23 +92,19 @@ public final class ForestSearch {
         group.sweep(trees.loose().tree, cursors);
         for (int i = 0; i < cursors.size() && !hurry.getAsBoolean(); i++) {
             ForestCursor cursor = cursors.get(i);
-            prepare(trees, cursor, group.member(i), (paths.tick() + i) % TICKS_PER_TRY == 0);
+            prepare(trees, cursor, group.member(i));
             cursor.spent(effort.take() + group.nanos(i), paths.tick() + 1);
             done.accept(i);
         }
     }
 
-    private void prepare(Forest.Trees trees, ForestCursor cursor, GroupSweep.Member swept, boolean mayDismiss) {
+    private void prepare(Forest.Trees trees, ForestCursor cursor, GroupSweep.Member swept) {
         search.searchNext(trees, cursor, swept);
         Shortlist list = cursor.shortlist();
         if (search.scores.keep(cursor, trees.loose())
                 && search.scores.list(list, search.parts, swept.stays.readings.points)) {
             list.version = forest.version();
             cursor.spareDm = search.guards.spare();
-            cursor.dismissed = mayDismiss
-                    && isProbe(cursor)
-                    && list.isEmpty()
-                    && filter.dismisses(trees, swept.stays, search.guards.guard(0));
         } else {
             cursor.nextListTick = paths.tick() + TICKS_AFTER_LONG_LIST;
         }

@@ -57,10 +57,6 @@ final class Shortlist {
         slack = rider.slack;
     }
 
-    boolean isEmpty() {
-        return cells[(places - 1) * PLACE + END] == (long) places * PLACE;
-    }
-
     long bytes() {
         return (long) Long.BYTES * cells.length + (long) Integer.BYTES * parts.length;
     }
