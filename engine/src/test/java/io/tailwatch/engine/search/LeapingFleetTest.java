@@ -66,8 +66,7 @@ class LeapingFleetTest {
         List<List<Matches>> answers = new ArrayList<>();
         long least = heapOfTrains(0, answers);
         assertThat(heapOfTrains(Long.MAX_VALUE, answers) - least).isGreaterThan(8 * share);
-        // The thread's own arrays grow too, once it has a batch of riders to plan.
-        assertThat(heapOfTrains(share, answers) - least).isBetween(share / 4, share + share / 8);
+        assertThat(heapOfTrains(share, answers) - least).isBetween(share / 4, share);
         assertThat(answers.get(0)).usingRecursiveComparison().isEqualTo(answers.get(1));
         assertThat(answers.get(2)).usingRecursiveComparison().isEqualTo(answers.get(1));
     }
@@ -96,7 +95,8 @@ class LeapingFleetTest {
             engine.plan(Workers.INLINE, () -> false);
         }
         answers.add(found);
-        return arrayBytes(engine);
+        // The watches and their engine, without the arrays that a thread works in.
+        return arrayBytes(engine, false);
     }
 
     /** A region may close a watch whose id has gone to another query while a late probe still searches it. */
@@ -159,16 +159,17 @@ class LeapingFleetTest {
             }
             engine.plan(Workers.INLINE, () -> false);
         }
-        return arrayBytes(engine);
+        return arrayBytes(engine, true);
     }
 
     /** Nearly all of an engine's heap is arrays of numbers. */
-    private static long arrayBytes(Engine engine) throws IllegalAccessException {
+    private static long arrayBytes(Engine engine, boolean withThreads) throws IllegalAccessException {
         Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
         Queue<Object> queue = new ArrayDeque<>(List.of(engine));
         long bytes = 0;
         for (Object next = queue.poll(); next != null; next = queue.poll()) {
             switch (seen.add(next) ? next : "") {
+                case Searcher _ when !withThreads -> {}
                 case long[] array -> bytes += 8L * array.length;
                 case int[] array -> bytes += 4L * array.length;
                 case short[] array -> bytes += 2L * array.length;
