@@ -2,6 +2,7 @@ package io.tailwatch.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.consensus.Groups;
 import io.tailwatch.faults.check.Checker;
 import io.tailwatch.faults.check.Evidence;
 import io.tailwatch.faults.check.Findings;
@@ -13,6 +14,7 @@ import io.tailwatch.simulation.clients.Clients;
 import io.tailwatch.simulation.clients.Crew;
 import io.tailwatch.simulation.cluster.Seams;
 import io.tailwatch.simulation.cluster.SimulatedCluster;
+import io.tailwatch.simulation.cluster.SimulatedServer;
 import io.tailwatch.simulation.faults.Injector;
 import io.tailwatch.simulation.world.World;
 import java.io.PrintWriter;
@@ -94,6 +96,7 @@ final class Simulation {
         Clients clients = new Clients(crew, scenario.vehicles());
         Injector injector = new Injector(crew);
         clients.start();
+        world.every(500, this::observe);
         scenario.script().play(crew, injector);
         injector.heal();
         if (!world.runUntil(injector::isIdle, 2 * RECOVERY_MILLIS)) {
@@ -117,6 +120,17 @@ final class Simulation {
             clients.giveUp();
         }
         return Availability.check(cluster.config.schedule(), history, injector.disturbances(), lastTick);
+    }
+
+    private void observe() {
+        record(new Event.Voters(cluster.consensus.votersOf(Groups.CONTROL), world.millis()));
+        for (SimulatedServer server : cluster.servers()) {
+            if (server.host.isAwake()
+                    && server.running() != null
+                    && server.running().core().ready()) {
+                record(new Event.Ready(server.host.id, world.millis()));
+            }
+        }
     }
 
     private void complain(String what) {

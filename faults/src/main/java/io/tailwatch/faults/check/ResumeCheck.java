@@ -8,11 +8,10 @@ import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.Status;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.stream.Stream;
 
 /** Promise 3, for the past: a reconnect gets what was computed, and on the wall clock no stream waits for the rest. */
 final class ResumeCheck {
@@ -27,8 +26,8 @@ final class ResumeCheck {
     /** After its deadline, or the opening of its stream, an event has so long. It covers finding one server lost. */
     private static final long PAST_MS = 1000 + Findings.SLACK_MS;
 
-    private static final Set<Integer> UNAVAILABLE =
-            Set.of(Event.Exchange.NOT_CONNECTED, Event.Exchange.NO_REPLY, 503, 504);
+    /** A change of voters may show this much later. */
+    private static final long VOTERS_LAG_MS = 5000;
 
     /** @param toMs when it could be expected to take part again */
     private record Absence(int server, long fromMs, long toMs) {
@@ -46,6 +45,7 @@ final class ResumeCheck {
     private final Schedule schedule;
     private final List<Absence> absences = new ArrayList<>();
     private final List<Absence> fromControl;
+    private final List<Absence> ofVoters;
     private final Map<Answer, Long> firstComputedMs = new HashMap<>();
 
     ResumeCheck(Evidence evidence, Findings findings) {
@@ -58,33 +58,35 @@ final class ResumeCheck {
         for (Event.Paused pause : evidence.all(Event.Paused.class)) {
             addAbsence(pause.server(), pause.fromMs(), pause.toMs());
         }
-        fromControl = absences.stream().map(this::untilItTakesAQuery).toList();
+        fromControl = absences.stream().map(this::untilReady).toList();
+        ofVoters = fromControl.stream().filter(this::mayBeOfAVoter).toList();
     }
 
     private void addAbsence(int server, long fromMs, long toMs) {
         absences.add(new Absence(server, fromMs, toMs + NOTICE_MS));
     }
 
-    /** A new process may take many seconds to follow control. That shows as an unbroken run of queries that it refuses. */
-    private Absence untilItTakesAQuery(Absence absence) {
-        List<Event.Exchange> puts = evidence.all(Event.Put.class).stream()
-                .map(Event.Put::exchange)
-                .filter(put -> put.server() == absence.server && put.sentMs() >= absence.toMs - NOTICE_MS)
-                .sorted(Comparator.comparingLong(Event.Exchange::sentMs))
+    /** A new process may take many seconds to follow control. Once it says that it is ready, it has no excuse. */
+    private Absence untilReady(Absence absence) {
+        long backMs = absence.toMs - NOTICE_MS;
+        long readyMs = evidence.all(Event.Ready.class).stream()
+                .filter(ready -> ready.server() == absence.server && ready.atMs() >= backMs)
+                .mapToLong(Event.Ready::atMs)
+                .min()
+                .orElse(backMs);
+        long limitMs = backMs + Health.RECOVERY_LIMIT.toMillis();
+        return new Absence(absence.server, absence.fromMs, Math.clamp(readyMs, absence.toMs, limitMs));
+    }
+
+    /** It is so, too, if no voters were seen near the absence. */
+    private boolean mayBeOfAVoter(Absence absence) {
+        List<Event.Voters> seen = evidence.all(Event.Voters.class).stream()
+                .filter(voters -> !voters.servers().isEmpty())
+                .filter(voters -> voters.atMs() >= absence.fromMs - VOTERS_LAG_MS
+                        && voters.atMs() <= absence.toMs + VOTERS_LAG_MS)
                 .toList();
-        long toMs = absence.toMs;
-        for (Event.Exchange put : puts) {
-            if (put.sentMs() > toMs) {
-                break;
-            }
-            if (!UNAVAILABLE.contains(put.status())) {
-                toMs = Math.max(absence.toMs, put.repliedMs());
-                break;
-            }
-            toMs = Math.max(toMs, put.repliedMs() + NOTICE_MS);
-        }
-        long limitMs = absence.toMs - NOTICE_MS + Health.RECOVERY_LIMIT.toMillis();
-        return new Absence(absence.server, absence.fromMs, Math.min(toMs, limitMs));
+        return seen.isEmpty()
+                || seen.stream().anyMatch(voters -> voters.servers().contains(absence.server));
     }
 
     void run() {
@@ -162,19 +164,18 @@ final class ResumeCheck {
         }
     }
 
-    /** Streams pause while their server cannot follow control: while it is away itself, or two are away at once. */
+    /** Streams pause while their server cannot follow control: while it is away itself, or two voters are away at once. */
     private long lastWithoutControlMs(int gateway, long byMs) {
-        List<Absence> begun =
-                fromControl.stream().filter(absence -> absence.fromMs <= byMs).toList();
-        long lastMs = Long.MIN_VALUE;
-        for (Absence one : begun) {
-            boolean shared = begun.stream()
-                    .anyMatch(
-                            other -> other.server != one.server && other.fromMs <= one.toMs && one.toMs <= other.toMs);
-            if (one.server == gateway || shared) {
-                lastMs = Math.max(lastMs, one.toMs);
-            }
-        }
-        return lastMs;
+        Stream<Absence> own = fromControl.stream().filter(absence -> absence.server == gateway);
+        Stream<Absence> shared = ofVoters.stream()
+                .filter(one -> ofVoters.stream()
+                        .anyMatch(other -> other.server != one.server
+                                && other.fromMs <= Math.min(byMs, one.toMs)
+                                && one.toMs <= other.toMs));
+        return Stream.concat(own, shared)
+                .filter(absence -> absence.fromMs <= byMs)
+                .mapToLong(Absence::toMs)
+                .max()
+                .orElse(Long.MIN_VALUE);
     }
 }

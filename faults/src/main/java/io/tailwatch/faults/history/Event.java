@@ -128,6 +128,12 @@ public sealed interface Event {
     /** A reply to {@code GET /v1/status}. */
     record Observed(Exchange exchange) implements Event {}
 
+    /** The server answered {@code /readyz} with 200, to a request that was sent at this time. */
+    record Ready(int server, long atMs) implements Event {}
+
+    /** The control group's voters, as some server saw them. */
+    record Voters(List<Integer> servers, long atMs) implements Event {}
+
     /** Something went wrong that no reply shows, such as a server that ended by itself. */
     record Trouble(long atMs, String what) implements Event {}
 }

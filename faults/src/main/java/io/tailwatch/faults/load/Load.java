@@ -24,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All the clients of a fault test, running from {@link #start} to {@link #finish}. */
@@ -119,6 +120,7 @@ public final class Load implements AutoCloseable {
     /** Starts the probes of one server, and a stream that stays with it. */
     public void watch(int server) {
         crew.start(() -> senders.probe(server));
+        crew.start(() -> watchReadiness(server));
         SplittableRandom own = random.split();
         crew.start(() -> askers.probe(server, own));
         // Seeded apart, so that the other clients' draws do not depend on these.
@@ -151,8 +153,24 @@ public final class Load implements AutoCloseable {
 
     private void observe() throws InterruptedException {
         while (!crew.isFinishing()) {
-            crew.record(new Event.Observed(crew.wire.call(crew.wire.anyServer(), "GET", "/v1/status", STATUS_TIMEOUT)));
+            Exchange status = crew.wire.call(crew.wire.anyServer(), "GET", "/v1/status", STATUS_TIMEOUT);
+            crew.record(new Event.Observed(status));
+            if (status.isOk()) {
+                Stream<JsonNode> voters =
+                        Replies.json(status).path("control_voters").valueStream();
+                crew.record(new Event.Voters(voters.map(JsonNode::asInt).toList(), status.repliedMs()));
+            }
             Thread.sleep(2000);
+        }
+    }
+
+    private void watchReadiness(int server) throws InterruptedException {
+        while (!crew.isFinishing() && crew.wire.servers().contains(server)) {
+            Exchange readiness = crew.wire.call(server, "GET", "/readyz", STATUS_TIMEOUT);
+            if (readiness.isOk()) {
+                crew.record(new Event.Ready(server, readiness.sentMs()));
+            }
+            Thread.sleep(500);
         }
     }
 

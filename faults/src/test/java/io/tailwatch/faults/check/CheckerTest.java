@@ -310,6 +310,8 @@ class CheckerTest {
         assertThat(broken()).as("one is long back").containsExactly(Rule.HELD_UP);
         events.add(new Event.Outage(List.of(2), START_MS + 38_000, START_MS + 39_000));
         assertThat(broken()).isEmpty();
+        events.add(new Event.Voters(List.of(0, 1, 3), START_MS + 38_000));
+        assertThat(broken()).as("one is no voter").containsExactly(Rule.HELD_UP);
     }
 
     @Test
@@ -318,13 +320,13 @@ class CheckerTest {
         events.add(received(2, START_MS + 50_000, answer(TICK, 2, 3).late()));
         events.add(new Event.Paused(0, START_MS + 41_000, START_MS + 42_000));
         assertThat(broken()).containsExactly(Rule.HELD_UP);
-        events.add(new Event.Put(QUERY, false, reply(START_MS + 49_000, 200, "{\"first_tick\":100}")));
-        assertThat(broken()).as("not seen to refuse any").containsExactly(Rule.HELD_UP);
         for (long ms = 43_000; ms < 49_000; ms += 1000) {
             events.add(new Event.Put(QUERY, false, reply(START_MS + ms, 503, "")));
         }
-        assertThat(broken()).as("until its server takes queries again").isEmpty();
-        events.add(new Event.Put(QUERY, false, reply(START_MS + 45_000, 200, "{\"first_tick\":100}")));
+        assertThat(broken()).as("refusing queries is no excuse").containsExactly(Rule.HELD_UP);
+        events.add(new Event.Ready(0, START_MS + 49_000));
+        assertThat(broken()).as("until its server is ready").isEmpty();
+        events.add(new Event.Ready(0, START_MS + 45_000));
         assertThat(broken()).containsExactly(Rule.HELD_UP);
     }
 
