@@ -22,8 +22,9 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     /** For libraries, the logs' files and the links to other servers. An idle server of three uses 150. */
     private static final int KEPT_DESCRIPTORS = 512;
 
-    /** So many TLS handshakes take an event loop about 5 ms. */
-    private static final int NEW_IN_A_TURN = 16;
+    // Either takes an event loop about 10 ms.
+    private static final int HANDSHAKES_IN_A_TURN = 32;
+    private static final int PLAIN_IN_A_TURN = 256;
 
     /** At the limit, idle connections are closed until there is room for so many. */
     private static final int ROOM = 16;
@@ -40,10 +41,10 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     private final Arrivals arrivals = new Arrivals();
     private int mayAdmit;
 
-    ConnectionLimit(int max, int eventLoops, IdleConnections idle) {
+    ConnectionLimit(int max, int eventLoops, boolean tls, IdleConnections idle) {
         this.max = max;
         this.idle = idle;
-        mayAdmit = NEW_IN_A_TURN * eventLoops;
+        mayAdmit = eventLoops * (tls ? HANDSHAKES_IN_A_TURN : PLAIN_IN_A_TURN);
     }
 
     /** The most connections that this process can afford. */

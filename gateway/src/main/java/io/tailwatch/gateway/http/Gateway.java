@@ -105,7 +105,7 @@ public final class Gateway implements AutoCloseable {
                 parts.keys() != null && parts.tokens() != null, parts.self().host());
         int loops = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MOST_EVENT_LOOPS);
         IdleConnections idle = new IdleConnections(parts.platform()::nanos);
-        ConnectionLimit limit = new ConnectionLimit(maxConnections, loops, idle);
+        ConnectionLimit limit = new ConnectionLimit(maxConnections, loops, parts.keys() != null, idle);
         Vertx eventLoops = Vertx.builder()
                 .withTransport(Connections.limitedBy(limit))
                 .with(new VertxOptions()
