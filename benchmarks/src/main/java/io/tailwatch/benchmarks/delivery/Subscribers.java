@@ -1,0 +1,122 @@
+package io.tailwatch.benchmarks.delivery;
+
+import io.tailwatch.model.FeedEvent;
+import io.tailwatch.model.Status;
+import io.tailwatch.model.wire.FeedCodec;
+import io.tailwatch.model.wire.ResultJson;
+import io.tailwatch.transport.Keys;
+import io.tailwatch.transport.Member;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.PoolOptions;
+import io.vertx.core.internal.VertxInternal;
+import io.vertx.core.net.PemTrustOptions;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Readers that only find where each event ends, so that they take little of the machine. The first also checks its results. */
+final class Subscribers {
+    private final Vertx vertx =
+            Vertx.vertx(new VertxOptions().setPreferNativeTransport(true).setEventLoopPoolSize(8));
+    private final HttpClientOptions options;
+    private final StepTimes steps;
+    private final LongAdder events = new LongAdder();
+    private final List<Buffer> kept = new ArrayList<>();
+
+    /** A client stays open only while something refers to it. */
+    private final List<HttpClient> clients = new ArrayList<>();
+
+    private boolean keptAreJson;
+
+    Subscribers(Path authority, StepTimes steps) {
+        this.steps = steps;
+        options = new HttpClientOptions()
+                .setSsl(true)
+                .setSslEngineOptions(Keys.engine())
+                .setSslHandshakeTimeout(60)
+                .setMaxChunkSize(1 << 20)
+                .setTrustOptions(new PemTrustOptions().addCertPath(authority.toString()));
+    }
+
+    void open(Member server, String subject, long fromTick, boolean json) {
+        boolean keeps = clients.isEmpty();
+        keptAreJson = json;
+        HttpClient client = clients.size() < 8
+                ? vertx.createHttpClient(options, new PoolOptions().setHttp1MaxSize(100_000))
+                : clients.get(clients.size() % 8);
+        clients.add(client);
+        Reader reader = new Reader(json, keeps);
+        ((VertxInternal) vertx).createEventLoopContext().runOnContext(_ -> {
+            Thread.currentThread().setName("subscribers");
+            client.request(
+                            HttpMethod.GET,
+                            server.httpPort(),
+                            server.host(),
+                            "/v1/" + subject + "/results?from=" + fromTick)
+                    .compose(request -> request.putHeader("Accept", json ? "*/*" : FeedCodec.MEDIA_TYPE)
+                            .send())
+                    .onSuccess(response -> response.handler(reader::read))
+                    .onFailure(failure -> System.err.println("A stream did not open: " + failure));
+        });
+    }
+
+    /** Says whether every event came, and every one that was kept is right. */
+    boolean report(int ticks) {
+        long right = kept.stream()
+                .map(this::decode)
+                .filter(event -> event.results().stream()
+                        .allMatch(result -> result.status() != Status.INCOMPLETE
+                                && result.sameAnswer(DeliveryBenchmark.resultOf(result.query(), event.tick()))))
+                .count();
+        long due = (long) ticks * clients.size();
+        System.out.printf(
+                "%d of %d events came; %d of the %d checked are right%n", events.sum(), due, right, kept.size());
+        return events.sum() == due && right == kept.size();
+    }
+
+    private FeedEvent decode(Buffer event) {
+        if (!keptAreJson) {
+            return FeedCodec.decode(event.getBytes(FeedCodec.LENGTH_BYTES, event.length()));
+        }
+        String text = event.toString();
+        return ResultJson.readEvent(text.substring(text.indexOf('{')).getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** A server writes each event on time by itself, so none shares a chunk with another. */
+    private final class Reader {
+        private final boolean json;
+        private final boolean keeps;
+        private Buffer event = Buffer.buffer();
+        private long bytesLeft;
+
+        Reader(boolean json, boolean keeps) {
+            this.json = json;
+            this.keeps = keeps;
+        }
+
+        void read(Buffer chunk) {
+            if (!json && bytesLeft == 0) {
+                bytesLeft = FeedCodec.LENGTH_BYTES + (long) chunk.getIntLE(0);
+            }
+            bytesLeft -= chunk.length();
+            if (keeps) {
+                event.appendBuffer(chunk);
+            }
+            if (json ? chunk.getByte(chunk.length() - 1) == '\n' : bytesLeft == 0) {
+                steps.passed(StepTimes.Step.RECEIVED);
+                events.increment();
+                if (keeps) {
+                    kept.add(event);
+                    event = Buffer.buffer();
+                }
+            }
+        }
+    }
+}
