@@ -2,13 +2,13 @@ package io.tailwatch.gateway.streams;
 
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.wire.PackedEvent;
 import io.tailwatch.region.results.TickResults;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -45,7 +45,7 @@ final class DeliveryBatch {
                     .toList();
             if (lost) {
                 ticks.forEach(TickResults::end);
-            } else if (order.queries().length > 0) {
+            } else if (order.queries().size() > 0) {
                 parts.source().collect(ticks, this::release);
             }
             release();
@@ -57,17 +57,16 @@ final class DeliveryBatch {
         if (pending.isEmpty()) {
             return;
         }
-        List<Order.Share> ready = new ArrayList<>();
-        pending.removeIf(share -> isFinal(share) && ready.add(share));
-        List<EncodedEvents> group = new ArrayList<>();
+        List<Order.Share> group = new ArrayList<>();
         long weight = 0;
-        for (Order.Share share : ready) {
-            group.add(new EncodedEvents(share.lines().stream().map(this::event).toList(), share.streams()));
+        int left = 0;
+        for (Order.Share share : pending) {
+            if (!isFinal(share)) {
+                pending.set(left++, share);
+                continue;
+            }
+            group.add(share);
             for (Order.Line line : share.lines()) {
-                for (Subscriber stream : share.streams()) {
-                    stream.weight = line.weight();
-                    stream.results = line.places().length;
-                }
                 weight += line.weight();
             }
             if (weight >= Order.WRITE_WEIGHT) {
@@ -76,6 +75,7 @@ final class DeliveryBatch {
                 weight = 0;
             }
         }
+        pending.subList(left, pending.size()).clear();
         send(group);
         if (pending.isEmpty()) {
             stepEnded();
@@ -83,30 +83,48 @@ final class DeliveryBatch {
     }
 
     private boolean isFinal(Order.Share share) {
-        return share.lines().stream().allMatch(line -> resultsOf(line).areFinal(line.places()));
-    }
-
-    private EncodedEvents.Event event(Order.Line line) {
-        Schedule schedule = parts.schedule();
-        long deadline = schedule.manual() ? FeedEvent.NO_DEADLINE : schedule.deadlineMillis(line.tick());
-        List<byte[]> records =
-                IntStream.of(line.places()).mapToObj(resultsOf(line)::record).toList();
-        return new EncodedEvents.Event(line.tick(), deadline, records, line.started());
+        for (Order.Line line : share.lines()) {
+            if (!resultsOf(line).areFinal(line.places())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private TickResults resultsOf(Order.Line line) {
         return ticks.get((int) (line.tick() - fromTick));
     }
 
-    private void send(List<EncodedEvents> group) {
+    private void send(List<Order.Share> group) {
         if (!group.isEmpty()) {
             steps++;
-            compute(
-                    () -> {
-                        group.forEach(events -> events.at(parts.liveness().nowMillis()));
-                        return group;
-                    },
-                    encoded -> outbox.write(encoded, this::stepEnded));
+            compute(() -> group.stream().map(this::encode).toList(), encoded -> {
+                group.forEach(DeliveryBatch::noteWeight);
+                outbox.write(encoded, this::stepEnded);
+            });
+        }
+    }
+
+    /** On a worker. */
+    private EncodedEvents encode(Order.Share share) {
+        Schedule schedule = parts.schedule();
+        List<PackedEvent> events = new ArrayList<>(share.lines().size());
+        for (Order.Line line : share.lines()) {
+            long deadline = schedule.manual() ? FeedEvent.NO_DEADLINE : schedule.deadlineMillis(line.tick());
+            events.add(resultsOf(line).pack(line.places(), deadline, line.started()));
+        }
+        EncodedEvents encoded = new EncodedEvents(events, share.streams());
+        encoded.at(parts.liveness().nowMillis());
+        return encoded;
+    }
+
+    private static void noteWeight(Order.Share share) {
+        if (!share.lines().isEmpty()) {
+            Order.Line last = share.lines().getLast();
+            for (Subscriber stream : share.streams()) {
+                stream.weight = last.weight();
+                stream.results = last.places().length;
+            }
         }
     }
 

@@ -2,43 +2,46 @@ package io.tailwatch.gateway.streams;
 
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Status;
-import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
-import io.tailwatch.model.wire.ResultCodec;
+import io.tailwatch.model.wire.PackedEvent;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Consecutive events in one format, encoded once however many streams write them, and again if one becomes late. */
 final class EncodedEvents {
-    /** A {@link FeedEvent} whose results are {@link ResultCodec} records. */
-    record Event(long tick, long deadlineMillis, List<byte[]> records, List<Long> started) {
-        boolean isLateAt(long millis) {
-            return deadlineMillis != FeedEvent.NO_DEADLINE && millis > deadlineMillis;
-        }
-
-        Event late() {
-            return new Event(
-                    tick,
-                    deadlineMillis,
-                    records.stream().map(ResultCodec::late).toList(),
-                    started);
-        }
-
-        FeedEvent decoded() {
-            var results = records.stream().map(record -> ResultCodec.read(tick, new ByteReader(record)));
-            return new FeedEvent(tick, deadlineMillis, results.toList(), started);
+    /** How many of an event's results have each status. */
+    record Tally(long deadlineMillis, int exact, int noPath, int late, int incomplete) {
+        @SuppressWarnings("EnumOrdinal")
+        static Tally of(PackedEvent event) {
+            int[] counts = new int[STATUSES];
+            for (int i = 0; i < event.results(); i++) {
+                counts[event.status(i).ordinal()]++;
+            }
+            return new Tally(
+                    event.deadlineMillis(),
+                    counts[Status.EXACT.ordinal()],
+                    counts[Status.NO_PATH.ordinal()],
+                    counts[Status.LATE.ordinal()],
+                    counts[Status.INCOMPLETE.ordinal()]);
         }
     }
 
     /**
      * @param trueUntilMillis the first deadline among the events that are not marked late
-     * @param results how many have each status
-     * @param deadlines of the events that have results
+     * @param tallies of the events that have results
      */
-    record Encoding(byte[] bytes, long trueUntilMillis, int[] results, List<Long> deadlines) {}
+    record Encoding(byte[] bytes, long trueUntilMillis, List<Tally> tallies) {}
 
-    private final List<Event> events;
+    private static final int STATUSES = Status.values().length;
+
+    /** The size of JSON is not known beforehand, so it is written here and then copied. */
+    private static final ThreadLocal<ByteWriter> DRAFTS = ThreadLocal.withInitial(() -> new ByteWriter(0));
+
+    private static final int LARGEST_KEPT_DRAFT = 2 << 20;
+
+    private final List<PackedEvent> events;
 
     /** Those that are to write it. They all have the same subject and format. */
     final List<Subscriber> streams;
@@ -51,7 +54,7 @@ final class EncodedEvents {
 
     private @Nullable Encoding encoding;
 
-    EncodedEvents(List<Event> events, List<Subscriber> streams) {
+    EncodedEvents(List<PackedEvent> events, List<Subscriber> streams) {
         this.events = events;
         this.streams = streams;
     }
@@ -61,10 +64,10 @@ final class EncodedEvents {
     }
 
     Sink.Urgency urgencyAt(long nowMillis) {
-        Event newest = events.getLast();
+        PackedEvent newest = events.getLast();
         return newest.isLateAt(nowMillis)
                 ? Sink.Urgency.LATE
-                : newest.records().size() > 1 ? Sink.Urgency.MANY_ON_TIME : Sink.Urgency.ONE_ON_TIME;
+                : newest.results() > 1 ? Sink.Urgency.MANY_ON_TIME : Sink.Urgency.ONE_ON_TIME;
     }
 
     /** On any thread. */
@@ -76,24 +79,25 @@ final class EncodedEvents {
         return encoding;
     }
 
-    @SuppressWarnings("EnumOrdinal")
     private Encoding encode(long nowMillis) {
-        ByteWriter out = ByteWriter.ofSize(0);
-        List<Long> deadlines = new ArrayList<>(events.size());
-        int[] results = new int[Status.values().length];
+        ByteWriter out = DRAFTS.get();
+        out.truncate(0);
+        List<Tally> tallies = new ArrayList<>(events.size());
         long trueUntil = Long.MAX_VALUE;
-        for (Event event : events) {
+        for (PackedEvent event : events) {
             boolean late = event.isLateAt(nowMillis);
-            if (event.deadlineMillis() != FeedEvent.NO_DEADLINE
-                    && !event.records().isEmpty()) {
-                deadlines.add(event.deadlineMillis());
-                trueUntil = late ? trueUntil : Math.min(trueUntil, event.deadlineMillis());
+            PackedEvent sent = late ? event.late() : event;
+            if (event.results() > 0) {
+                tallies.add(Tally.of(sent));
+                if (!late && event.deadlineMillis() != FeedEvent.NO_DEADLINE) {
+                    trueUntil = Math.min(trueUntil, event.deadlineMillis());
+                }
             }
-            Event sent = late ? event.late() : event;
-            sent.records()
-                    .forEach(record -> results[ResultCodec.statusOf(record).ordinal()]++);
             streams.getFirst().subscription.format().encode(sent, out);
         }
-        return new Encoding(out.toArray(), trueUntil, results, deadlines);
+        if (out.array().length > LARGEST_KEPT_DRAFT) {
+            DRAFTS.remove();
+        }
+        return new Encoding(Arrays.copyOf(out.array(), out.size()), trueUntil, tallies);
     }
 }

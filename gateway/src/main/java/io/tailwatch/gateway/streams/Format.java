@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.model.wire.FeedCodec;
-import io.tailwatch.model.wire.ResultJson;
+import io.tailwatch.model.wire.PackedEvent;
+import io.tailwatch.model.wire.ResultJsonWriter;
+import java.util.function.Consumer;
 
 /** How events are framed on the wire. */
 public enum Format {
@@ -23,21 +25,19 @@ public enum Format {
         };
     }
 
-    /** Decodes the records only if the format is not theirs. */
-    void encode(EncodedEvents.Event event, ByteWriter out) {
-        byte[] data = switch (this) {
-            case QUERY_EVENTS -> ResultJson.writeQueryEvent(event.decoded());
-            case FEED_EVENTS -> ResultJson.writeFeedEvent(event.decoded());
-            case BINARY -> FeedCodec.frame(event.tick(), event.deadlineMillis(), event.records(), event.started());
-            case BINARY_V1 -> FeedCodec.frameV1(event.decoded());
-        };
-        if (isBinary()) {
-            out.raw(data, 0, data.length);
-        } else {
-            byte[] head = ("id: " + event.tick() + "\ndata: ").getBytes(UTF_8);
-            out.reserve(head.length + data.length + EVENT_END.length);
-            out.raw(head, 0, head.length).raw(data, 0, data.length).raw(EVENT_END, 0, EVENT_END.length);
+    void encode(PackedEvent event, ByteWriter out) {
+        switch (this) {
+            case QUERY_EVENTS -> serverSent(event, out, ResultJsonWriter::queryEvent);
+            case FEED_EVENTS -> serverSent(event, out, ResultJsonWriter::feedEvent);
+            case BINARY -> FeedCodec.write(event, out);
+            case BINARY_V1 -> FeedCodec.writeV1(event, out);
         }
+    }
+
+    private static void serverSent(PackedEvent event, ByteWriter out, Consumer<ResultJsonWriter> data) {
+        byte[] head = ("id: " + event.tick() + "\ndata: ").getBytes(UTF_8);
+        data.accept(new ResultJsonWriter(event, out.raw(head, 0, head.length)));
+        out.raw(EVENT_END, 0, EVENT_END.length);
     }
 
     byte[] keepAlive() {

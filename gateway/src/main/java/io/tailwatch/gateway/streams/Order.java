@@ -3,10 +3,8 @@ package io.tailwatch.gateway.streams;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
+import io.tailwatch.region.results.WantedQueries;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,9 +12,9 @@ import java.util.Map;
 /**
  * What the streams of a batch want.
  *
- * @param queries rising ids, each once though several subjects may want it
+ * @param queries each once, though several subjects may want it
  */
-record Order(int ticks, long[] queries, List<Share> shares) {
+record Order(int ticks, WantedQueries queries, List<Share> shares) {
     /** A stream that is behind gets at least as many events in one write as weigh this, about 500 kB of JSON. */
     static final int WRITE_WEIGHT = 8 << 10;
 
@@ -31,7 +29,7 @@ record Order(int ticks, long[] queries, List<Share> shares) {
     /**
      * The queries of one event.
      *
-     * @param places in the order's list
+     * @param places among the order's queries
      * @param started those whose first tick this is
      */
     record Line(long tick, int[] places, List<Long> started, int weight) {}
@@ -46,63 +44,46 @@ record Order(int ticks, long[] queries, List<Share> shares) {
         return query.k() + RESULT_WEIGHT;
     }
 
-    /** Takes fewer ticks than are wanted if they prove heavy. It reads nothing of a stream that changes. */
+    /** Takes fewer ticks than are wanted if they prove heavy. No stream changes meanwhile, as each is in this batch alone. */
     static Order of(QueryBook book, List<Subscriber> streams, long fromTick, int mostTicks, boolean lost) {
         Map<Kind, List<Subscriber>> byKind = LinkedHashMap.newLinkedHashMap(streams.size());
         streams.forEach(stream -> byKind.computeIfAbsent(
                         new Kind(stream.subject, stream.subscription.format()), _ -> new ArrayList<>(1))
                 .add(stream));
-        List<List<StandingQuery>> events = new ArrayList<>();
-        LongArrayList ids = new LongArrayList();
-        int ticks = 0;
-        int mostResults = BATCH_WEIGHT / (lost ? RESULT_WEIGHT : Query.DEFAULT_K);
-        for (; ticks < mostTicks && ids.size() < mostResults; ticks++) {
-            for (Kind kind : byKind.keySet()) {
-                List<StandingQuery> queries = kind.subject().queries(book, fromTick + ticks);
-                events.add(queries);
-                queries.forEach(standing -> ids.add(standing.query().id()));
-            }
-        }
-        long[] queries = risingAndDistinct(ids);
         List<Share> shares = new ArrayList<>(byKind.size());
-        for (Map.Entry<Kind, List<Subscriber>> kind : byKind.entrySet()) {
-            List<Line> lines = new ArrayList<>(ticks);
-            for (int i = 0; i < ticks; i++) {
-                List<StandingQuery> event = events.get(i * byKind.size() + shares.size());
-                if (event.isEmpty() && kind.getKey().subject() instanceof Subject.Single) {
-                    break;
+        int expected = 0;
+        for (List<Subscriber> alike : byKind.values()) {
+            shares.add(new Share(alike, new ArrayList<>(mostTicks)));
+            expected += alike.getFirst().results;
+        }
+        WantedQueries queries = new WantedQueries(expected);
+        int mostResults = BATCH_WEIGHT / (lost ? RESULT_WEIGHT : Query.DEFAULT_K);
+        int ticks = 0;
+        for (int results = 0; ticks < mostTicks && results < mostResults; ticks++) {
+            for (Share share : shares) {
+                Subject subject = share.streams.getFirst().subject;
+                List<StandingQuery> event = subject.queries(book, fromTick + ticks);
+                if (share.lines.size() == ticks && !(event.isEmpty() && subject instanceof Subject.Single)) {
+                    share.lines.add(line(event, fromTick + ticks, queries));
+                    results += event.size();
                 }
-                lines.add(line(event, fromTick + i, queries));
             }
-            shares.add(new Share(kind.getValue(), lines));
         }
         return new Order(ticks, queries, shares);
     }
 
-    private static Line line(List<StandingQuery> event, long tick, long[] queries) {
+    private static Line line(List<StandingQuery> event, long tick, WantedQueries queries) {
         int[] places = new int[event.size()];
         List<Long> started = new ArrayList<>(0);
         int weight = EVENT_WEIGHT;
         for (int i = 0; i < places.length; i++) {
             StandingQuery standing = event.get(i);
-            places[i] = Arrays.binarySearch(queries, standing.query().id());
+            places[i] = queries.add(standing.query().id());
             weight += weight(standing.query());
             if (standing.firstTick() == tick) {
                 started.add(standing.query().id());
             }
         }
         return new Line(tick, places, started, weight);
-    }
-
-    private static long[] risingAndDistinct(LongArrayList ids) {
-        long[] all = ids.elements();
-        LongArrays.radixSort(all, 0, ids.size());
-        int count = 0;
-        for (int i = 0; i < ids.size(); i++) {
-            if (count == 0 || all[count - 1] != all[i]) {
-                all[count++] = all[i];
-            }
-        }
-        return Arrays.copyOf(all, count);
     }
 }

@@ -165,7 +165,7 @@ final class Outbox {
             }
             progressMillis = parts.liveness().nowMillis();
             hasBegun = true;
-            parts.meters().delivered(stream.sink, encoding, now);
+            parts.meters().delivered(stream, encoding, now);
             return encoding.bytes();
         }
 

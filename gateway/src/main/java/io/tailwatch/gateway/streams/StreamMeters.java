@@ -81,18 +81,34 @@ final class StreamMeters {
         return open.get();
     }
 
-    @SuppressWarnings("EnumOrdinal")
-    void delivered(Sink sink, EncodedEvents.Encoding encoding, long nowMillis) {
-        if (!sink.isSubscriber()) {
+    /**
+     * A result that was late before its stream was opened says nothing of the cluster, and is left out. One that is
+     * missing does, unless it is older than a reconnect is promised.
+     */
+    void delivered(Subscriber stream, EncodedEvents.Encoding encoding, long nowMillis) {
+        if (!stream.sink.isSubscriber()) {
             return;
         }
-        results.forEach((status, counter) -> {
-            if (encoding.results()[status.ordinal()] > 0) {
-                counter.increment(encoding.results()[status.ordinal()]);
+        for (EncodedEvents.Tally event : encoding.tallies()) {
+            long overdueAtOpening = schedule.manual() ? -1 : stream.openedMillis - event.deadlineMillis();
+            if (overdueAtOpening <= Schedule.RESUMABLE_TICKS * schedule.tickMillis()) {
+                count(Status.INCOMPLETE, event.incomplete());
             }
-        });
-        for (long deadline : encoding.deadlines()) {
-            latency.record(Math.max(0, nowMillis - deadline + schedule.tickMillis()), TimeUnit.MILLISECONDS);
+            if (overdueAtOpening < 0) {
+                count(Status.EXACT, event.exact());
+                count(Status.NO_PATH, event.noPath());
+                count(Status.LATE, event.late());
+            }
+            if (overdueAtOpening < 0 && !schedule.manual()) {
+                long closeMillis = event.deadlineMillis() - schedule.tickMillis();
+                latency.record(Math.max(0, nowMillis - closeMillis), TimeUnit.MILLISECONDS);
+            }
+        }
+    }
+
+    private void count(Status status, int more) {
+        if (more > 0) {
+            Objects.requireNonNull(results.get(status)).increment(more);
         }
     }
 

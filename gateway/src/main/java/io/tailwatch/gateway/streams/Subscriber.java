@@ -10,6 +10,7 @@ final class Subscriber {
     final Subscription subscription;
     final Subject subject;
     final Sink sink;
+    final long openedMillis;
     long nextTick;
 
     /** The size of its last event, as {@link Order#weight} counts it. */
@@ -28,6 +29,7 @@ final class Subscriber {
         subject = subscription.subject();
         weight = subject instanceof Subject.Single single ? Order.weight(single.query()) : Order.WRITE_WEIGHT;
         results = subject instanceof Subject.Single ? 1 : weight / Query.DEFAULT_K;
+        openedMillis = nowMillis;
         lastWriteMillis = nowMillis;
     }
 

@@ -9,6 +9,7 @@ import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.Status;
+import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.model.wire.ResultCodec;
 import io.tailwatch.paths.RegionMap;
 import io.tailwatch.region.results.ResultSource;
@@ -140,7 +141,9 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
         for (long id : gathering.queries()) {
             for (StandingQuery life : book.lives(id)) {
                 if (life.covers(tick) && (schedule.manual() || tick >= computedThrough - Schedule.RESUMABLE_TICKS)) {
-                    gathering.add(ResultCodec.record(answers.answer(life.query(), tick)));
+                    ByteWriter record = new ByteWriter(0);
+                    ResultCodec.write(answers.answer(life.query(), tick), record);
+                    gathering.add(record.array(), 0, record.size());
                 }
             }
         }

@@ -511,6 +511,16 @@ class DeliveryTest {
     }
 
     @Test
+    void whatAResumeReadsOfThePastCountsAsStaleOnlyIfItIsMissing() {
+        begin(40);
+        gateway.single(0, START - 100);
+        gateway.pass(100);
+        assertThat(gateway.streams.delivered(Status.LATE)).isZero();
+        assertThat(gateway.streams.delivered(Status.INCOMPLETE)).isBetween(20L, 22L);
+        assertThat(gateway.streams.delivered(Status.EXACT)).isBetween(1L, 2L);
+    }
+
+    @Test
     void aVeryLargeFeedReachesThePresent() {
         var small = new SteppedGateway(new ResultSpace(1 << 30, Scratch.NONE, _ -> 0));
         small.add("b", 100, LongStream.range(0, 20_000));

@@ -1,10 +1,18 @@
 package io.tailwatch.model.wire;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** Appends variable-length integers to a growing array. {@link ByteReader} reads them back. */
 public final class ByteWriter {
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    /** In each of eight bytes, the bit that says that another follows. */
+    private static final long MORE_BITS = 0x8080_8080_8080_8080L;
+
     private static final int MAX_VARINT_BYTES = 10;
 
     private byte[] bytes;
@@ -35,6 +43,8 @@ public final class ByteWriter {
     public ByteWriter unsigned(long value) {
         if (bytes.length - size < MAX_VARINT_BYTES) {
             reserve(unsignedBytes(value));
+        } else if (value >= 1L << 49) {
+            return wide(value);
         }
         byte[] out = bytes;
         int at = size;
@@ -45,6 +55,18 @@ public final class ByteWriter {
         }
         out[at] = (byte) rest;
         size = at + 1;
+        return this;
+    }
+
+    /** A number of eight or nine bytes, such as a random id, without a loop. */
+    private ByteWriter wide(long value) {
+        long low = (value & 0xFFF_FFFFL) | (value & 0xFF_FFFF_F000_0000L) << 4;
+        low = (low & 0x3FFF_0000_3FFFL) | (low & 0xFFF_C000_0FFF_C000L) << 2;
+        low = (low & 0x7F_007F_007F_007FL) | (low & 0x3F80_3F80_3F80_3F80L) << 1;
+        long high = value >>> 56;
+        LONGS.set(bytes, size, low | (high == 0 ? MORE_BITS >>> 8 : MORE_BITS));
+        bytes[size + 8] = (byte) high;
+        size += high == 0 ? 8 : 9;
         return this;
     }
 

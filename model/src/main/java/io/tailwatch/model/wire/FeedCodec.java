@@ -21,44 +21,38 @@ public final class FeedCodec {
 
     public static final int LENGTH_BYTES = 4;
 
-    private static final int USUAL_RESULT_BYTES = 144;
-
     private FeedCodec() {}
 
     /** A whole frame, its length included. */
     public static byte[] frame(FeedEvent event) {
-        List<byte[]> records = event.results().stream().map(ResultCodec::record).toList();
-        return frame(event.tick(), event.deadlineMillis(), records, event.started());
+        ByteWriter out = new ByteWriter(0);
+        write(PackedEvent.of(event), out);
+        return out.toArray();
     }
 
-    /** The same from records, which are copied as they are. */
-    public static byte[] frame(long tick, long deadlineMillis, List<byte[]> records, List<Long> started) {
-        ByteWriter out = begin(tick, deadlineMillis, records.size());
-        records.forEach(record -> out.raw(record, 0, record.length));
-        out.unsigned(started.size());
-        started.forEach(out::unsigned);
-        return end(out);
+    /** Adds a frame. The records are copied as they are. */
+    public static void write(PackedEvent event, ByteWriter out) {
+        int start = begin(event, out);
+        out.raw(event.records(), 0, event.records().length)
+                .unsigned(event.started().size());
+        event.started().forEach(out::unsigned);
+        end(start, out);
     }
 
-    public static byte[] frameV1(FeedEvent event) {
-        ByteWriter out =
-                begin(event.tick(), event.deadlineMillis(), event.results().size());
-        event.results().forEach(result -> ResultCodec.write(result, false, out));
-        return end(out);
+    public static void writeV1(PackedEvent event, ByteWriter out) {
+        int start = begin(event, out);
+        event.decoded().results().forEach(result -> ResultCodec.write(result, false, out));
+        end(start, out);
     }
 
-    private static ByteWriter begin(long tick, long deadlineMillis, int results) {
-        return new ByteWriter(USUAL_RESULT_BYTES * (results + 1))
-                .raw(keepAlive(), 0, LENGTH_BYTES)
-                .unsigned(tick)
-                .unsigned(deadlineMillis)
-                .unsigned(results);
+    private static int begin(PackedEvent event, ByteWriter out) {
+        int start = out.extend(LENGTH_BYTES);
+        out.unsigned(event.tick()).unsigned(event.deadlineMillis()).unsigned(event.results());
+        return start;
     }
 
-    private static byte[] end(ByteWriter out) {
-        byte[] frame = out.toArray();
-        ByteBuffer.wrap(frame).order(ByteOrder.LITTLE_ENDIAN).putInt(frame.length - LENGTH_BYTES);
-        return frame;
+    private static void end(int start, ByteWriter out) {
+        ByteBuffer.wrap(out.array()).order(ByteOrder.LITTLE_ENDIAN).putInt(start, out.size() - start - LENGTH_BYTES);
     }
 
     public static byte[] keepAlive() {

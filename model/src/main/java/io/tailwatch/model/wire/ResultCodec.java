@@ -35,34 +35,38 @@ public final class ResultCodec {
         }
     }
 
-    public static byte[] record(Result result) {
-        ByteWriter out = new ByteWriter(0);
-        write(result, out);
-        return out.toArray();
-    }
-
-    public static long queryOf(byte[] record) {
-        return new ByteReader(record).unsigned();
-    }
-
-    public static Status statusOf(byte[] record) {
-        return STATUSES[record[statusAt(record)]];
-    }
-
-    /** The record of {@link Result#late}. */
-    @SuppressWarnings("EnumOrdinal")
-    public static byte[] late(byte[] record) {
-        if (statusOf(record) == Status.INCOMPLETE) {
-            return record;
+    /** How many bytes {@link #write} adds. */
+    public static int sizeOf(Result result) {
+        long[] vehicles = result.vehicles();
+        long[] scores = result.scoresDm();
+        int size = ByteWriter.unsignedBytes(result.query())
+                + 1
+                + ByteWriter.unsignedBytes(result.riderSilentTicks() + 1L)
+                + ByteWriter.unsignedBytes(vehicles.length);
+        for (int i = 0; i < vehicles.length; i++) {
+            size += ByteWriter.unsignedBytes(vehicles[i])
+                    + ByteWriter.unsignedBytes(scores[i] - (i == 0 ? 0 : scores[i - 1]))
+                    + ByteWriter.unsignedBytes(result.silentTicks()[i]);
         }
-        byte[] late = record.clone();
-        late[statusAt(record)] = (byte) Status.LATE.ordinal();
-        return late;
+        return size;
     }
 
-    private static int statusAt(byte[] record) {
-        int at = 0;
-        while (record[at] < 0) {
+    public static Status statusOf(byte[] records, int start) {
+        return STATUSES[records[statusAt(records, start)]];
+    }
+
+    /** Makes it the record of {@link Result#late}. */
+    @SuppressWarnings("EnumOrdinal")
+    static void markLate(byte[] records, int start) {
+        int at = statusAt(records, start);
+        if (records[at] != Status.INCOMPLETE.ordinal()) {
+            records[at] = (byte) Status.LATE.ordinal();
+        }
+    }
+
+    private static int statusAt(byte[] records, int start) {
+        int at = start;
+        while (records[at] < 0) {
             at++;
         }
         return at + 1;

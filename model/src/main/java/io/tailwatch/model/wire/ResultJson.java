@@ -1,12 +1,8 @@
 package io.tailwatch.model.wire;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.io.NumberOutput;
-import com.fasterxml.jackson.core.io.SerializedString;
-import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
@@ -16,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,46 +20,23 @@ import org.jspecify.annotations.Nullable;
  * never pass through a double, so every decimetre survives.
  */
 public final class ResultJson {
-    private static final SerializedString QUERY = new SerializedString("query");
-    private static final SerializedString TICK = new SerializedString("tick");
-    private static final SerializedString RIDER_SILENT_TICKS = new SerializedString("rider_silent_ticks");
-    private static final SerializedString MATCHES = new SerializedString("matches");
-    private static final SerializedString VEHICLE = new SerializedString("vehicle");
-    private static final SerializedString SCORE = new SerializedString("score_m");
-    private static final SerializedString SILENT_TICKS = new SerializedString("silent_ticks");
-    private static final int MAX_SCORE_CHARS = 24;
-
-    private interface Content {
-        void write(JsonGenerator out, char[] scratch) throws IOException;
-    }
+    private static final int USUAL_BYTES = 1024;
 
     private ResultJson() {}
 
     /** A line of {@code results.jsonl}, without the line break. */
     public static byte[] writeResult(Result result) {
-        return object((out, scratch) -> resultFields(result, out, scratch));
-    }
-
-    /** The data of a single query's event: its one result, with {@code deadline_ms}. */
-    public static byte[] writeQueryEvent(FeedEvent event) {
-        return object((out, scratch) -> {
-            resultFields(event.results().get(0), out, scratch);
-            eventFields(event, out);
-        });
+        return write(new FeedEvent(result.tick(), FeedEvent.NO_DEADLINE, List.of(result)), ResultJsonWriter::result);
     }
 
     public static byte[] writeFeedEvent(FeedEvent event) {
-        return object((out, scratch) -> {
-            out.writeNumberField("tick", event.tick());
-            eventFields(event, out);
-            out.writeArrayFieldStart("results");
-            for (Result result : event.results()) {
-                out.writeStartObject();
-                resultFields(result, out, scratch);
-                out.writeEndObject();
-            }
-            out.writeEndArray();
-        });
+        return write(event, ResultJsonWriter::feedEvent);
+    }
+
+    static byte[] write(FeedEvent event, Consumer<ResultJsonWriter> form) {
+        ByteWriter out = new ByteWriter(USUAL_BYTES);
+        form.accept(new ResultJsonWriter(PackedEvent.of(event), out));
+        return out.toArray();
     }
 
     public static Result readResult(byte[] json) {
@@ -77,79 +51,6 @@ public final class ResultJson {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-    }
-
-    private static byte[] object(Content content) {
-        ByteArrayBuilder bytes = new ByteArrayBuilder();
-        try (JsonGenerator out = Json.MAPPER.getFactory().createGenerator(bytes)) {
-            out.writeStartObject();
-            content.write(out, new char[MAX_SCORE_CHARS]);
-            out.writeEndObject();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return bytes.toByteArray();
-    }
-
-    private static void eventFields(FeedEvent event, JsonGenerator out) throws IOException {
-        if (event.deadlineMillis() == FeedEvent.NO_DEADLINE) {
-            out.writeNullField("deadline_ms");
-        } else {
-            out.writeNumberField("deadline_ms", event.deadlineMillis());
-        }
-        if (!event.started().isEmpty()) {
-            out.writeArrayFieldStart("started");
-            for (long query : event.started()) {
-                out.writeNumber(query);
-            }
-            out.writeEndArray();
-        }
-        List<String> texts = LargeIds.texts(event.started());
-        if (texts != null) {
-            out.writeFieldName("started_text");
-            out.writeArray(texts.toArray(String[]::new), 0, texts.size());
-        }
-    }
-
-    private static void resultFields(Result result, JsonGenerator out, char[] scratch) throws IOException {
-        out.writeFieldName(QUERY);
-        out.writeNumber(result.query());
-        if (LargeIds.needsText(result.query())) {
-            out.writeStringField("query_text", Long.toString(result.query()));
-        }
-        out.writeFieldName(TICK);
-        out.writeNumber(result.tick());
-        Status status = result.status();
-        out.writeStringField("status", status.isStale() ? "stale" : status.label());
-        if (status.isStale()) {
-            out.writeStringField("reason", status.label());
-        }
-        out.writeFieldName(RIDER_SILENT_TICKS);
-        if (result.riderSilentTicks() == Result.NOT_LIVE) {
-            out.writeNull();
-        } else {
-            out.writeNumber(result.riderSilentTicks());
-        }
-        out.writeFieldName(MATCHES);
-        out.writeStartArray();
-        for (int i = 0; i < result.vehicles().length; i++) {
-            out.writeStartObject();
-            out.writeFieldName(VEHICLE);
-            out.writeNumber(result.vehicles()[i]);
-            if (LargeIds.needsText(result.vehicles()[i])) {
-                out.writeStringField("vehicle_text", Long.toString(result.vehicles()[i]));
-            }
-            out.writeFieldName(SCORE);
-            long scoreDm = result.scoresDm()[i];
-            int point = NumberOutput.outputLong(scoreDm / 10, scratch, 0);
-            scratch[point] = '.';
-            scratch[point + 1] = (char) ('0' + scoreDm % 10);
-            out.writeNumber(scratch, 0, point + 2);
-            out.writeFieldName(SILENT_TICKS);
-            out.writeNumber(result.silentTicks()[i]);
-            out.writeEndObject();
-        }
-        out.writeEndArray();
     }
 
     /** The fields of one object, which may be a result or an event. Unknown fields are skipped. */

@@ -23,7 +23,7 @@ class ResultFormatsTest {
                 .isEqualTo("{\"query\":7,\"tick\":12,\"status\":\"exact\",\"rider_silent_ticks\":0,"
                         + "\"matches\":[{\"vehicle\":5,\"score_m\":123.4,\"silent_ticks\":3}]}");
         FeedEvent event = new FeedEvent(12, FeedEvent.NO_DEADLINE, List.of(Result.incomplete(7, 12)));
-        assertThat(new String(ResultJson.writeQueryEvent(event), UTF_8))
+        assertThat(new String(ResultJson.write(event, ResultJsonWriter::queryEvent), UTF_8))
                 .isEqualTo("{\"query\":7,\"tick\":12,\"status\":\"stale\",\"reason\":\"incomplete\","
                         + "\"rider_silent_ticks\":null,\"matches\":[],\"deadline_ms\":null}");
         assertThat(new String(ResultJson.writeFeedEvent(new FeedEvent(12, 14_500, List.of())), UTF_8))
@@ -33,7 +33,9 @@ class ResultFormatsTest {
     @Test
     void theFirstBinaryFormKeepsItsBytesAndTheSecondAddsSilencesAndStarts() {
         FeedEvent event = new FeedEvent(12, 0, List.of(EXACT), List.of(7L));
-        assertThat(FeedCodec.frameV1(event)).containsExactly(10, 0, 0, 0, 12, 0, 1, 7, 0, 1, 1, 5, 0xd2, 9);
+        ByteWriter first = new ByteWriter(0);
+        FeedCodec.writeV1(PackedEvent.of(event), first);
+        assertThat(first.toArray()).containsExactly(10, 0, 0, 0, 12, 0, 1, 7, 0, 1, 1, 5, 0xd2, 9);
         assertThat(FeedCodec.frame(event)).containsExactly(13, 0, 0, 0, 12, 0, 1, 7, 0, 1, 1, 5, 0xd2, 9, 3, 1, 7);
     }
 
@@ -57,9 +59,23 @@ class ResultFormatsTest {
             assertThat(FeedCodec.decode(Arrays.copyOfRange(frame, FeedCodec.LENGTH_BYTES, frame.length)))
                     .hasToString(event.toString());
             assertThat(ResultJson.readEvent(ResultJson.writeFeedEvent(event))).hasToString(event.toString());
-            assertThat(ResultJson.readEvent(ResultJson.writeQueryEvent(single))).hasToString(single.toString());
+            assertThat(ResultJson.readEvent(ResultJson.write(single, ResultJsonWriter::queryEvent)))
+                    .hasToString(single.toString());
             assertThat(ResultJson.readResult(ResultJson.writeResult(results.getFirst())))
                     .hasToString(results.getFirst().toString());
+        }
+    }
+
+    @Test
+    void aNumberOfAnyWidthIsWrittenAlikeWithAndWithoutRoomToSpare() {
+        SplittableRandom random = new SplittableRandom(2);
+        for (int shift = 0; shift < Long.SIZE; shift++) {
+            for (long value : new long[] {1L << shift, (1L << shift) - 1, random.nextLong() >>> shift}) {
+                byte[] roomy = new ByteWriter(20).unsigned(value).toArray();
+                assertThat(roomy).hasSize(ByteWriter.unsignedBytes(value));
+                assertThat(ByteWriter.ofSize(0).unsigned(value).toArray()).isEqualTo(roomy);
+                assertThat(new ByteReader(roomy).unsigned()).isEqualTo(value);
+            }
         }
     }
 

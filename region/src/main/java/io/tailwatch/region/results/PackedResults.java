@@ -6,14 +6,14 @@ import io.tailwatch.model.wire.ResultCodec;
 import io.tailwatch.paths.HeapBytes;
 import io.tailwatch.paths.Scratch;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 import java.util.List;
 
 /**
- * Results that can be found without being decoded: {@link ResultCodec} records, then a half-empty
- * hash table with linear probing, then its number of slots. A slot is 0, or else this little-endian int64:
+ * Results that can be found without being decoded: a head that is the caller's, {@link ResultCodec} records, a
+ * half-empty hash table with linear probing, and its number of slots. A slot is 0, or else this little-endian int64:
  *
  * <pre>
  * 32 bits where the record starts | 16 bits of its query's key | 16 bits its length
@@ -22,7 +22,6 @@ import java.util.List;
  * @param bytes on the heap or in a mapped file
  */
 record PackedResults(Scratch.Copy bytes) {
-    private static final int USUAL_RECORD_BYTES = 144;
     private static final int FIXED_BYTES = 512;
 
     /** Gateways ask by key, which halves a request. They ignore the rare record of another query with the same key. */
@@ -30,26 +29,35 @@ record PackedResults(Scratch.Copy bytes) {
         return (int) HashCommon.murmurHash3(query) & Integer.MAX_VALUE;
     }
 
-    static PackedResults of(List<Result> results) {
+    static PackedResults of(byte[] head, List<Result> results) {
         long[] slots = new long[2 * results.size() + 1];
-        ByteWriter records = new ByteWriter(USUAL_RECORD_BYTES * results.size());
+        int tableBytes = (slots.length + 1) * Long.BYTES;
+        int size = head.length + tableBytes;
         for (Result result : results) {
-            long start = records.size();
-            ResultCodec.write(result, records);
+            size += ResultCodec.sizeOf(result);
+        }
+        ByteWriter out = ByteWriter.ofSize(size).raw(head, 0, head.length);
+        for (Result result : results) {
+            long start = out.size();
+            ResultCodec.write(result, out);
             int key = keyOf(result.query());
-            int slot = home(key, slots.length);
+            int slot = firstSlot(key, slots.length);
             while (slots[slot] != 0) {
                 slot = next(slot, slots.length);
             }
-            slots[slot] = start << Integer.SIZE | (long) (char) key << Character.SIZE | (records.size() - start);
+            slots[slot] = start << Integer.SIZE | (long) (char) key << Character.SIZE | (out.size() - start);
         }
-        byte[] whole = Arrays.copyOf(records.array(), records.size() + (slots.length + 1) * Long.BYTES);
-        ByteBuffer table = ByteBuffer.wrap(whole).position(records.size()).order(ByteOrder.LITTLE_ENDIAN);
-        table.asLongBuffer().put(slots).put(slots.length);
-        return new PackedResults(new HeapBytes(whole));
+        int table = out.extend(tableBytes);
+        ByteBuffer.wrap(out.array())
+                .position(table)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asLongBuffer()
+                .put(slots)
+                .put(slots.length);
+        return new PackedResults(new HeapBytes(out.toArray()));
     }
 
-    private static int home(int key, int slots) {
+    private static int firstSlot(int key, int slots) {
         return (int) (((long) key * slots) >>> (Integer.SIZE - 1));
     }
 
@@ -57,29 +65,45 @@ record PackedResults(Scratch.Copy bytes) {
         return slot + 1 == slots ? 0 : slot + 1;
     }
 
-    /** Copies out the records with these keys, each behind its length. */
-    void select(int[] keys, ByteWriter out) {
+    /** Finds the records with these keys. */
+    Selection select(int[] keys) {
         int slots = (int) bytes.longAt(bytes.length() - Long.BYTES);
         int table = bytes.length() - (slots + 1) * Long.BYTES;
+        LongArrayList found = new LongArrayList(Math.min(keys.length, slots / 2));
+        int size = 0;
         for (int key : keys) {
-            long entry;
-            for (int at = home(key, slots);
-                    (entry = bytes.longAt(table + at * Long.BYTES)) != 0;
+            long slot;
+            for (int at = firstSlot(key, slots);
+                    (slot = bytes.longAt(table + at * Long.BYTES)) != 0;
                     at = next(at, slots)) {
-                if ((char) (entry >>> Character.SIZE) == (char) key) {
-                    int length = (char) entry;
-                    int start = out.unsigned(length).extend(length);
-                    bytes.read((int) (entry >>> Integer.SIZE), out.array(), start, length);
+                if ((char) (slot >>> Character.SIZE) == (char) key) {
+                    found.add(slot);
+                    size += ByteWriter.unsignedBytes((char) slot) + (char) slot;
                 }
+            }
+        }
+        return new Selection(bytes, found, size);
+    }
+
+    /** @param size how many bytes {@link #write} adds */
+    record Selection(Scratch.Copy bytes, LongArrayList slots, int size) {
+        /** Copies out the records, each behind its length. */
+        void write(ByteWriter out) {
+            for (int i = 0; i < slots.size(); i++) {
+                long slot = slots.getLong(i);
+                int length = (char) slot;
+                int start = out.unsigned(length).extend(length);
+                bytes.read((int) (slot >>> Integer.SIZE), out.array(), start, length);
             }
         }
     }
 
     /** Not a copy, if they are on the heap. */
     byte[] toArray() {
-        if (bytes instanceof HeapBytes heap) {
-            return heap.array();
-        }
+        return bytes instanceof HeapBytes heap ? heap.array() : copy();
+    }
+
+    byte[] copy() {
         byte[] whole = new byte[bytes.length()];
         bytes.read(0, whole, 0, whole.length);
         return whole;

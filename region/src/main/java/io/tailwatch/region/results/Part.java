@@ -13,14 +13,18 @@ final class Part {
      * The same on every server that holds the part.
      *
      * @param origin the server that searched
-     * @param search a random number
+     * @param search a number that no other search has
      * @param count how many parts the search has
      * @param coverage holds for all of those together
      */
     record Label(long tick, int origin, long search, int index, int count, Coverage coverage) {
-        ByteWriter write(ByteWriter out) {
+        byte[] encode() {
+            ByteWriter out = new ByteWriter(32);
             out.signed(tick).unsigned(origin).signed(search).unsigned(index).unsigned(count);
-            return out.unsigned(coverage.map).signed(coverage.epoch).unsigned(coverage.regions);
+            return out.unsigned(coverage.map)
+                    .signed(coverage.epoch)
+                    .unsigned(coverage.regions)
+                    .toArray();
         }
 
         static Label read(ByteReader in) {

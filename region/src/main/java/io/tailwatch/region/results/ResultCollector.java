@@ -1,7 +1,6 @@
 package io.tailwatch.region.results;
 
 import io.tailwatch.model.Schedule;
-import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.Liveness;
@@ -179,12 +178,9 @@ public final class ResultCollector implements ResultSource {
                 return;
             }
             poll.exhausted = request.waitMillis() == 0;
-            ByteReader in = new ByteReader(reply);
-            poll.nextHeldTick = in.unsigned();
-            for (; in.hasMore(); poll.seenParts++) {
-                Part.Label part = Part.Label.read(in);
-                ticks.get((int) (part.tick() - first.tick())).accept(part, in);
-            }
+            ResultReply.Summary summary = ResultReply.read(reply, ticks);
+            poll.nextHeldTick = summary.nextHeldTick();
+            poll.seenParts = summary.parts();
             heardSinceReview = true;
             endIfDone();
             if (!first.hasEnded() && (first.isFull() || polls.values().stream().noneMatch(other -> other.asked))) {

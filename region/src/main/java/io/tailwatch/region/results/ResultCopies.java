@@ -2,7 +2,6 @@ package io.tailwatch.region.results;
 
 import io.tailwatch.model.Result;
 import io.tailwatch.model.wire.ByteReader;
-import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.HeapBytes;
 import io.tailwatch.paths.Scratch;
 import io.tailwatch.region.results.Twins.Store;
@@ -12,12 +11,14 @@ import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Topic;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
 /**
@@ -42,6 +43,8 @@ final class ResultCopies {
     private static final int PART_MATCHES = 20_000;
 
     private static final int MOST_PARTS = 8;
+    private static final int IS_REPAIR_AT = Long.BYTES;
+    private static final int LABEL_AT = IS_REPAIR_AT + 1;
 
     private final Platform platform;
     private final Loop loop;
@@ -50,6 +53,7 @@ final class ResultCopies {
     private final Archive archive;
     private final Twins twins;
     private final Runnable onCopied;
+    private final AtomicLong searches;
     private volatile Store store;
 
     /** From sending a new part to its acknowledgement, as a moving average. */
@@ -65,7 +69,8 @@ final class ResultCopies {
         this.onCopied = onCopied;
         twins = new Twins(platform, liveness, peers.self());
         store = new Store(newName(loop), true);
-        peers.serve(Topic.RESULT_COPY, (_, request) -> receive(new ByteReader(request)));
+        searches = new AtomicLong(store.name());
+        peers.serve(Topic.RESULT_COPY, (_, request) -> receive(request));
         liveness.announce(Store.SUBJECT, store.encode());
         var _ = loop.every(REPAIR_PAUSE, this::repair);
     }
@@ -76,15 +81,40 @@ final class ResultCopies {
 
     /** On any thread. */
     int partsFor(List<Result> results) {
-        long matches = results.stream()
-                .mapToLong(result -> result.vehicles().length + 1)
-                .sum();
-        return Math.clamp(
-                Math.min(Math.ceilDiv(matches, PART_MATCHES), twins.best().size()), 1, MOST_PARTS);
+        long matches = 0;
+        for (Result result : results) {
+            matches += result.vehicles().length + 1;
+        }
+        return matches <= PART_MATCHES
+                ? 1
+                : Math.clamp(
+                        Math.min(
+                                Math.ceilDiv(matches, PART_MATCHES),
+                                twins.best().size()),
+                        1,
+                        MOST_PARTS);
     }
 
-    void keepNew(Part.Label label, PackedResults results) {
-        Part part = new Part(label, results, liveness.members().size() == 1 ? store.name() : Part.NO_TWIN);
+    /** On any thread. They count on from a random number, so no two servers' meet. */
+    long newSearch() {
+        return searches.incrementAndGet();
+    }
+
+    /**
+     * On any thread. A part's bytes are also the request that copies it, so they begin with the name of the store that
+     * sends them, a byte that is 1 in a repair, and the label.
+     */
+    Part pack(Part.Label label, List<Result> results) {
+        byte[] encoded = label.encode();
+        byte[] head = ByteBuffer.allocate(LABEL_AT + encoded.length)
+                .putLong(store.name())
+                .put(LABEL_AT, encoded)
+                .array();
+        boolean alone = liveness.members().size() == 1;
+        return new Part(label, PackedResults.of(head, results), alone ? store.name() : Part.NO_TWIN);
+    }
+
+    void keepNew(Part part) {
         archive.add(part);
         copyUntilHeld(part, 0);
     }
@@ -106,17 +136,15 @@ final class ResultCopies {
         long sentNanos = platform.nanos();
         boolean isRepair = part.wasCopied();
         archive.read(List.of(part), results -> {
-            ByteWriter out = new ByteWriter(results.getFirst().bytes().length() + 64);
+            byte[] request;
             try {
-                part.label
-                        .write(out)
-                        .block(results.getFirst().toArray())
-                        .unsigned(store.name())
-                        .unsigned(isRepair ? 1 : 0);
+                request = isRepair
+                        ? asRepair(results.getFirst().copy())
+                        : results.getFirst().toArray();
             } catch (Scratch.DamagedException lost) {
                 return;
             }
-            loop.when(peers.call(server, Topic.RESULT_COPY, out.toArray(), TIMEOUT), (twin, failure) -> {
+            loop.when(peers.call(server, Topic.RESULT_COPY, request, TIMEOUT), (twin, failure) -> {
                 int place = part.sentTo.indexOf(server);
                 if (failure == null && !part.wasCopied()) {
                     usualWaitNanos += (platform.nanos() - sentNanos - usualWaitNanos) / 4;
@@ -130,11 +158,19 @@ final class ResultCopies {
         });
     }
 
+    private byte[] asRepair(byte[] part) {
+        return ByteBuffer.wrap(part).putLong(store.name()).put((byte) 1).array();
+    }
+
     /** On a network thread. A result waits for the acknowledgement of its first copy, so that is given at once. */
-    private CompletableFuture<byte[]> receive(ByteReader in) {
-        Part part = new Part(Part.Label.read(in), new PackedResults(new HeapBytes(in.block())), in.unsigned());
+    private CompletableFuture<byte[]> receive(byte[] request) {
+        Part.Label label = Part.Label.read(new ByteReader(request, LABEL_AT));
+        Part part = new Part(
+                label,
+                new PackedResults(new HeapBytes(request)),
+                ByteBuffer.wrap(request).getLong());
         var acknowledgement = new CompletableFuture<byte[]>();
-        if (in.unsigned() == 1) {
+        if (request[IS_REPAIR_AT] == 1) {
             long giveUpNanos = platform.nanos() + TIMEOUT.toNanos() / 2;
             loop.execute(() -> keepAtTheDisksPace(part, giveUpNanos, acknowledgement));
         } else {

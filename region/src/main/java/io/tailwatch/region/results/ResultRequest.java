@@ -24,7 +24,7 @@ record ResultRequest(long fromTick, int ticks, int seenParts, long waitMillis, b
     /** The keys of the wanted queries, for each of so many parts of a search. */
     int[][] keysByPart(int parts) {
         IntArrayList[] keys = new IntArrayList[parts];
-        Arrays.setAll(keys, _ -> new IntArrayList());
+        Arrays.setAll(keys, _ -> new IntArrayList(queries.length / Integer.BYTES / parts * 9 / 8));
         for (ByteBuffer in = ByteBuffer.wrap(queries); in.hasRemaining(); ) {
             int key = in.getInt();
             keys[key % parts].add(key);

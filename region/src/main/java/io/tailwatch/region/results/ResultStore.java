@@ -1,19 +1,17 @@
 package io.tailwatch.region.results;
 
 import io.tailwatch.model.Result;
-import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.RegionMap;
 import io.tailwatch.paths.RegionView;
-import io.tailwatch.paths.Scratch;
 import io.tailwatch.region.results.Part.Coverage;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
+import io.tailwatch.runtime.Priority;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Topic;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,12 +36,18 @@ public final class ResultStore {
         Loop.Timer timer = () -> {};
         boolean waited;
 
+        /** The reply that was made while these parts were being copied. */
+        List<Part> draftedFor = List.of();
+
+        CompletableFuture<byte[]> draft = new CompletableFuture<>();
+
         Waiter(ResultRequest request) {
             this.request = request;
             waited = request.waitMillis() == 0;
         }
     }
 
+    private final Platform platform;
     private final int self;
     private final Loop loop;
     private final Archive archive;
@@ -56,6 +60,7 @@ public final class ResultStore {
     private long expectedTick = NO_TICK;
 
     public ResultStore(Platform platform, Peers peers, Liveness liveness, ResultSpace space) {
+        this.platform = platform;
         self = peers.self();
         loop = platform.newLoop("results");
         archive = new Archive(platform, loop, space);
@@ -73,7 +78,7 @@ public final class ResultStore {
     }
 
     /**
-     * Packs a search's results, on the caller's thread, and keeps them.
+     * Packs a search's results, with the help of other workers, and keeps them.
      *
      * @param complete whether every query whose rider the region owns is in this list, if only as incomplete
      */
@@ -86,13 +91,15 @@ public final class ResultStore {
                 Stream.<List<Result>>generate(ArrayList::new).limit(count).toList();
         results.forEach(
                 result -> split.get(PackedResults.keyOf(result.query()) % count).add(result));
-        List<PackedResults> packed = split.stream().map(PackedResults::of).toList();
+        long search = copies.newSearch();
+        Part[] parts = new Part[count];
+        platform.forEach(
+                Priority.LIVE,
+                count,
+                i -> parts[i] =
+                        copies.pack(new Part.Label(searched.tick(), self, search, i, count, coverage), split.get(i)));
         loop.execute(() -> {
-            long search = loop.random().nextLong();
-            for (int i = 0; i < count; i++) {
-                var label = new Part.Label(searched.tick(), self, search, i, count, coverage);
-                copies.keepNew(label, packed.get(i));
-            }
+            List.of(parts).forEach(copies::keepNew);
             expectedTick = expectedTick == searched.tick() ? NO_TICK : expectedTick;
             answerWaiters();
         });
@@ -148,16 +155,16 @@ public final class ResultStore {
     private boolean answerIfReady(Waiter waiter) {
         ResultRequest request = waiter.request;
         List<Part> parts = partsFor(request);
-        if (!parts.stream().allMatch(Part::wasCopied)) {
-            return false;
-        }
+        boolean copied = parts.stream().allMatch(Part::wasCopied);
         // A first request gets no copies, since in a healthy tick their origins send the same results.
         parts.removeIf(part -> request.seenParts() == 0 && request.waitMillis() > 0 && part.label.origin() != self);
         boolean ready = waiter.waited ? expectedTick != request.fromTick() : parts.size() > request.seenParts();
-        if (ready) {
+        if (ready && copied) {
             answer(waiter, parts);
+        } else if (ready) {
+            draft(waiter, parts);
         }
-        return ready;
+        return ready && copied;
     }
 
     private List<Part> partsFor(ResultRequest request) {
@@ -168,7 +175,7 @@ public final class ResultStore {
             if (silence != null && tick < silence.getValue()) {
                 // Every region finds a silence for itself, so it needs no copy.
                 var label = new Part.Label(tick, self, 0, 0, 1, Coverage.SILENCE);
-                parts.add(new Part(label, PackedResults.of(List.of()), ~Part.NO_TWIN));
+                parts.add(new Part(label, PackedResults.of(new byte[0], List.of()), ~Part.NO_TWIN));
             }
         }
         return parts;
@@ -184,28 +191,20 @@ public final class ResultStore {
                 Math.min(silent, archive.firstTickFrom(tick)), expectedTick >= tick ? expectedTick : Long.MAX_VALUE);
     }
 
-    /**
-     * The next tick that it holds, and for each part: its label, the wanted records each behind its length, and a zero.
-     * A damaged part is left out.
-     */
     private void answer(Waiter waiter, List<Part> parts) {
         waiter.timer.cancel();
-        long nextHeld = nextHeldTick(waiter.request.fromTick() + waiter.request.ticks());
-        archive.read(parts, results -> {
-            ByteWriter out = new ByteWriter(4096).unsigned(nextHeld);
-            Map<Integer, int[][]> keys = new HashMap<>();
-            for (int i = 0; i < parts.size(); i++) {
-                int start = out.size();
-                Part.Label label = parts.get(i).label;
-                try {
-                    int[] wanted = keys.computeIfAbsent(label.count(), waiter.request::keysByPart)[label.index()];
-                    results.get(i).select(wanted, label.write(out));
-                    out.unsigned(0);
-                } catch (Scratch.DamagedException lost) {
-                    out.truncate(start);
-                }
-            }
-            waiter.reply.complete(out.toArray());
-        });
+        draft(waiter, parts);
+        var _ = waiter.draft.thenAccept(waiter.reply::complete);
+    }
+
+    private void draft(Waiter waiter, List<Part> parts) {
+        if (parts.isEmpty() || !parts.equals(waiter.draftedFor)) {
+            ResultRequest request = waiter.request;
+            long nextHeld = nextHeldTick(request.fromTick() + request.ticks());
+            var draft = new CompletableFuture<byte[]>();
+            waiter.draftedFor = parts;
+            waiter.draft = draft;
+            archive.read(parts, results -> draft.complete(ResultReply.encode(request, nextHeld, parts, results)));
+        }
     }
 }

@@ -3,30 +3,39 @@ package io.tailwatch.region.results;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.model.wire.PackedEvent;
 import io.tailwatch.model.wire.ResultCodec;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** One tick's results for some queries, as the stores' replies come in. A query is known by its place in the list. */
+/** One tick's results for some queries, as the stores' replies come in. Records stay in those replies until an event is packed. */
 public final class TickResults {
     private final long tick;
-    private final long[] queries;
-    private final byte[][] records;
+    private final WantedQueries queries;
+
+    // Where each place's record is, if it has one.
+    private final byte[][] arrays;
+    private final int[] starts;
+    private final char[] lengths;
+
     private final BitSet answered = new BitSet();
-    private final BitSet givenUp = new BitSet();
     private final Map<Long, BitSet> partsBySearch = new HashMap<>();
     private final Map<Part.Coverage, BitSet> completeRegions = new HashMap<>();
+    private int answeredCount;
+    private int givenUpCount;
     private boolean everyRegionComplete;
     private boolean ended;
 
-    /** @param queries rising ids */
-    public TickResults(long tick, long[] queries) {
+    public TickResults(long tick, WantedQueries queries) {
         this.tick = tick;
         this.queries = queries;
-        records = new byte[queries.length][];
+        arrays = new byte[queries.size()][];
+        starts = new int[queries.size()];
+        lengths = new char[queries.size()];
     }
 
     public long tick() {
@@ -34,13 +43,13 @@ public final class TickResults {
     }
 
     public long[] queries() {
-        return queries;
+        return IntStream.range(0, queries.size()).mapToLong(queries::idAt).toArray();
     }
 
     /** Takes records that are each behind their length, as far as a zero. */
     void accept(Part.Label part, ByteReader in) {
-        for (byte[] record = in.block(); record.length > 0; record = in.block()) {
-            add(record);
+        for (int length = in.unsignedInt(); length > 0; length = in.unsignedInt()) {
+            add(in.array(), in.skip(length), length);
         }
         BitSet parts = partsBySearch.computeIfAbsent(part.search(), _ -> new BitSet());
         parts.set(part.index());
@@ -52,12 +61,20 @@ public final class TickResults {
     }
 
     /** Takes a {@link ResultCodec} record. One that a region gave up yields to any other. */
-    public void add(byte[] record) {
-        int place = Arrays.binarySearch(queries, ResultCodec.queryOf(record));
-        if (place >= 0 && !answered.get(place)) {
-            records[place] = record;
-            givenUp.set(place, ResultCodec.statusOf(record) == Status.INCOMPLETE);
-            answered.set(place, !givenUp.get(place));
+    public void add(byte[] array, int start, int length) {
+        int place = queries.placeOf(new ByteReader(array, start).unsigned());
+        if (place == WantedQueries.NO_PLACE || answered.get(place)) {
+            return;
+        }
+        givenUpCount -= arrays[place] == null ? 0 : 1;
+        arrays[place] = array;
+        starts[place] = start;
+        lengths[place] = (char) length;
+        if (ResultCodec.statusOf(array, start) == Status.INCOMPLETE) {
+            givenUpCount++;
+        } else {
+            answered.set(place);
+            answeredCount++;
         }
     }
 
@@ -71,24 +88,24 @@ public final class TickResults {
 
     /** Whether every query has been answered or given up, or is known to have no rider. */
     boolean isFull() {
-        return everyRegionComplete || answered.cardinality() + givenUp.cardinality() == queries.length;
+        return everyRegionComplete || answeredCount + givenUpCount == queries.size();
     }
 
     boolean hasGivenUp() {
-        return !givenUp.isEmpty();
+        return givenUpCount > 0;
     }
 
     long[] openQueries() {
-        return IntStream.range(0, queries.length)
+        return IntStream.range(0, queries.size())
                 .filter(place -> !answered.get(place))
-                .mapToLong(place -> queries[place])
+                .mapToLong(queries::idAt)
                 .toArray();
     }
 
     /** Whether none of these queries' results can change any more. */
     public boolean areFinal(int[] places) {
-        for (int place : places) {
-            if (!ended && !answered.get(place)) {
+        for (int i = 0; i < places.length && !ended; i++) {
+            if (!answered.get(places[i])) {
                 return false;
             }
         }
@@ -96,14 +113,31 @@ public final class TickResults {
     }
 
     /**
-     * The query's record as it is now. Under one map and epoch every live path has exactly one owner. So if all of a
-     * map's regions have answered for all of their riders, a query without a result has no live rider.
+     * Copies these queries' records as they are now. Once they are final, any thread may. Under one map and epoch every
+     * live path has exactly one owner. So if all of a map's regions have answered for all of their riders, a query
+     * without a result has no live rider.
      */
-    public byte[] record(int place) {
-        if (records[place] != null) {
-            return records[place];
+    public PackedEvent pack(int[] places, long deadlineMillis, List<Long> started) {
+        int size = 0;
+        for (int place : places) {
+            size += arrays[place] == null ? ResultCodec.sizeOf(missing(place)) : lengths[place];
         }
-        long id = queries[place];
-        return ResultCodec.record(everyRegionComplete ? Result.noPath(id, tick) : Result.incomplete(id, tick));
+        ByteWriter out = ByteWriter.ofSize(size);
+        int[] startsInEvent = new int[places.length];
+        for (int i = 0; i < places.length; i++) {
+            int place = places[i];
+            startsInEvent[i] = out.size();
+            if (arrays[place] == null) {
+                ResultCodec.write(missing(place), out);
+            } else {
+                out.raw(arrays[place], starts[place], lengths[place]);
+            }
+        }
+        return new PackedEvent(tick, deadlineMillis, out.toArray(), startsInEvent, started);
+    }
+
+    private Result missing(int place) {
+        long id = queries.idAt(place);
+        return everyRegionComplete ? Result.noPath(id, tick) : Result.incomplete(id, tick);
     }
 }

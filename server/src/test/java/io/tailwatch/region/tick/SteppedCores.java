@@ -11,12 +11,11 @@ import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.Status;
-import io.tailwatch.model.wire.ByteReader;
-import io.tailwatch.model.wire.ResultCodec;
 import io.tailwatch.paths.Scratch;
 import io.tailwatch.region.results.ResultCollector;
 import io.tailwatch.region.results.ResultSpace;
 import io.tailwatch.region.results.TickResults;
+import io.tailwatch.region.results.WantedQueries;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.city.CityGenerator;
 import io.tailwatch.roads.distance.RoadIndex;
@@ -122,14 +121,17 @@ final class SteppedCores {
     }
 
     private TickResults gathering(long tick) {
-        return new TickResults(tick, queries.stream().mapToLong(Query::id).toArray());
+        WantedQueries wanted = new WantedQueries(queries.size());
+        queries.forEach(query -> wanted.add(query.id()));
+        return new TickResults(tick, wanted);
     }
 
     /** How many of the results are certain. Each of those must be the oracle's. */
     long countCertain(TickResults gathering) {
-        List<Result> results = IntStream.range(0, QUERIES)
-                .mapToObj(place -> ResultCodec.read(gathering.tick(), new ByteReader(gathering.record(place))))
-                .toList();
+        List<Result> results = gathering
+                .pack(IntStream.range(0, QUERIES).toArray(), 0, List.of())
+                .decoded()
+                .results();
         return IntStream.range(0, QUERIES)
                 .filter(place -> results.get(place).status() != Status.INCOMPLETE)
                 .peek(place -> assertThat(results.get(place))

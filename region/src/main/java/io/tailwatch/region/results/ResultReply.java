@@ -1,0 +1,63 @@
+package io.tailwatch.region.results;
+
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.paths.Scratch;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A store's answer to a {@link ResultRequest}. It begins with the first tick after the wanted ones that the store holds.
+ * Then, for each part, come its label, the wanted records each behind its length, and a zero.
+ */
+final class ResultReply {
+    /** What a reply says besides its records. */
+    record Summary(long nextHeldTick, int parts) {}
+
+    private record Section(byte[] label, PackedResults.Selection records) {}
+
+    private ResultReply() {}
+
+    /** A damaged part is left out. */
+    static byte[] encode(ResultRequest request, long nextHeldTick, List<Part> parts, List<PackedResults> results) {
+        Map<Integer, int[][]> keys = new HashMap<>();
+        List<Section> sections = new ArrayList<>(parts.size());
+        int size = ByteWriter.unsignedBytes(nextHeldTick);
+        for (int i = 0; i < parts.size(); i++) {
+            Part.Label label = parts.get(i).label;
+            try {
+                int[] wanted = keys.computeIfAbsent(label.count(), request::keysByPart)[label.index()];
+                var section = new Section(label.encode(), results.get(i).select(wanted));
+                sections.add(section);
+                size += section.label.length + section.records.size() + 1;
+            } catch (Scratch.DamagedException _) {
+                // Its twin has it.
+            }
+        }
+        ByteWriter out = ByteWriter.ofSize(size).unsigned(nextHeldTick);
+        for (Section section : sections) {
+            int start = out.size();
+            try {
+                section.records.write(out.raw(section.label, 0, section.label.length));
+                out.unsigned(0);
+            } catch (Scratch.DamagedException _) {
+                out.truncate(start);
+            }
+        }
+        return out.toArray();
+    }
+
+    /** @param ticks those that were asked for, which take the records */
+    static Summary read(byte[] reply, List<TickResults> ticks) {
+        ByteReader in = new ByteReader(reply);
+        long nextHeldTick = in.unsigned();
+        int parts = 0;
+        for (; in.hasMore(); parts++) {
+            Part.Label part = Part.Label.read(in);
+            ticks.get((int) (part.tick() - ticks.getFirst().tick())).accept(part, in);
+        }
+        return new Summary(nextHeldTick, parts);
+    }
+}
