@@ -14,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -98,11 +99,11 @@ final class Archive {
         moveOldest();
     }
 
-    /** Gives the reader the parts' results: at once if they are few and on the heap, or else on another thread. */
-    void read(List<Part> parts, Consumer<List<PackedResults>> reader) {
+    /** Gives the reader the parts' results: through that executor if they are few and on the heap, or else on the files' thread. */
+    void read(List<Part> parts, Executor ifOnHeap, Consumer<List<PackedResults>> reader) {
         List<PackedResults> results = parts.stream().map(part -> part.results).toList();
         if (searchesIn(parts) <= ResultSpace.ALWAYS_KEPT && results.stream().allMatch(PackedResults::isOnHeap)) {
-            reader.accept(results);
+            ifOnHeap.execute(() -> reader.accept(results));
         } else {
             files.execute(() -> reader.accept(results));
         }

@@ -79,11 +79,12 @@ final class ResultCopies {
         return loop.random().nextLong(1, Long.MAX_VALUE);
     }
 
-    /** On any thread. */
+    /** On any thread. It reads only a sample, since each result costs two cache misses. */
     int partsFor(List<Result> results) {
         long matches = 0;
-        for (Result result : results) {
-            matches += result.vehicles().length + 1;
+        int step = 1 + results.size() / 64;
+        for (int i = 0; i < results.size(); i += step) {
+            matches += (long) step * (results.get(i).vehicles().length + 1);
         }
         return matches <= PART_MATCHES
                 ? 1
@@ -135,7 +136,7 @@ final class ResultCopies {
         part.sentTo.add(server);
         long sentNanos = platform.nanos();
         boolean isRepair = part.wasCopied();
-        archive.read(List.of(part), results -> {
+        archive.read(List.of(part), Runnable::run, results -> {
             byte[] request;
             try {
                 request = isRepair

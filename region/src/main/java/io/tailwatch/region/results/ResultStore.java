@@ -19,7 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
+import java.util.concurrent.Executor;
 
 /** Recent results of this server's region, and copies of another's, for the gateways that ask. Any thread may call. */
 public final class ResultStore {
@@ -27,6 +27,9 @@ public final class ResultStore {
 
     /** How long after its wait a request is held for a search that is ending, or for a copy that is on its way. */
     private static final Duration LONGEST_HOLD = Duration.ofMillis(140);
+
+    /** A request of this size is answered in about the time that it takes to wake a worker. */
+    private static final int BRIEF_REQUEST_BYTES = 16 << 10;
 
     private static final long NO_TICK = Long.MIN_VALUE;
 
@@ -87,22 +90,29 @@ public final class ResultStore {
         Coverage coverage =
                 complete ? new Coverage(map.number(), searched.epoch(), map.servers().length) : Coverage.NONE;
         int count = copies.partsFor(results);
-        List<List<Result>> split =
-                Stream.<List<Result>>generate(ArrayList::new).limit(count).toList();
-        results.forEach(
-                result -> split.get(PackedResults.keyOf(result.query()) % count).add(result));
         long search = copies.newSearch();
         Part[] parts = new Part[count];
         platform.forEach(
                 Priority.LIVE,
                 count,
-                i -> parts[i] =
-                        copies.pack(new Part.Label(searched.tick(), self, search, i, count, coverage), split.get(i)));
+                i -> parts[i] = copies.pack(
+                        new Part.Label(searched.tick(), self, search, i, count, coverage), shareOf(results, i, count)));
         loop.execute(() -> {
             List.of(parts).forEach(copies::keepNew);
             expectedTick = expectedTick == searched.tick() ? NO_TICK : expectedTick;
             answerWaiters();
         });
+    }
+
+    /** Each worker looks through all the results, which is sooner done than if one shared them out first. */
+    private static List<Result> shareOf(List<Result> results, int part, int parts) {
+        List<Result> share = new ArrayList<>(results.size() / parts * 9 / 8);
+        for (Result result : results) {
+            if (PackedResults.keyOf(result.query()) % parts == part) {
+                share.add(result);
+            }
+        }
+        return share;
     }
 
     /** No vehicle is live anywhere from one tick until before another. */
@@ -204,7 +214,10 @@ public final class ResultStore {
             var draft = new CompletableFuture<byte[]>();
             waiter.draftedFor = parts;
             waiter.draft = draft;
-            archive.read(parts, results -> draft.complete(ResultReply.encode(request, nextHeld, parts, results)));
+            Executor ifOnHeap =
+                    request.queries().length > BRIEF_REQUEST_BYTES ? platform.workers(Priority.LIVE) : Runnable::run;
+            archive.read(
+                    parts, ifOnHeap, results -> draft.complete(ResultReply.encode(request, nextHeld, parts, results)));
         }
     }
 }
