@@ -26,8 +26,11 @@ final class Scores {
 
     private static final int USUAL_SEATS = 700;
 
-    /** Above a kept slot, the searches since a floor last failed to rule it out. It is kept for one of those. */
+    /** Above a kept slot, the searches since a floor last failed to rule it out. */
     private static final int IDLE = 1 << PathStore.SLOT_BITS;
+
+    /** A score is kept through so many of those searches. Measuring it again costs about as much as keeping it for a dozen. */
+    private static final int MOST_IDLE = 3;
 
     private final PathStore paths;
     private final Field field;
@@ -45,6 +48,7 @@ final class Scores {
 
     private final int[] batch = new int[Field.BATCH];
     private final long[] points;
+    private final long[] riderEnds = new long[2];
     private final long[] newest = new long[Field.BATCH];
     private final long[] terms = new long[Field.BATCH];
     private final LongArrayList listed = new LongArrayList();
@@ -64,6 +68,38 @@ final class Scores {
         points = new long[Math.max(Field.BATCH, BATCH * window)];
         question = new Question(1, new Rider(paths), new long[0]);
         seats.defaultReturnValue(Engine.ABSENT);
+    }
+
+    /**
+     * A check of a shortlist leaves the kept scores a tick behind. If the pause after it had no time for the rider, they are two
+     * behind, and this brings them on by one. Without it a late region would measure everything afresh, and so stay late.
+     */
+    void catchUp(ForestCursor cursor) {
+        Rider rider = cursor.question.rider;
+        if (cursor.tick != paths.tick() - 2
+                || !cursor.knowsSlots(paths)
+                || !rider.wasHere()
+                || !paths.remembersLeaver()) {
+            return;
+        }
+        batch[0] = rider.slot();
+        paths.lastEnds(batch, 1, riderEnds);
+        field.centreOn(riderEnds, cursor.distances());
+        for (int done = 0, count; done < cursor.size; done += count) {
+            count = Math.min(Field.BATCH / 2, cursor.size - done);
+            for (int i = 0; i < count; i++) {
+                batch[i] = cursor.keptSlot(done + i);
+            }
+            paths.lastEnds(batch, count, points);
+            field.find(points, 2 * count);
+            field.fromTick(0, 0, count, newest);
+            field.fromTick(1, count, count, terms);
+            for (int i = 0; i < count; i++) {
+                cursor.sums[done + i] += newest[i] - terms[i];
+            }
+            effort.lookUp(2L * count, Effort.TERM);
+        }
+        cursor.tick++;
     }
 
     /** Starts a search with the cursor's paths, if they are from this tick or the one before. The field must be on the rider. */
@@ -190,7 +226,7 @@ final class Scores {
         cursor.renew(paths, most);
         int later = 0;
         for (int seat = 0; seat < most; seat++) {
-            if (slots[seat] >= 2 * IDLE) {
+            if (slots[seat] / IDLE > MOST_IDLE) {
                 continue;
             }
             // Loose paths gather at the end, and then join the others.

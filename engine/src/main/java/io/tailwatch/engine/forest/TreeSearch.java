@@ -88,6 +88,7 @@ final class TreeSearch {
     private void scoreKept(ForestCursor cursor, Stays rider, boolean forNext) {
         ahead = forNext;
         effort.spend(Effort.SEARCH);
+        scores.catchUp(cursor);
         field.centreOn(rider.readings.points, cursor.distances());
         scores.start(cursor, forNext);
         guards.alignPlaces(rider.readings.shift);

@@ -259,6 +259,22 @@ public final class PathStore implements PathSink {
         return held.get(slot);
     }
 
+    /** Whether {@link #lastEnds} can be called. Until the rings are filled, each still has the point that has just left its window. */
+    public boolean remembersLeaver() {
+        return ringsBehind && window > 1;
+    }
+
+    /** The same as {@link #ends} gave in the tick before, for paths that were here then and still are. */
+    public void lastEnds(int[] slots, int count, long[] out) {
+        int before = place(window - 2);
+        for (int i = 0; i < count; i++) {
+            long[] rings = points[chunk(slots[i])];
+            int ring = within(slots[i]) * window;
+            out[i] = rings[ring + before];
+            out[count + i] = rings[ring + newest];
+        }
+    }
+
     /** A new set of the paths that can be in a result. */
     public BitSet shown() {
         BitSet shown = (BitSet) held.clone();

@@ -230,6 +230,29 @@ class ForestTest {
     }
 
     @Test
+    void aRiderWhosePauseWasHurriedMeasuresNothingAfresh() {
+        Traffic traffic = new Traffic(GRAPH, Scenario.STEADY, 6000, 1, 1);
+        long rider = traffic.riders()[0];
+        TwoRegions regions = new TwoRegions(ROADS, 60, -1, Long.MAX_VALUE);
+        Oracle oracle = new Oracle(GRAPH, 60);
+        Engine engine = regions.engine(0);
+        Watch watch = engine.watch(10, new long[] {rider});
+        long[] lookups = new long[8];
+        for (int tick = 0; tick < lookups.length; tick++) {
+            PositionBatch batch = traffic.next(tick);
+            oracle.add(batch);
+            regions.advance(batch, _ -> false);
+            long before = engine.lookups();
+            assertThat(watch.search(engine.slotOf(rider), Watch.NO_LIMIT).scoresDm())
+                    .isEqualTo(oracle.answer(Query.of(0, rider, 10), tick).scoresDm());
+            lookups[tick] = engine.lookups() - before;
+            boolean hurried = tick == 6;
+            engine.plan(Workers.INLINE, () -> hurried);
+        }
+        assertThat(lookups[7]).isLessThan(lookups[0] / 3);
+    }
+
+    @Test
     void aSplitRiderIsChargedForAndTheForestSleepsWhenItHasGone() {
         Traffic traffic = new Traffic(GRAPH, Scenario.STEADY, 6000, 2, 1);
         TwoRegions regions = new TwoRegions(ROADS, 12);

@@ -23,9 +23,14 @@ final class SourceHubs {
     /** So many labels are fetched together, and still fit the nearest cache. */
     private static final int TOUCHED = 16;
 
+    private static final int FILTER_WORDS = 512;
+
     private final HubLabels labels;
     private final int[] rowOfHub;
     private final IntArrayList hubs = new IntArrayList();
+
+    /** A bit for the low bits of each hub that has a row. It stays in the nearest cache, which {@link #rowOfHub} does not. */
+    private final long[] mayBeHub = new long[FILTER_WORDS];
 
     /** A junction is named by its handle, or by this and its rank if it is a hub that stands for its full label. */
     private final int byRank;
@@ -42,8 +47,8 @@ final class SourceHubs {
     /** The labels of those rows. */
     private long[] unfilled = {};
 
-    /** For each hub that a label shares with the sources, its row and its distance. */
-    private int[] shared = {};
+    /** For each hub that a label may share with the sources, its distance above its row. */
+    private long[] shared = {};
 
     private FieldMemory memory = new FieldMemory();
     private int[] cells = {};
@@ -146,6 +151,7 @@ final class SourceHubs {
             rowOfHub[hubs.getInt(i)] = BLANK;
         }
         hubs.clear();
+        Arrays.fill(mayBeHub, 0);
         width = INTS.loopBound(memory.width + INTS.length() - 1);
         newRow();
         newRow();
@@ -175,6 +181,7 @@ final class SourceHubs {
                 row = newRow();
                 rowOfHub[(int) entry] = row;
                 hubs.add((int) entry);
+                mayBeHub[(int) entry >>> 6 & (FILTER_WORDS - 1)] |= 1L << entry;
             }
             cells[row + column] = (int) Math.min(cells[row + column], distance + (entry >>> 32));
         }
@@ -194,19 +201,21 @@ final class SourceHubs {
     /** Returns the end of the list in {@link #shared}. Blank rows follow it, to make up a last group of four. */
     private int listShared(long label) {
         int size = HubLabels.size(label);
-        if (shared.length < 2 * size + 8) {
-            shared = new int[4 * size + 8];
+        if (shared.length < size + 4) {
+            shared = new long[2 * size + 4];
         }
-        int[] list = shared;
+        long[] list = shared;
+        long[] bits = mayBeHub;
         int end = 0;
         for (int i = 0; i < size; i++) {
             long entry = labels.entry(label, i);
-            int row = rowOfHub[(int) entry];
-            list[end] = row;
-            list[end + 1] = length(entry);
-            end += -row >>> 31 << 1;
+            list[end] = entry;
+            end += (int) (bits[(int) entry >>> 6 & (FILTER_WORDS - 1)] >>> entry) & 1;
         }
-        for (int i = 0; i < 6; i++) {
+        for (int i = 0; i < end; i++) {
+            list[i] = (long) length(list[i]) << Integer.SIZE | rowOfHub[(int) list[i]];
+        }
+        for (int i = 0; i < 3; i++) {
             list[end + i] = BLANK;
         }
         return end;
@@ -215,16 +224,17 @@ final class SourceHubs {
     /** Four hubs at a time, through memory: the compiler may box a vector that is carried round a loop. */
     private void meet(int end, int column) {
         int[] all = cells;
-        int[] list = shared;
+        long[] list = shared;
         int sums = width + column;
-        for (int i = 0; i < end; i += 8) {
-            IntVector viaA = IntVector.fromArray(INTS, all, list[i] + column).add(list[i + 1]);
-            IntVector viaB =
-                    IntVector.fromArray(INTS, all, list[i + 2] + column).add(list[i + 3]);
-            IntVector viaC =
-                    IntVector.fromArray(INTS, all, list[i + 4] + column).add(list[i + 5]);
-            IntVector viaD =
-                    IntVector.fromArray(INTS, all, list[i + 6] + column).add(list[i + 7]);
+        for (int i = 0; i < end; i += 4) {
+            long a = list[i];
+            long b = list[i + 1];
+            long c = list[i + 2];
+            long d = list[i + 3];
+            IntVector viaA = IntVector.fromArray(INTS, all, (int) a + column).add((int) (a >>> Integer.SIZE));
+            IntVector viaB = IntVector.fromArray(INTS, all, (int) b + column).add((int) (b >>> Integer.SIZE));
+            IntVector viaC = IntVector.fromArray(INTS, all, (int) c + column).add((int) (c >>> Integer.SIZE));
+            IntVector viaD = IntVector.fromArray(INTS, all, (int) d + column).add((int) (d >>> Integer.SIZE));
             viaA.min(viaB)
                     .min(viaC.min(viaD))
                     .min(IntVector.fromArray(INTS, all, sums))

@@ -1,6 +1,7 @@
 package io.tailwatch.roads.distance;
 
 import io.tailwatch.roads.Point;
+import java.util.Arrays;
 
 /**
  * A path's chains end at about a dozen junctions, its <em>sources</em>. A way to any other point goes through one of those
@@ -26,6 +27,9 @@ final class VectorField implements Field {
     private final int[] toLast;
     private final int[] firstColumn;
     private final int[] lastColumn;
+
+    /** By tick, the tick after its run. */
+    private final int[] runEndOf;
 
     // By run of ticks on one chain: the tick after it, and the least, most and sum of the ways to its first end.
     private final int[] runEnds;
@@ -58,6 +62,7 @@ final class VectorField implements Field {
         toLast = new int[ticks];
         firstColumn = new int[ticks];
         lastColumn = new int[ticks];
+        runEndOf = new int[ticks];
         runEnds = new int[ticks];
         leastToFirst = new int[ticks];
         mostToFirst = new int[ticks];
@@ -83,6 +88,9 @@ final class VectorField implements Field {
             leastToFirst[runs - 1] = Math.min(leastToFirst[runs - 1], toFirst[i]);
             mostToFirst[runs - 1] = Math.max(mostToFirst[runs - 1], toFirst[i]);
             sumToFirst[runs - 1] += toFirst[i];
+        }
+        for (int run = 0, tick = 0; run < runs; tick = runEnds[run++]) {
+            Arrays.fill(runEndOf, tick, runEnds[run], runEnds[run]);
         }
         if (known.size() > MOST_KEPT_CELLS || !findColumns(false)) {
             known.dropRows();
@@ -146,10 +154,30 @@ final class VectorField implements Field {
         return count;
     }
 
+    /** While the path stays on one chain too, the four distances between the chains' ends stay the same. */
     private long sumOver(int stretch, long[] points, int pathStart) {
+        int[] cells = memory.cells;
+        int start = (int) (otherSpans[stretch] >> Integer.SIZE);
+        int length = (int) ChainTable.length(otherSpans[stretch]);
+        int first = firstRow[stretch];
+        int last = lastRow[stretch];
         long sum = 0;
-        for (int i = stretchStarts[stretch], end = stretchStarts[stretch + 1]; i < end; i++) {
-            sum += distance(i - pathStart, points[i], stretch);
+        for (int tick = stretchStarts[stretch] - pathStart, end = stretchStarts[stretch + 1] - pathStart;
+                tick < end; ) {
+            int until = Math.min(end, runEndOf[tick]);
+            int firstToFirst = cells[first + firstColumn[tick]];
+            int firstToLast = cells[last + firstColumn[tick]] + length;
+            int lastToFirst = cells[first + lastColumn[tick]];
+            int lastToLast = cells[last + lastColumn[tick]] + length;
+            int ownLength = toFirst[tick] + toLast[tick];
+            int apart = ends[tick] == otherEnds[stretch] ? 0 : Integer.MAX_VALUE;
+            do {
+                int own = toFirst[tick];
+                int along = Math.abs(start + Point.offset(points[pathStart + tick]));
+                int viaFirst = own + Math.min(firstToFirst + along, firstToLast - along);
+                int viaLast = ownLength - own + Math.min(lastToFirst + along, lastToLast - along);
+                sum += Math.min(Math.min(viaFirst, viaLast), Math.abs(along - own) | apart);
+            } while (++tick < until);
         }
         return sum;
     }
