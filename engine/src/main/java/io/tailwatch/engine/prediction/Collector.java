@@ -41,18 +41,22 @@ final class Collector {
     }
 
     /** Replaces the sleepers. The guard ends up lower than asked if too many paths are under it. */
-    void collect(Forecast forecast, long wantedGuard) {
+    void collect(Forecast forecast, long wantedGuard, int moreRoom) {
         forecast.sleepers.clear();
         forecast.examined = 0;
         forecast.gridsSeen = 0;
         forecast.guard = wantedGuard;
-        admit(forecast);
+        admit(forecast, moreRoom);
     }
 
     /** Adds the paths of the grids that the watch has not yet seen. */
     void admit(Forecast forecast) {
+        admit(forecast, 0);
+    }
+
+    private void admit(Forecast forecast, int moreRoom) {
         guard = forecast.guard;
-        room = LEAST_ROOM + 4 * forecast.pairs.size();
+        room = LEAST_ROOM + moreRoom + 4 * forecast.pairs.size();
         droppedTies = false;
         found.clear();
         asked = 0;

@@ -9,6 +9,11 @@ final class Forecaster {
     /** How far above its expected k-th score a watch sets its guard. */
     private static final double GUARD = 0.25;
 
+    /** A collection that compared so many sketches was dear. If its guard proves too low, the next is twice as high and this much a tick. */
+    private static final int MANY_EXAMINED = 4096;
+
+    private static final long WIDE_DM = 300;
+
     private final Indexes indexes;
     private final TermReader reader;
     private final Sketcher sketcher;
@@ -84,7 +89,9 @@ final class Forecaster {
 
     /** Collects sleepers for a k-th score that the guard does not reach. */
     void widen(Forecast forecast, long guess) {
-        collector.collect(forecast, Math.min(forecast.above(guess, GUARD), Pairs.MOST - 1));
+        boolean dear = forecast.guard != Forecast.UNKNOWN && forecast.examined > MANY_EXAMINED;
+        long guard = dear ? 2 * guess + WIDE_DM * indexes.horizon.window() : forecast.above(guess, GUARD);
+        collector.collect(forecast, Math.min(guard, Pairs.MOST - 1), dear ? MANY_EXAMINED : 0);
         forecast.crowded |= collector.droppedTies() && forecast.guard < guess;
     }
 }

@@ -81,8 +81,9 @@ class BunchesTest {
                 for (int level = 0, entry = bunch; level <= bunches.tree.height(); level++, entry /= BoxTree.FAN_OUT) {
                     long centre = bunches.level(level).centres()[entry];
                     assertThat(Arrays.stream(path)
-                                    .map(point -> distances.between(centre, point))
-                                    .sum())
+                                            .map(point -> distances.between(centre, point))
+                                            .sum()
+                                    + distances.between(centre, path[WINDOW - 1]))
                             .isLessThanOrEqualTo(
                                     level == 0
                                             ? bunches.members.of(member)

@@ -71,6 +71,13 @@ class LoosePathsTest {
         rider.draw(paths.tick());
         RiderParts parts = new RiderParts(window, rider.readings.shift);
         parts.takeAll(rider);
+        Guards places = new Guards();
+        places.aimAtNext(rider, 1, 0, 0);
+        for (int place = 1; place < places.count; place++) {
+            places.offsets[place] = (place - 2) * 50_000L;
+        }
+        RiderParts next = new RiderParts(window, rider.readings.shift);
+        next.takeShared(rider, paths.tick(), 0, places, 0);
         CoarseReadings readings = new CoarseReadings(ROADS.landmarks(), window);
         int[] floors = new int[2 * FAN_OUT];
         BoxTree tree = loose.tree;
@@ -81,9 +88,20 @@ class LoosePathsTest {
             int gaps = IntStream.range(0, window)
                     .map(tick -> CoarseReadings.gap(readings.values, tick, rider.readings.values, tick))
                     .sum();
+            // The key for the next tick, if the path repeats its newest point.
+            double key = gaps
+                    - CoarseReadings.gap(readings.values, 0, rider.readings.values, 0)
+                    + IntStream.range(0, places.count)
+                            .mapToDouble(place -> CoarseReadings.gap(
+                                            readings.values, window - 1, rider.readings.values, places.ticks[place])
+                                    - Math.scalb((double) places.offsets[place], -readings.shift))
+                            .min()
+                            .orElseThrow();
             for (int level = 1, entry = row; level <= tree.height(); level++, entry /= FAN_OUT) {
                 tree.sift(level, entry / FAN_OUT, parts, 0, floors);
                 assertThat(floors[entry % FAN_OUT] - rider.slack).isLessThanOrEqualTo(gaps);
+                tree.sift(level, entry / FAN_OUT, next, 0, floors);
+                assertThat((double) floors[entry % FAN_OUT] - next.slack).isLessThanOrEqualTo(key);
             }
         }
     }
