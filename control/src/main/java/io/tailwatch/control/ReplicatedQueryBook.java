@@ -67,8 +67,10 @@ public final class ReplicatedQueryBook implements QueryBook {
     @Override
     public CompletableFuture<List<StandingQuery>> add(List<Query> queries, long unchangedSince) {
         CompletableFuture<Command> command = queries.size() <= FEW
-                ? CompletableFuture.completedFuture(adding(queries, unchangedSince))
-                : version().thenApplyAsync(_ -> checked(queries, unchangedSince), checker);
+                ? whenSureOfTime().thenApply(_ -> adding(queries, unchangedSince))
+                : version()
+                        .thenCompose(_ -> whenSureOfTime())
+                        .thenApplyAsync(_ -> checked(queries, unchangedSince), checker);
         return command.thenCompose(control::commit)
                 .thenApply(reply -> IntStream.range(0, queries.size())
                         .mapToObj(
@@ -89,7 +91,8 @@ public final class ReplicatedQueryBook implements QueryBook {
 
     @Override
     public CompletableFuture<StandingQuery> end(long id, long unchangedSince) {
-        return control.commit(new Command.EndQuery(nowTick(), id, unchangedSince))
+        return whenSureOfTime()
+                .thenCompose(_ -> control.commit(new Command.EndQuery(nowTick(), id, unchangedSince)))
                 .thenApply(reply -> Objects.requireNonNull(reply.lastEnded()));
     }
 
@@ -100,7 +103,9 @@ public final class ReplicatedQueryBook implements QueryBook {
 
     /** A few at a time, so that a large feed holds up no other entry. */
     private CompletableFuture<EndedFeed> endFeed(String feed, long unchangedSince, long afterId, long endedBefore) {
-        return control.commit(new Command.EndFeed(nowTick(), feed, afterId, ENDED_AT_ONCE, unchangedSince))
+        return whenSureOfTime()
+                .thenCompose(_ ->
+                        control.commit(new Command.EndFeed(nowTick(), feed, afterId, ENDED_AT_ONCE, unchangedSince)))
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         endedBefore == 0
                                 ? failure
@@ -114,6 +119,16 @@ public final class ReplicatedQueryBook implements QueryBook {
                             ? CompletableFuture.completedFuture(new EndedFeed(ended, fixedThrough()))
                             : endFeed(feed, unchangedSince, last.query().id(), ended);
                 });
+    }
+
+    /** A server that has just woken from a suspend would date the change in the past. A doubt that lasts costs the majority. */
+    private CompletableFuture<Void> whenSureOfTime() {
+        if (liveness.isSureOfTime() || !liveness.hasMajority()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        var later = new CompletableFuture<Void>();
+        control.loop().after(Timing.RECHECK, () -> later.complete(null));
+        return later.thenCompose(_ -> whenSureOfTime());
     }
 
     private long nowTick() {
