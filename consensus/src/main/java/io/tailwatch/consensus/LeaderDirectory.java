@@ -123,6 +123,9 @@ final class LeaderDirectory {
     /** Announces this server's claims and takes in the others'. */
     void refresh(List<Claim> claims) {
         if (!claims.equals(own)) {
+            claims.stream()
+                    .filter(claim -> claim.term() > term(claim.group()))
+                    .forEach(claim -> LOG.info("This server leads {}", Groups.name(claim.group())));
             own = claims;
             liveness.announce(SUBJECT, Json.write(claims));
         }

@@ -123,7 +123,7 @@ public final class ReplicatedQueryBook implements QueryBook {
 
     /** A server that has just woken from a suspend would date the change in the past. A doubt that lasts costs the majority. */
     private CompletableFuture<Void> whenSureOfTime() {
-        if (liveness.isSureOfTime() || !liveness.hasMajority()) {
+        if (!liveness.mayBeBehind() || !liveness.hasMajority()) {
             return CompletableFuture.completedFuture(null);
         }
         var later = new CompletableFuture<Void>();

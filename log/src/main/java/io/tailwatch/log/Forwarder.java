@@ -40,7 +40,7 @@ final class Forwarder {
         if (parts.clock().isEarly(save.tick())) {
             return CompletableFuture.completedFuture(Outcomes.all(Outcome.EARLY.code()));
         }
-        if (!parts.liveness().hasMajority()) {
+        if (!parts.liveness().hasMajority() || parts.clock().mayBeEarly(save.tick())) {
             return CompletableFuture.completedFuture(Outcomes.NOT_PROPOSED);
         }
         long now = parts.liveness().nowMillis();

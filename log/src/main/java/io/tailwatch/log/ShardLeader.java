@@ -230,7 +230,7 @@ final class ShardLeader {
         noticedClose = Math.max(noticedClose, closed);
         leading = leads();
         return leading
-                && parts.liveness().isSureOfTime()
+                && !parts.liveness().mayBeAhead()
                 && parts.nanos() - sealFromNanos >= 0
                 && ((awaitsSeal(closed) && sealed < closed) || parts.clock().published() - RELEASE_TICKS >= published);
     }

@@ -137,8 +137,13 @@ public final class FailureDetector implements Liveness {
     }
 
     @Override
-    public boolean isSureOfTime() {
-        return !setup.needsTime() || time.isSure();
+    public boolean mayBeAhead() {
+        return setup.needsTime() && time.mayBeAhead();
+    }
+
+    @Override
+    public boolean mayBeBehind() {
+        return setup.needsTime() && time.isInDoubt();
     }
 
     @Override

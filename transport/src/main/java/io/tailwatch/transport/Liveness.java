@@ -46,12 +46,14 @@ public interface Liveness {
     /** The majority's Unix time. To be trusted only while {@link #hasMajority()}. */
     long nowMillis();
 
-    /**
-     * False for a round trip after any sign that this server's clocks have been suspended, or have drifted or leapt. No tick
-     * is closed meanwhile, and no event is begun.
-     */
-    default boolean isSureOfTime() {
-        return true;
+    /** True for a round trip after any sign that this server's clock has leapt or run fast. No tick is closed meanwhile. */
+    default boolean mayBeAhead() {
+        return false;
+    }
+
+    /** The same for a clock that has been suspended or run slow. No event is begun meanwhile, and no change is dated. */
+    default boolean mayBeBehind() {
+        return false;
     }
 
     /** {@link #nowMillis()}, or a later time if the machine may just have been suspended. Lateness is judged by this. */

@@ -14,14 +14,9 @@ import java.util.function.LongSupplier;
 
 /**
  * Keeps the {@link MajorityClock}, and knows when it cannot be relied on. It runs on this server's monotonic clock, which
- * stops while the machine is suspended, and can drift or leap on a virtual one. Any sign of that puts the time in doubt, until
- * round trips with a majority have set it again. The signs are:
- *
- * <ul>
- *   <li>The wall clock has moved against the monotonic one.
- *   <li>A peer's monotonic clock has.
- *   <li>No beat has come for a while. A leap looks just like that.
- * </ul>
+ * stops while the machine is suspended, and can drift or leap on a virtual one. When that clock has slipped against the wall
+ * clock or against a peer's, the time is in doubt until round trips with a majority have set it again. A leap ahead also
+ * looks like a silence of all peers, and one round trip then shows whether the clock has slipped.
  *
  * <p>The questions about the time are for any thread, and all else for the detector's loop.
  */
@@ -31,6 +26,8 @@ final class Timekeeper {
 
     private volatile boolean alone;
     private volatile long heardAt;
+    private long silenceEndedAt;
+    private volatile boolean unchecked;
 
     /** Round trips that began before the last doubt say nothing of the present. */
     private long doubtedAt;
@@ -64,11 +61,13 @@ final class Timekeeper {
         return nowMillis() + (slip > CLOCK_SLIP ? slip / MILLI : 0);
     }
 
-    /** The doubt is read last, since it is set before either of the other signs is cleared. */
-    boolean isSure() {
-        return (alone || !hasMissedBeats(nanos.getAsLong()))
-                && Math.abs(clock.ownOffset() - sureWallOffset) <= CLOCK_SLIP
-                && !doubtful;
+    /** Each flag is read after the sign that it stands for, since it is set before that sign is cleared. */
+    boolean mayBeAhead() {
+        return (!alone && (hasMissedBeats(nanos.getAsLong()) || unchecked)) || isInDoubt();
+    }
+
+    boolean isInDoubt() {
+        return Math.abs(clock.ownOffset() - sureWallOffset) > CLOCK_SLIP || doubtful;
     }
 
     /** Whether this server knows the majority's time, or did a moment ago. */
@@ -90,8 +89,15 @@ final class Timekeeper {
     }
 
     void hear(PeerWatch peer, long now) {
-        if (peer.takeClockSlip() || hasMissedBeats(now)) {
+        if (peer.takeClockSlip()) {
             doubt(now);
+        }
+        if (hasMissedBeats(now)) {
+            unchecked = true;
+            silenceEndedAt = now;
+            mustAsk = true;
+        } else if (unchecked && peer.verdict == Liveness.Verdict.UP && peer.hasAnsweredSince(silenceEndedAt)) {
+            unchecked = false;
         }
         heardAt = now;
     }

@@ -70,9 +70,9 @@ class WrongClockTest {
         for (int left = millis; left > 0; left -= 5) {
             for (int server = 0; server < 2; server++) {
                 Liveness liveness = cluster.all.get(server);
-                if (liveness.hasMajority() && liveness.isSureOfTime()) {
-                    assertThat(Math.abs(
-                                    liveness.nowMillis() - cluster.time.wall().millis()))
+                long error = liveness.nowMillis() - cluster.time.wall().millis();
+                if (liveness.hasMajority() && !(error > 0 ? liveness.mayBeAhead() : liveness.mayBeBehind())) {
+                    assertThat(Math.abs(error))
                             .as("the error of server %d", server)
                             .isLessThanOrEqualTo(TOLERANCE_MILLIS);
                 }
@@ -88,6 +88,7 @@ class WrongClockTest {
             cluster.wallErrors[1] = 0;
         }
         watch(1_000);
-        assertThat(cluster.all.subList(0, 2)).allMatch(liveness -> liveness.hasMajority() && liveness.isSureOfTime());
+        assertThat(cluster.all.subList(0, 2))
+                .allMatch(liveness -> liveness.hasMajority() && !liveness.mayBeAhead() && !liveness.mayBeBehind());
     }
 }

@@ -69,7 +69,7 @@ final class Outbox {
     private void handOver(Write write) {
         if (write.stream.ended) {
             write.begun.run();
-        } else if (parts.liveness().isSureOfTime() || !parts.liveness().hasMajority()) {
+        } else if (!parts.liveness().mayBeBehind() || !parts.liveness().hasMajority()) {
             write.stream.sink.write(write);
         } else {
             parts.loop().after(ASK_AGAIN, () -> handOver(write));

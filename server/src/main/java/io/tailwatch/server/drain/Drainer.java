@@ -43,6 +43,9 @@ public final class Drainer {
     private static final Logger LOG = LoggerFactory.getLogger(Drainer.class);
     private static final Duration STEP = Duration.ofMillis(25);
 
+    /** Over a slow link the others keep seeming to be down, so a server takes its region back only if that lasts. */
+    private static final long NEEDED_FOR_MILLIS = 3_000;
+
     private final Parts parts;
     private final Loop loop;
 
@@ -51,6 +54,7 @@ public final class Drainer {
 
     private final Slowness slowness;
     private final Sickness sickness;
+    private long sparedAt;
     private Drain announced = Drain.NONE;
     private @Nullable Departure departure;
 
@@ -106,12 +110,14 @@ public final class Drainer {
             }
             announced = drain;
             boolean sick = drain.cause().isSickness();
-            logging.execute(() -> LOG.atLevel(sick ? Level.WARN : Level.INFO).log("This server {}", describe(drain)));
+            String waits = sick ? "; " + slowness.describe() : "";
+            logging.execute(
+                    () -> LOG.atLevel(sick ? Level.WARN : Level.INFO).log("This server {}{}", describe(drain), waits));
         }
     }
 
     private Drain decide() {
-        Cause seen = slowness.review()
+        Cause seen = slowness.review(IntStream.rangeClosed(0, parts.shards).anyMatch(parts.groups::leads))
                 .map(symptom -> symptom.cause)
                 .orElse(parts.isShortOfDisk.getAsBoolean() ? Cause.FULL_DISK : Cause.NONE);
         Drain sick = sickness.review(seen, millis());
@@ -120,7 +126,10 @@ public final class Drainer {
         }
         // A server that was needed while it was slow gives up nothing more once it is well.
         boolean wanted = seen != Cause.NONE || announced.givesUp(Work.REGION);
-        if (sick.givesUp(Work.REGION) && !(wanted && canBeSpared())) {
+        boolean spared = canBeSpared();
+        sparedAt = spared ? millis() : sparedAt;
+        spared |= announced.givesUp(Work.REGION) && millis() - sparedAt < NEEDED_FOR_MILLIS;
+        if (sick.givesUp(Work.REGION) && !(wanted && spared)) {
             sick = sick.without(Work.REGION).without(Work.CLIENTS);
         }
         if (sick.cause() != Cause.NONE && (announced.givesUp(Work.REPLICAS) || slowsAGroup())) {

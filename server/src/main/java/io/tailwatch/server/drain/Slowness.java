@@ -7,9 +7,10 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 
 /**
  * Whether this server is far slower than the others. Every server measures its own waits, and tells the rest the worst of
@@ -28,6 +29,9 @@ final class Slowness {
     private static final double NEWS_MILLIS = 150;
 
     private static final double LONGEST_WAY_MILLIS = 300;
+
+    /** Healthy disks stall now and then, and nobody waits for a follower's. */
+    private static final double FOLLOWER_DISK_MILLIS = 1_500;
 
     /** A server that starts loads classes, replays logs and syncs whole folders, each at a moment of its own. */
     private static final Duration STARTING = Duration.ofSeconds(10);
@@ -61,15 +65,28 @@ final class Slowness {
     }
 
     /** Called every few milliseconds. */
-    Optional<Symptom> review() {
+    Optional<Symptom> review(boolean leads) {
         sample();
         tell();
-        return liveness.hasMajority()
-                ? IntStream.range(0, SYMPTOMS.size())
-                        .filter(this::isSlow)
-                        .mapToObj(SYMPTOMS::get)
-                        .findFirst()
-                : Optional.empty();
+        return SYMPTOMS.stream()
+                .filter(symptom -> liveness.hasMajority() && isSlow(symptom, leads))
+                .findFirst();
+    }
+
+    /** For the log. */
+    String describe() {
+        return SYMPTOMS.stream()
+                .map(symptom -> String.format(
+                        Locale.ROOT,
+                        "%s %.0f ms (others under %.0f)",
+                        symptom.name().toLowerCase(Locale.ROOT),
+                        waitsFor(symptom).mean(),
+                        Math.max(Waits.LEAST_TOLD_MILLIS, usualMillis(symptom))))
+                .collect(Collectors.joining(", ", "it waits for its ", ""));
+    }
+
+    private Waits waitsFor(Symptom symptom) {
+        return waits.get(SYMPTOMS.indexOf(symptom));
     }
 
     private void sample() {
@@ -108,22 +125,25 @@ final class Slowness {
         told = levels;
     }
 
-    private boolean isSlow(int symptom) {
-        Waits own = waits.get(symptom);
-        // If every link has become slow, so has the news of that.
-        boolean informed = SYMPTOMS.get(symptom) != Symptom.LINK
-                || own.slowForMillis() >= NEWS_MILLIS + Math.min(own.latest(), LONGEST_WAY_MILLIS);
+    private boolean isSlow(Symptom symptom, boolean leads) {
+        Waits own = waitsFor(symptom);
+        boolean lasts = switch (symptom) {
+            // If every link has become slow, so has the news of that.
+            case LINK -> own.slowForMillis() >= NEWS_MILLIS + Math.min(own.latest(), LONGEST_WAY_MILLIS);
+            case CORES -> true;
+            case DISK -> leads || own.slowLatelyMillis() >= FOLLOWER_DISK_MILLIS;
+        };
         double least = Waits.SLOW_MILLIS * (platform.nanos() - startNanos < STARTING.toNanos() ? STARTING_FACTOR : 1);
-        return own.mean() >= least && informed && own.mean() >= SLOWER_BY * usualMillis(symptom);
+        return lasts && own.mean() >= least && own.mean() >= SLOWER_BY * usualMillis(symptom);
     }
 
     /** A bound on the waits of all other servers but the few that may be slow too. */
-    private double usualMillis(int symptom) {
+    private double usualMillis(Symptom symptom) {
         List<Member> members = liveness.members();
         return members.stream()
                 .filter(member -> member.id() != self && liveness.isUp(member.id()))
                 .map(member -> liveness.announced(member.id(), SUBJECT)
-                        .map(levels -> (int) levels[symptom])
+                        .map(levels -> (int) levels[SYMPTOMS.indexOf(symptom)])
                         .orElse(0))
                 .sorted(Comparator.reverseOrder())
                 .skip(mostAtOnce(members.size()) - 1)

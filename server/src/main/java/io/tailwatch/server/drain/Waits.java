@@ -11,11 +11,12 @@ final class Waits {
     private static final double PERIOD_MILLIS = 4_000;
 
     /** Below this the mean is not worth telling. */
-    private static final int LEAST_TOLD_MILLIS = 16;
+    static final int LEAST_TOLD_MILLIS = 16;
 
     private double latest;
     private double mean;
     private double slowForMillis;
+    private double slowLatelyMillis;
     private double worst;
     private double worstBefore;
     private double periodMillis;
@@ -29,6 +30,8 @@ final class Waits {
         latest = wait;
         mean += weight(elapsedMillis, FADE_MILLIS) * (wait - mean);
         slowForMillis = wait >= SLOW_MILLIS ? slowForMillis + elapsedMillis : 0;
+        slowLatelyMillis = Math.clamp(
+                slowLatelyMillis + (mean >= SLOW_MILLIS ? elapsedMillis : -elapsedMillis / 4), 0, PERIOD_MILLIS);
         periodMillis += elapsedMillis;
         if (periodMillis > PERIOD_MILLIS) {
             worstBefore = worst;
@@ -49,6 +52,11 @@ final class Waits {
     /** For how long every wait has been slow. */
     double slowForMillis() {
         return slowForMillis;
+    }
+
+    /** For how long the mean has been slow, less a quarter of the time since in which it was not. */
+    double slowLatelyMillis() {
+        return slowLatelyMillis;
     }
 
     /** The worst recent mean is below two to this power, or it is 0. It is coarse, so that it is seldom announced. */
