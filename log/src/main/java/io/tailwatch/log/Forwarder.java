@@ -38,9 +38,15 @@ final class Forwarder {
     /** From any thread. */
     CompletableFuture<Outcomes> save(Save save) {
         if (parts.clock().isEarly(save.tick())) {
+            // To a server that has just woken from a suspend, every position seems early.
+            if (parts.liveness().mayBeBehind() && parts.liveness().hasMajority()) {
+                var later = new CompletableFuture<Save>();
+                parts.loop().after(Rounds.POLL, () -> later.complete(save));
+                return later.thenCompose(this::save);
+            }
             return CompletableFuture.completedFuture(Outcomes.all(Outcome.EARLY.code()));
         }
-        if (!parts.liveness().hasMajority() || parts.clock().mayBeEarly(save.tick())) {
+        if (!parts.liveness().hasMajority()) {
             return CompletableFuture.completedFuture(Outcomes.NOT_PROPOSED);
         }
         long now = parts.liveness().nowMillis();

@@ -93,12 +93,7 @@ public final class TickClock {
         return manual() && tick - MAX_TICKS_AHEAD - 2 > (closed < 0 ? firstNamed - 1 : closed);
     }
 
-    /** Whether the tick is early unless this server has just woken from a suspend. */
-    boolean mayBeEarly(long tick) {
-        return !manual() && tick > schedule.tickAt(liveness.nowMillis()) + MAX_TICKS_AHEAD;
-    }
-
     boolean isEarly(long tick) {
-        return !manual() && tick > schedule.tickAt(liveness.latestMillis()) + MAX_TICKS_AHEAD;
+        return !manual() && tick > schedule.tickAt(liveness.nowMillis()) + MAX_TICKS_AHEAD;
     }
 }
