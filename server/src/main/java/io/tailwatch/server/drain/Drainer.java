@@ -41,7 +41,7 @@ public final class Drainer {
             Supplier<CompletableFuture<Void>> moveClients) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(Drainer.class);
-    private static final Duration STEP = Duration.ofMillis(25);
+    private static final Duration STEP = Duration.ofMillis(50);
 
     /** Over a slow link the others keep seeming to be down, so a server takes its region back only if that lasts. */
     private static final long NEEDED_FOR_MILLIS = 3_000;
@@ -117,7 +117,7 @@ public final class Drainer {
     }
 
     private Drain decide() {
-        Cause seen = slowness.review(IntStream.rangeClosed(0, parts.shards).anyMatch(parts.groups::leads))
+        Cause seen = slowness.review(this::leads)
                 .map(symptom -> symptom.cause)
                 .orElse(parts.isShortOfDisk.getAsBoolean() ? Cause.FULL_DISK : Cause.NONE);
         Drain sick = sickness.review(seen, millis());
@@ -126,7 +126,7 @@ public final class Drainer {
         }
         // A server that was needed while it was slow gives up nothing more once it is well.
         boolean wanted = seen != Cause.NONE || announced.givesUp(Work.REGION);
-        boolean spared = canBeSpared();
+        boolean spared = sick.givesUp(Work.REGION) && canBeSpared();
         sparedAt = spared ? millis() : sparedAt;
         spared |= announced.givesUp(Work.REGION) && millis() - sparedAt < NEEDED_FOR_MILLIS;
         if (sick.givesUp(Work.REGION) && !(wanted && spared)) {
@@ -165,6 +165,10 @@ public final class Drainer {
                 .mapToObj(parts.groups::replicas)
                 .filter(replicas -> replicas.contains(parts.self))
                 .anyMatch(replicas -> 2 * replicas.stream().filter(this::isSick).count() > replicas.size());
+    }
+
+    private boolean leads() {
+        return IntStream.rangeClosed(0, parts.shards).anyMatch(parts.groups::leads);
     }
 
     private boolean isSick(int server) {

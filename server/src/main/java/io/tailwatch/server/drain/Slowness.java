@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
@@ -64,8 +65,8 @@ final class Slowness {
         return servers < 5 ? 1 : Math.max(2, servers / 8);
     }
 
-    /** Called every few milliseconds. */
-    Optional<Symptom> review(boolean leads) {
+    /** Called many times a second. */
+    Optional<Symptom> review(BooleanSupplier leads) {
         sample();
         tell();
         return SYMPTOMS.stream()
@@ -125,16 +126,19 @@ final class Slowness {
         told = levels;
     }
 
-    private boolean isSlow(Symptom symptom, boolean leads) {
+    private boolean isSlow(Symptom symptom, BooleanSupplier leads) {
         Waits own = waitsFor(symptom);
+        double least = Waits.SLOW_MILLIS * (platform.nanos() - startNanos < STARTING.toNanos() ? STARTING_FACTOR : 1);
+        if (own.mean() < least) {
+            return false;
+        }
         boolean lasts = switch (symptom) {
             // If every link has become slow, so has the news of that.
             case LINK -> own.slowForMillis() >= NEWS_MILLIS + Math.min(own.latest(), LONGEST_WAY_MILLIS);
             case CORES -> true;
-            case DISK -> leads || own.slowLatelyMillis() >= FOLLOWER_DISK_MILLIS;
+            case DISK -> leads.getAsBoolean() || own.slowLatelyMillis() >= FOLLOWER_DISK_MILLIS;
         };
-        double least = Waits.SLOW_MILLIS * (platform.nanos() - startNanos < STARTING.toNanos() ? STARTING_FACTOR : 1);
-        return lasts && own.mean() >= least && own.mean() >= SLOWER_BY * usualMillis(symptom);
+        return lasts && own.mean() >= SLOWER_BY * usualMillis(symptom);
     }
 
     /** A bound on the waits of all other servers but the few that may be slow too. */
