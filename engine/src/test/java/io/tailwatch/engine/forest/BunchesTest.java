@@ -80,10 +80,11 @@ class BunchesTest {
                 long[] path = paths.path(bunches.members.slot(member)).points();
                 for (int level = 0, entry = bunch; level <= bunches.tree.height(); level++, entry /= BoxTree.FAN_OUT) {
                     long centre = bunches.level(level).centres()[entry];
-                    assertThat(Arrays.stream(path)
-                                            .map(point -> distances.between(centre, point))
-                                            .sum()
-                                    + distances.between(centre, path[WINDOW - 1]))
+                    long[] terms = Arrays.stream(path)
+                            .map(point -> distances.between(centre, point))
+                            .toArray();
+                    // For this window, and for the next if the path repeats its newest point.
+                    assertThat(Arrays.stream(terms).sum() + Math.max(0, terms[WINDOW - 1] - terms[0]))
                             .isLessThanOrEqualTo(
                                     level == 0
                                             ? bunches.members.of(member)
