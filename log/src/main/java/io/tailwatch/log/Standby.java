@@ -8,8 +8,9 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
- * Keeps a follower ready to be read whenever it may soon lead, since keying every path from nothing takes a good part of a tick. A server
- * that leads a shard follows too many to key them all the time, so it starts when a leader is leaving or overdue. On the log's loop.
+ * Does in the pauses between ticks what reads would otherwise wait for. A leader works ahead. A follower is kept ready whenever it
+ * may soon lead, since keying every path from nothing takes a good part of a tick. A server that leads a shard follows too many to key
+ * them all the time, so it starts when a leader is leaving or overdue. On the log's loop.
  */
 final class Standby {
     /** A healthy follower has applied a tick's seal well before this part of a tick after the close, and an election comes well after it. */
@@ -17,7 +18,7 @@ final class Standby {
 
     private final LogParts parts;
 
-    /** By shard, the last tick that it served to nobody. */
+    /** By shard, the last tick that this was done for. */
     private final long[] practised;
 
     private volatile boolean busy;
@@ -33,24 +34,38 @@ final class Standby {
         for (int shard = 0; shard < practised.length && !busy && !parts.clock().manual(); shard++) {
             ShardMachine machine = parts.replicas().get(shard);
             long sealed = machine == null ? -1 : machine.table().sealed();
-            if (machine != null && sealed > practised[shard] && isDue(shard, sealed)) {
+            if (machine == null || sealed <= practised[shard]) {
+                continue;
+            }
+            boolean leads = leads(shard);
+            if (leads ? isInPause(sealed) : mayLeadSoon(shard, sealed)) {
                 practised[shard] = sealed;
                 busy = true;
-                parts.platform().workers(Priority.BACKGROUND).execute(() -> {
-                    practise(machine, sealed);
-                    busy = false;
-                });
+                // A leader's next reads wait for this, so it must not starve.
+                parts.platform()
+                        .workers(leads ? Priority.LIVE : Priority.BACKGROUND)
+                        .execute(() -> {
+                            practise(machine, sealed, leads);
+                            busy = false;
+                        });
             }
         }
     }
 
+    /** Most results are out by then, and there is time to end before the next close. */
+    private boolean isInPause(long sealed) {
+        return sealed == parts.clock().closed()
+                && parts.clock().millisSinceClose(sealed)
+                        >= parts.clock().schedule().tickMillis() / 3;
+    }
+
     /** Keying takes cores from any search, so it waits until none is left. But none can start while a shard has no seal. */
-    private boolean isDue(int shard, long sealed) {
+    private boolean mayLeadSoon(int shard, long sealed) {
         TickClock clock = parts.clock();
         Shards shards = parts.shards();
         long closed = clock.closed();
         // One that is far behind has better things to do.
-        if (leads(shard) || sealed < closed - 1) {
+        if (sealed < closed - 1) {
             return false;
         }
         int leader = shards.leader(shard);
@@ -67,9 +82,13 @@ final class Standby {
         return parts.shards().groups().leads(Shards.group(shard));
     }
 
-    private static void practise(ShardMachine machine, long tick) {
+    private static void practise(ShardMachine machine, long tick, boolean leads) {
         try {
-            machine.paths().standBy(tick);
+            if (leads) {
+                machine.paths().workAhead(tick);
+            } else {
+                machine.paths().standBy(tick);
+            }
         } catch (PositionTable.ExpiredException | Scratch.DamagedException closedOrJustRestoredOrDamaged) {
             // No region could read this tick here either.
         }

@@ -102,6 +102,11 @@ final class Ownership {
         return count == slots.length ? slots : Arrays.copyOf(kept, count);
     }
 
+    /** Works out the epoch's keys, if it has not yet. */
+    void key(SealedTicks ticks, long tick, long epoch) {
+        keyed(ticks, tick, epoch);
+    }
+
     /** Ranges of at most so many paths, which stay few even if a fleet is only just arriving. */
     Ranges first(SealedTicks ticks, long tick, long epoch, int paths) {
         return new Ranges(

@@ -1,5 +1,6 @@
 package io.tailwatch.paths;
 
+import io.tailwatch.paths.Share.Ranges;
 import io.tailwatch.roads.distance.Plane;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -10,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,6 +116,29 @@ public final class PathServer {
         }
     }
 
+    /**
+     * For a leader, in the pause after a sealed tick: does what the next requests would otherwise wait for. That is an epoch's keys
+     * once they are known, and before the epoch starts, what each reader will keep of the paths that it holds.
+     *
+     * @throws PositionTable.ExpiredException as {@link #answer} does
+     */
+    public synchronized void workAhead(long tick) {
+        try (SealedTicks ticks = table.read(tick, tick)) {
+            if (!lastAsked.isEmpty() && window.lag() > 0) {
+                ownership.key(ticks, tick, window.newestKeyedEpoch(tick));
+            }
+            lastAsked.replaceAll((_, known) -> {
+                Members last = known.getLast();
+                Ranges coming = last.share.coming();
+                if (coming == null || coming.epoch() != tick + 1 || last.share.tick() != tick) {
+                    return known;
+                }
+                Share kept = new Share(tick, coming, null);
+                return List.of(after(last, ticks, kept, ownership.slots(ticks, kept)), last);
+            });
+        }
+    }
+
     /** For when a tick's readers have their answers: lets go of what {@link #expect} read, and forgets readers that have gone. */
     public synchronized void rest(long tick) {
         expected = null;
@@ -133,10 +158,15 @@ public final class PathServer {
         List<Members> known = lastAsked.getOrDefault(asked.server(), List.of());
         Members held = heldShare == null ? Members.none(want) : members(ticks, heldShare, known);
         Members now = find(want, known).orElseGet(() -> {
-            int[] slots = heldShare != null && want.sameRanges(heldShare)
-                    ? ownership.follow(ticks, held.slots, heldShare.tick(), want)
-                    : ownership.slots(ticks, want);
-            return after(held, ticks, want, slots);
+            Optional<Members> earlier = heldShare == null
+                    ? Optional.empty()
+                    : Stream.concat(Stream.of(held), known.stream())
+                            .filter(members ->
+                                    members.share.tick() == heldShare.tick() && members.share.sameRanges(want))
+                            .findFirst();
+            return earlier.map(from ->
+                            after(from, ticks, want, ownership.follow(ticks, from.slots, from.share.tick(), want)))
+                    .orElseGet(() -> after(held, ticks, want, ownership.slots(ticks, want)));
         });
         lastAsked.put(asked.server(), heldShare == null ? List.of(now) : List.of(held, now));
         RosterChange leaving = new RosterChange(

@@ -62,6 +62,7 @@ class HandoffTest {
                 }
                 for (int shard = 0; shard < SHARDS; shard++) {
                     if (world.random.nextInt(4) > 0) {
+                        world.servers[shard][0].workAhead(tick);
                         world.servers[shard][0].rest(step == 0 ? tick : tick - world.random.nextInt(2));
                     }
                 }

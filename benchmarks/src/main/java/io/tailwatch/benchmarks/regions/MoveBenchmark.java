@@ -102,6 +102,8 @@ public final class MoveBenchmark {
                 if (handover - tick <= WINDOW.fetchTicks()) {
                     fetch(new RegionView(handover, handover, map));
                 }
+                shards.workAhead(tick);
+                total("between ticks: serve, ns").add(shards.aheadNanos.sumThenReset());
                 QuerySet upcoming = queriesAt.apply(next);
                 forEach(map, "plan", server -> regions[server].prepare(upcoming, Workers.INLINE, () -> false));
             }

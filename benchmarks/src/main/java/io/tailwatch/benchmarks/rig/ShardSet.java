@@ -30,6 +30,7 @@ public final class ShardSet {
 
     public final LongAdder storeNanos = new LongAdder();
     public final LongAdder serveNanos = new LongAdder();
+    public final LongAdder aheadNanos = new LongAdder();
     public final LongAdder bytes = new LongAdder();
 
     /** With every tick on the heap. */
@@ -135,6 +136,11 @@ public final class ShardSet {
                 requests.stream().map(request -> answer(shard, request)).toList();
         servers[shard].rest(tables[shard].sealed());
         return answers;
+    }
+
+    /** What leaders do in the pause after a tick. */
+    public void workAhead(long tick) {
+        Arrays.stream(servers).parallel().forEach(server -> aheadNanos.add(Cpu.nanos(() -> server.workAhead(tick))));
     }
 
     /** One reader's replies. */
