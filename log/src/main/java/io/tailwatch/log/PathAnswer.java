@@ -2,6 +2,7 @@ package io.tailwatch.log;
 
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import java.nio.charset.StandardCharsets;
 
 /**
  * A replica's reply to a read. A body is sent as it is, so that it is never copied, and must not start with a zero. Any
@@ -23,6 +24,10 @@ record PathAnswer(Kind kind, byte[] body) {
 
     static PathAnswer of(Kind kind) {
         return new PathAnswer(kind, new byte[0]);
+    }
+
+    static PathAnswer expired(String reason) {
+        return new PathAnswer(Kind.EXPIRED, reason.getBytes(StandardCharsets.UTF_8));
     }
 
     static PathAnswer read(byte[] bytes) {

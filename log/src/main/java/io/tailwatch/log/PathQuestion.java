@@ -5,7 +5,6 @@ import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.PathServer;
 import io.tailwatch.paths.PositionTable;
 import io.tailwatch.runtime.Priority;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /** Something that any replica of the shard can answer once it has sealed the tick. */
@@ -68,8 +67,7 @@ record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
         try {
             answer = new PathAnswer(PathAnswer.Kind.BODY, body(machine));
         } catch (PositionTable.ExpiredException e) {
-            answer = new PathAnswer(
-                    PathAnswer.Kind.EXPIRED, String.valueOf(e.getMessage()).getBytes(StandardCharsets.UTF_8));
+            answer = PathAnswer.expired(String.valueOf(e.getMessage()));
         } catch (RuntimeException e) {
             if (machine.damage().isEmpty()) {
                 throw e;

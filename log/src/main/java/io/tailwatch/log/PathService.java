@@ -1,5 +1,6 @@
 package io.tailwatch.log;
 
+import io.tailwatch.paths.PathRoster;
 import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
@@ -16,6 +17,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -77,6 +79,7 @@ final class PathService {
     private final Queue<Read> arrived = new ConcurrentLinkedQueue<>();
 
     private final Map<Priority, AtomicInteger> unanswered = new EnumMap<>(Priority.class);
+    private final AtomicLong newestAsked = new AtomicLong();
     private final LongAdder cpuNanos = new LongAdder();
     private final List<Read> held = new ArrayList<>();
     private final Map<LaneKey, Lane> lanes = new HashMap<>();
@@ -100,6 +103,11 @@ final class PathService {
             return CompletableFuture.completedFuture(
                     PathAnswer.of(PathAnswer.Kind.ELSEWHERE).write());
         }
+        if (isOutdated(question)) {
+            return CompletableFuture.completedFuture(
+                    PathAnswer.expired("tick " + question.tick() + " is too old to be worth reading")
+                            .write());
+        }
         count.incrementAndGet();
         var read = new Read(question, machine, platform.nanos());
         Futures.when(read.reply, (_, _) -> count.decrementAndGet());
@@ -109,6 +117,18 @@ final class PathService {
             loop.execute(this::review);
         }
         return read.reply;
+    }
+
+    /**
+     * Whether other regions are far ahead of this read, as when its server was cut off. Its region will start again anyway, and
+     * keying an old epoch from nothing would hold up the others' reads.
+     */
+    private boolean isOutdated(PathQuestion question) {
+        return question.kind() == PathQuestion.Kind.PATHS
+                && !clock.manual()
+                && question.tick()
+                        < newestAsked.accumulateAndGet(Math.min(question.tick(), clock.closed()), Math::max)
+                                - PathRoster.MOST_STEPS;
     }
 
     /** From the thread that has applied a seal. */

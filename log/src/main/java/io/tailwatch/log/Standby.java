@@ -56,7 +56,7 @@ final class Standby {
     private boolean isInPause(long sealed) {
         return sealed == parts.clock().closed()
                 && parts.clock().millisSinceClose(sealed)
-                        >= parts.clock().schedule().tickMillis() / 3;
+                        >= parts.clock().schedule().tickMillis() / 4;
     }
 
     /** Keying takes cores from any search, so it waits until none is left. But none can start while a shard has no seal. */

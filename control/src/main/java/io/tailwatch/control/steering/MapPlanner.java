@@ -72,7 +72,8 @@ final class MapPlanner {
         long tick = loadedTick(state);
         int[] inUse = regionsInUse(state, tick);
         boolean someAreWell = Arrays.stream(up).anyMatch(server -> !isTooSlow(server));
-        IntPredicate unusable = server -> isLost(server) || (someAreWell && isTooSlow(server));
+        IntPredicate unusable =
+                server -> isLost(server) || (someAreWell && isTooSlow(server) && isFailing(server, tick));
         if (Arrays.stream(inUse).anyMatch(unusable)) {
             // One that is silent and not yet lost keeps its region.
             int[] staying = IntStream.concat(Arrays.stream(up), Arrays.stream(inUse))
@@ -147,6 +148,12 @@ final class MapPlanner {
 
     private boolean isTooSlow(int server) {
         return Drain.of(liveness, server).isUrgent();
+    }
+
+    /** A recovery costs every region a search, so a slow server's region waits for a planned move while it keeps up. News of that is up to a tick old. */
+    private boolean isFailing(int server, long tick) {
+        Progress progress = Progress.of(liveness, server);
+        return progress.overloaded() || progress.tick() < tick - 1;
     }
 
     /** The servers of every map that some region may be using, or is about to. */

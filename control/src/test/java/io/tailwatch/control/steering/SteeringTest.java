@@ -133,8 +133,18 @@ class SteeringTest {
     }
 
     @Test
-    void aServerThatIsTooSlowIsTreatedAsLostUnlessAllAre() {
+    void aSlowServerThatKeepsUpLosesItsRegionByAPlannedMove() {
         cluster.advance(3000);
+        new Drain(Drain.Cause.SLOW_LINK, Set.of(Drain.Work.REGION)).announce(cluster.network.ends.get(2));
+        cluster.advance(50);
+        assertThat(latest().map().servers()).containsExactly(0, 1, 3);
+        assertThat(latest().fromTick()).isGreaterThan(cluster.closedTick());
+    }
+
+    @Test
+    void aSlowServerThatFallsBehindIsTreatedAsLostUnlessAllAreSlow() {
+        cluster.advance(3000);
+        cluster.progress = server -> new Progress(cluster.closedTick() + (server == 2 ? -2 : 1), 1, false);
         Drain slow = new Drain(Drain.Cause.SLOW_LINK, Set.of(Drain.Work.REGION));
         cluster.network.ends.forEach(slow::announce);
         cluster.advance(1000);

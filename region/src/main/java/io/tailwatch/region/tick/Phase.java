@@ -27,7 +27,7 @@ public enum Phase {
             case READING -> Set.of(LOADING);
             case LOADING -> Set.of(SEARCHING, FINISHED, DELIVERING, PLANNING);
             case SEARCHING -> Set.of(FINISHED);
-            case FINISHED -> Set.of(DELIVERING, PLANNING);
+            case FINISHED -> Set.of(DELIVERING, HANDING_OVER, PLANNING);
             case DELIVERING -> Set.of(HANDING_OVER, PLANNING);
             case HANDING_OVER -> Set.of(PLANNING);
             case PLANNING -> Set.of();

@@ -112,6 +112,11 @@ final class RegionFeed {
         loop.when(replies, (_, _) -> onReplies.run());
     }
 
+    /** Whether a read or a fetch has begun, and has not been loaded or cancelled. */
+    boolean isReading() {
+        return read != null;
+    }
+
     boolean hasReplies() {
         return read != null && read.replies.state() == Future.State.SUCCESS;
     }

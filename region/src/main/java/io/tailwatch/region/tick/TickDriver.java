@@ -147,6 +147,10 @@ public final class TickDriver {
         if (!itinerary.isPlanned(now) || (!progress.hasPassed(now) && itinerary.isSkipped(now))) {
             return Phase.IDLE;
         }
+        // Late searches leave a short pause, and all of it would go in waiting for a fetch that started then.
+        if ((phase == Phase.SEARCHING || phase == Phase.FINISHED) && hasCome(latestFetchMillis(now))) {
+            startFetch(now);
+        }
         return switch (phase) {
             case IDLE -> throw new IllegalStateException("an idle region has a task");
             case READING -> feed.hasReplies() ? load(now) : phase;
@@ -244,9 +248,10 @@ public final class TickDriver {
         timeline = new TickMeter.Timeline(loadedMs, parts.clock().millisSinceClose(now.tick()), jobs.takeStretch());
         handoverMillis = parts.clock().manual()
                 ? 0
-                : Math.min(
-                        parts.liveness().nowMillis() + parts.timing().deliveryMillis(),
-                        parts.clock().afterClose(now.tick(), parts.timing().latestHandoverMillis()));
+                : Math.min(parts.liveness().nowMillis() + parts.timing().deliveryMillis(), latestFetchMillis(now));
+        if (feed.isReading()) {
+            return Phase.HANDING_OVER;
+        }
         Region region = feed.region();
         RegionView later = itinerary.handoverAfter(now).orElse(null);
         if (nextIsWaiting || later == null) {
@@ -257,23 +262,32 @@ public final class TickDriver {
                 : Phase.DELIVERING;
     }
 
-    /** Asks for paths that are about to change owner, so that they move while no result waits for them. */
     private Phase handOver(RegionView now) {
-        RegionView later = itinerary.handoverAfter(now).orElse(null);
-        if (later == null) {
-            return plan(now, _ -> {});
-        }
-        feed.fetch(later, now.tick());
-        return Phase.HANDING_OVER;
+        startFetch(now);
+        return feed.isReading() ? Phase.HANDING_OVER : plan(now, _ -> {});
     }
 
-    /** The next tick never waits for a fetch. What is missing comes in a later pause, or with the tick that needs it. */
+    /** Asks for paths that are about to change owner, so that they move while no result waits for them. */
+    private void startFetch(RegionView now) {
+        if (!feed.isReading()) {
+            itinerary.handoverAfter(now).ifPresent(later -> feed.fetch(later, now.tick()));
+        }
+    }
+
+    private long latestFetchMillis(RegionView now) {
+        return parts.clock().afterClose(now.tick(), parts.timing().latestHandoverMillis());
+    }
+
+    /** The next tick does not wait for a fetch. What is missing comes in a later pause, or with the tick that needs it. */
     private Phase awaitFetch(RegionView now) {
+        if (feed.hasReplies()) {
+            return plan(now, feed.takeLoad());
+        }
         if (isNextWaiting(now)) {
             feed.cancel();
             return plan(now, _ -> {});
         }
-        return feed.hasReplies() ? plan(now, feed.takeLoad()) : phase;
+        return phase;
     }
 
     /** It runs at matching's priority: on a thread that can starve, it would keep the region from the next tick. */

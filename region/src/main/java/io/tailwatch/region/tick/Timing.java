@@ -31,9 +31,9 @@ record Timing(long tickMillis) {
         return tickMillis / 16;
     }
 
-    /** A handover waits for the delivery no longer than this after the close, or the turn would not fit before the next. */
+    /** A fetch waits for the searches and their delivery no longer than this after the close, or it would not be loaded before the next. */
     long latestHandoverMillis() {
-        return tickMillis / 4;
+        return tickMillis / 3;
     }
 
     /** A region gives out the answers that it has this long before the searches stop, so that they are merged in time. */
