@@ -139,7 +139,7 @@ final class LocalQuery {
 
     /** A costly one that the tick had no time for starts again between ticks, as it may never fit after a close without a shortlist. */
     boolean needsWarmUp(long tick) {
-        return entry == null || (extraNanos == 0 ? coldAt(tick) : !entry.usedAt(tick));
+        return entry == null || (extraNanos == 0 ? coldAt(tick) : !entry.usedSince(tick));
     }
 
     /** It becomes this region's in the next tick. The last owner's probe or notice has a better limit than a search here alone gave. */

@@ -28,7 +28,7 @@ final class Notices {
         List<Probe> probes = new ArrayList<>();
         for (Batch batch = received.poll(); batch != null; batch = received.poll()) {
             for (ByteReader in = new ByteReader(batch.probes); batch.tick == tick && in.hasMore(); ) {
-                probes.add(Probe.decode(in.block()));
+                probes.add(Probe.read(new ByteReader(in.block())));
             }
         }
         probes.sort(Comparator.comparingLong(Probe::extraNanos));

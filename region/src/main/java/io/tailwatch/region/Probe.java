@@ -23,24 +23,21 @@ record Probe(long query, long extraNanos, int k, long[] leftOut, long limitDm, l
         return Arrays.copyOf(out.array(), out.size() + WindowCodec.SLACK);
     }
 
-    /** An encoded probe's rank on the {@link Agenda} of the region with these watches. */
-    static int rank(byte[] bytes, Watches watches) {
-        ByteReader in = new ByteReader(bytes);
-        long query = in.unsigned();
-        long extraNanos = in.unsigned();
-        return extraNanos == 0 ? 0 : Agenda.costlyRank(extraNanos, watches.nanosOf(query));
+    /** The start of an encoded probe, which is enough to rank it. */
+    record Head(long query, long extraNanos) {
+        static Head read(ByteReader in) {
+            return new Head(in.unsigned(), in.unsigned());
+        }
     }
 
-    static Probe decode(byte[] bytes) {
-        ByteReader in = new ByteReader(bytes);
-        long query = in.unsigned();
-        long extraNanos = in.unsigned();
+    static Probe read(ByteReader in) {
+        Head head = Head.read(in);
         int k = in.unsignedInt();
         long limitDm = in.unsigned();
         long[] leftOut = new long[in.unsignedInt()];
         Arrays.setAll(leftOut, _ -> in.unsigned());
         long[] riderPoints = new long[in.unsignedInt()];
         WindowCodec.read(in, riderPoints);
-        return new Probe(query, extraNanos, k, leftOut, limitDm, riderPoints);
+        return new Probe(head.query, head.extraNanos, k, leftOut, limitDm, riderPoints);
     }
 }

@@ -3,34 +3,59 @@ package io.tailwatch.region;
 import io.tailwatch.engine.Matches;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
-import java.util.ArrayList;
-import java.util.List;
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.concurrent.CompletableFuture;
 
 /** The answer to another region's {@link ProbeBatch}, as several threads put it together. */
 public final class ProbeAnswer {
+    /** Most costly probes are dismissed in microseconds, and a step of its own would cost each as much again. */
+    private static final long STEP_NANOS = 500_000;
+
+    /** Probes of one rank that are answered together, by their places in the batch. */
+    private static final class Step {
+        final IntArrayList places = new IntArrayList();
+        long nanos;
+    }
+
     /** For each probe that was answered: its place in the batch, what it took beyond an ordinary one, and its matches. */
     public final CompletableFuture<byte[]> reply = new CompletableFuture<>();
 
     private final Watches watches;
     private final long tick;
-    private final List<byte[]> probes = new ArrayList<>();
+    private final byte[] request;
+
+    /** By place, where its probe starts in the request. */
+    private final IntArrayList starts = new IntArrayList();
+
     private final ByteWriter found = new ByteWriter(256);
     private int answered;
 
     ProbeAnswer(Watches watches, long tick, byte[] request, Agenda agenda) {
         this.watches = watches;
         this.tick = tick;
+        this.request = request;
         for (ByteReader in = new ByteReader(request); in.hasMore(); ) {
-            probes.add(in.block());
+            starts.add(in.skip(in.unsignedInt()));
         }
-        // A batch's probes are all ordinary or all costly.
-        int run = Agenda.runLength(Probe.rank(probes.getFirst(), watches));
-        for (int next = 0; next < probes.size(); next += run) {
-            int from = next;
-            agenda.addAnswer(
-                    Probe.rank(probes.get(from), watches), () -> search(from, Math.min(probes.size(), from + run)));
+        Int2ObjectMap<Step> openByRank = new Int2ObjectArrayMap<>();
+        for (int place = 0; place < starts.size(); place++) {
+            Probe.Head head = Probe.Head.read(new ByteReader(request, starts.getInt(place)));
+            long nanos = head.extraNanos() == 0 ? STEP_NANOS / Agenda.runLength(0) : watches.probeNanos(head.query());
+            int rank = head.extraNanos() == 0 ? 0 : Agenda.costlyRank(head.extraNanos(), nanos);
+            Step step = openByRank.computeIfAbsent(rank, _ -> new Step());
+            step.places.add(place);
+            step.nanos += nanos;
+            if (step.nanos >= STEP_NANOS) {
+                schedule(rank, openByRank.remove(rank), agenda);
+            }
         }
+        openByRank.forEach((rank, step) -> schedule(rank, step, agenda));
+    }
+
+    private void schedule(int rank, Step step, Agenda agenda) {
+        agenda.addAnswer(rank, () -> search(step.places));
     }
 
     /** Replies with what there is so far. */
@@ -38,24 +63,23 @@ public final class ProbeAnswer {
         reply.complete(found.toArray());
     }
 
-    private void search(int from, int to) {
-        ByteWriter out = new ByteWriter(8 * (to - from));
-        for (int place = from; place < to && !reply.isDone(); place++) {
-            Probe probe = Probe.decode(probes.get(place));
+    private void search(IntArrayList places) {
+        ByteWriter out = new ByteWriter(8 * places.size());
+        for (int i = 0; i < places.size() && !reply.isDone(); i++) {
+            Probe probe = Probe.read(new ByteReader(request, starts.getInt(places.getInt(i))));
             Watches.Entry entry = watches.of(probe.query(), probe.k(), probe.leftOut(), tick);
             synchronized (entry) {
-                entry.probedBy(probe);
-                Matches matches = entry.at(tick).search(probe.riderPoints(), probe.limitDm());
-                matches.write(out.unsigned(place).unsigned(entry.watch.extraNanos()));
+                Matches matches = entry.answer(probe, tick);
+                matches.write(out.unsigned(places.getInt(i)).unsigned(entry.lastNanos()));
             }
         }
-        keep(out, to - from);
+        keep(out, places.size());
     }
 
     private synchronized void keep(ByteWriter matches, int count) {
         found.raw(matches.array(), 0, matches.size());
         answered += count;
-        if (answered == probes.size()) {
+        if (answered == starts.size()) {
             cutShort();
         }
     }

@@ -2,7 +2,6 @@ package io.tailwatch.region;
 
 import io.tailwatch.control.QuerySet;
 import io.tailwatch.engine.Engine;
-import io.tailwatch.engine.Watch;
 import io.tailwatch.engine.partition.Cadence;
 import io.tailwatch.engine.partition.CostProfile;
 import io.tailwatch.engine.search.PredictingEngine;
@@ -37,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  * ticks before paths change owner, {@link #fetch} comes before that. Loading and preparing must overlap nothing else.
  */
 public final class Region {
+    /** What a path costs in a tick before the engine has it, with its part of the handovers. Fitted on 40 regions in rush hour. */
+    private static final float READING_NANOS = 70;
+
     private final Window window;
     private final Plane plane;
     private final int server;
@@ -226,10 +228,11 @@ public final class Region {
         long tick = Objects.requireNonNull(held).tick();
         Watches.Entry entry = watches.of(notice.query(), notice.k(), notice.leftOut(), tick);
         synchronized (entry) {
-            entry.probedBy(notice);
-            Watch watch = entry.at(tick);
-            if (!queries.has(notice.query())) {
-                watch.search(notice.riderPoints(), notice.limitDm());
+            if (queries.has(notice.query())) {
+                entry.probedBy(notice);
+                entry.at(tick);
+            } else {
+                entry.answer(notice, tick);
             }
         }
     }
@@ -239,8 +242,8 @@ public final class Region {
         RegionView now = Objects.requireNonNull(held);
         float[] costs = engine.predictedCosts();
         queries.chargeUnforeseen(now.tick(), window.period(), costs);
-        for (int slot = 0; byCount && slot < costs.length; slot++) {
-            costs[slot] = Math.signum(costs[slot]);
+        for (int slot = 0; slot < costs.length; slot++) {
+            costs[slot] = costs[slot] == 0 ? 0 : byCount ? 1 : costs[slot] + READING_NANOS;
         }
         long epoch = Cadence.epochOfNextMap(window, now.tick());
         IntFunction<@Nullable Cut> place = slot -> {

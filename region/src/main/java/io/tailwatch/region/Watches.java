@@ -1,6 +1,7 @@
 package io.tailwatch.region;
 
 import io.tailwatch.engine.Engine;
+import io.tailwatch.engine.Matches;
 import io.tailwatch.engine.Watch;
 import java.util.Arrays;
 import java.util.Map;
@@ -34,11 +35,18 @@ final class Watches {
         /** What that probe's query had taken in all regions, beyond an ordinary one. */
         long probedNanos;
 
+        /** The watch's {@link Watch#extraNanos} after that probe. Asking the watch takes several cache misses. */
+        private int lastNanos;
+
         private Entry(Watch watch, int k, long[] leftOut, long tick) {
             this.watch = watch;
             this.k = k;
             this.leftOut = leftOut;
             this.usedTick = tick;
+        }
+
+        private boolean isFor(int otherK, long[] otherLeftOut) {
+            return k == otherK && Arrays.equals(leftOut, otherLeftOut);
         }
 
         Watch at(long tick) {
@@ -51,12 +59,19 @@ final class Watches {
             probedNanos = probe.extraNanos();
         }
 
-        boolean usedSince(long tick) {
-            return usedTick >= tick;
+        Matches answer(Probe probe, long tick) {
+            probedBy(probe);
+            Matches matches = at(tick).search(probe.riderPoints(), probe.limitDm());
+            lastNanos = watch.extraNanos();
+            return matches;
         }
 
-        boolean usedAt(long tick) {
-            return usedTick == tick;
+        int lastNanos() {
+            return lastNanos;
+        }
+
+        boolean usedSince(long tick) {
+            return usedTick >= tick;
         }
 
         boolean idleAt(long tick) {
@@ -77,10 +92,20 @@ final class Watches {
         return entry == null ? COLD_NANOS : entry.watch.extraNanos() == 0 ? USUAL_NANOS : entry.watch.extraNanos();
     }
 
+    /** The same for a query of another region. */
+    long probeNanos(long query) {
+        Entry entry = byQuery.get(query);
+        return entry == null ? COLD_NANOS : entry.lastNanos == 0 ? USUAL_NANOS : entry.lastNanos;
+    }
+
     /** An id may be used again by a different query, which then gets a watch of its own. */
     Entry of(long query, int k, long[] leftOut, long tick) {
+        Entry found = byQuery.get(query);
+        if (found != null && found.isFor(k, leftOut)) {
+            return found;
+        }
         return Objects.requireNonNull(byQuery.compute(query, (_, known) -> {
-            if (known != null && known.k == k && Arrays.equals(known.leftOut, leftOut)) {
+            if (known != null && known.isFor(k, leftOut)) {
                 return known;
             }
             if (known != null) {
