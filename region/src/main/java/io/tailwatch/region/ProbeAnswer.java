@@ -42,7 +42,9 @@ public final class ProbeAnswer {
         Int2ObjectMap<Step> openByRank = new Int2ObjectArrayMap<>();
         for (int place = 0; place < starts.size(); place++) {
             Probe.Head head = Probe.Head.read(new ByteReader(request, starts.getInt(place)));
-            long nanos = head.extraNanos() == 0 ? STEP_NANOS / Agenda.runLength(0) : watches.probeNanos(head.query());
+            long nanos = head.extraNanos() == 0
+                    ? Math.ceilDiv(STEP_NANOS, Agenda.runLength(0))
+                    : watches.probeNanos(head.query());
             int rank = head.extraNanos() == 0 ? 0 : Agenda.costlyRank(head.extraNanos(), nanos);
             Step step = openByRank.computeIfAbsent(rank, _ -> new Step());
             step.places.add(place);

@@ -150,10 +150,12 @@ final class MapPlanner {
         return Drain.of(liveness, server).isUrgent();
     }
 
-    /** A recovery costs every region a search, so a slow server's region waits for a planned move while it keeps up. News of that is up to a tick old. */
+    /** A recovery costs every region a search, so a server with a slow link waits for a planned move while it keeps up. News of that is up to a tick old. */
     private boolean isFailing(int server, long tick) {
         Progress progress = Progress.of(liveness, server);
-        return progress.overloaded() || progress.tick() < tick - 1;
+        return Drain.of(liveness, server).cause() == Drain.Cause.SLOW_CORES
+                || progress.overloaded()
+                || progress.tick() < tick - 1;
     }
 
     /** The servers of every map that some region may be using, or is about to. */
