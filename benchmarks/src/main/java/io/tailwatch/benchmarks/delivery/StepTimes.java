@@ -39,10 +39,11 @@ final class StepTimes {
 
     void print() {
         micros.forEach((step, times) -> System.out.printf(
-                "%-10s p10 %6.1f  p50 %6.1f  p99 %6.1f ms%n",
+                "%-10s p10 %6.1f  p50 %6.1f  p99 %6.1f ms, %d times%n",
                 step.name().toLowerCase(Locale.ROOT),
                 times.getValueAtPercentile(10) / 1e3,
                 times.getValueAtPercentile(50) / 1e3,
-                times.getValueAtPercentile(99) / 1e3));
+                times.getValueAtPercentile(99) / 1e3,
+                times.getTotalCount()));
     }
 }

@@ -176,7 +176,8 @@ final class ExportRoutes {
 
         /** Once the head has gone, only a broken connection tells that the export is not whole. */
         private void fail(Throwable failure) {
-            if (response.closed() || response.ended()) {
+            boolean clientLeft = reading.isCancelled();
+            if (clientLeft || response.closed() || response.ended()) {
                 return;
             }
             if (response.headWritten()) {

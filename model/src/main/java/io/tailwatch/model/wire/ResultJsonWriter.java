@@ -34,7 +34,8 @@ public final class ResultJsonWriter {
             .map(words -> ascii(",'status':'" + words + "','rider_silent_ticks':"))
             .toArray(byte[][]::new);
 
-    private static final int MOST_DIGITS = 20;
+    /** Of a match: 59 bytes of names and marks, and four numbers of up to 20. The rest of a result takes under twice that. */
+    private static final int MOST_BYTES = 144;
 
     private final PackedEvent event;
     private final ByteReader in;
@@ -76,7 +77,11 @@ public final class ResultJsonWriter {
 
     private void eventFields() {
         put(DEADLINE);
-        numberOrNull(event.deadlineMillis(), FeedEvent.NO_DEADLINE);
+        if (event.deadlineMillis() == FeedEvent.NO_DEADLINE) {
+            put(NULL);
+        } else {
+            number(event.deadlineMillis());
+        }
         if (!event.started().isEmpty()) {
             put(ascii(",'started':[" + joined(event.started(), ",") + "]"));
         }
@@ -86,55 +91,58 @@ public final class ResultJsonWriter {
         }
     }
 
+    /** Room is made once, and the place is kept in a local. */
     private void nextResultUnclosed() {
-        id(QUERY, QUERY_TEXT);
-        put(TICK);
-        number(event.tick());
-        put(STATUSES[in.unsignedInt()]);
-        numberOrNull(in.unsigned() - 1, Result.NOT_LIVE);
-        put(MATCHES);
+        long query = in.unsigned();
+        byte[] status = STATUSES[in.unsignedInt()];
+        long riderSilentTicks = in.unsigned() - 1;
+        int matches = in.unsignedInt();
+        int at = out.extend(MOST_BYTES * (2 + matches));
+        byte[] json = out.array();
+        at = id(QUERY, QUERY_TEXT, query, json, at);
+        at = NumberOutput.outputLong(event.tick(), json, put(TICK, json, at));
+        at = put(status, json, at);
+        at = riderSilentTicks == Result.NOT_LIVE
+                ? put(NULL, json, at)
+                : NumberOutput.outputLong(riderSilentTicks, json, at);
+        at = put(MATCHES, json, at);
         long scoreDm = 0;
-        for (int left = in.unsignedInt(); left > 0; left--) {
-            id(VEHICLE, VEHICLE_TEXT);
-            scoreDm += in.unsigned();
-            put(SCORE);
-            // Not through a double, so that every decimetre survives.
-            number(scoreDm / 10);
-            put('.');
-            put((char) ('0' + scoreDm % 10));
-            put(SILENT_TICKS);
-            number(in.unsigned());
-            put('}');
-            if (left > 1) {
-                put(',');
+        for (int i = 0; i < matches; i++) {
+            if (i > 0) {
+                json[at++] = ',';
             }
+            at = id(VEHICLE, VEHICLE_TEXT, in.unsigned(), json, at);
+            scoreDm += in.unsigned();
+            // Not through a double, so that every decimetre survives.
+            at = NumberOutput.outputLong(scoreDm / 10, json, put(SCORE, json, at));
+            json[at++] = '.';
+            json[at++] = (byte) ('0' + scoreDm % 10);
+            at = NumberOutput.outputLong(in.unsigned(), json, put(SILENT_TICKS, json, at));
+            json[at++] = '}';
         }
-        put(']');
+        json[at++] = ']';
+        out.truncate(at);
     }
 
-    private void id(byte[] name, byte[] textName) {
-        long id = in.unsigned();
-        put(name);
-        int start = out.size();
-        number(id);
-        if (LargeIds.needsText(id)) {
-            int digits = out.size() - start;
-            put(textName);
-            out.raw(out.array(), start, digits);
-            put('"');
+    private static int id(byte[] name, byte[] textName, long id, byte[] json, int at) {
+        int digits = put(name, json, at);
+        int end = NumberOutput.outputLong(id, json, digits);
+        if (!LargeIds.needsText(id)) {
+            return end;
         }
+        int text = put(textName, json, end);
+        System.arraycopy(json, digits, json, text, end - digits);
+        json[text + end - digits] = '"';
+        return text + end - digits + 1;
     }
 
-    private void numberOrNull(long value, long none) {
-        if (value == none) {
-            put(NULL);
-        } else {
-            number(value);
-        }
+    private static int put(byte[] bytes, byte[] json, int at) {
+        System.arraycopy(bytes, 0, json, at, bytes.length);
+        return at + bytes.length;
     }
 
     private void number(long value) {
-        int at = out.extend(MOST_DIGITS);
+        int at = out.extend(MOST_BYTES);
         out.truncate(NumberOutput.outputLong(value, out.array(), at));
     }
 

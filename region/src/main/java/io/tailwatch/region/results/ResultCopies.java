@@ -36,7 +36,7 @@ final class ResultCopies {
     /** A new part goes to one more server after three times the usual wait, within these limits. */
     private static final long SOONEST_OVERDUE_NANOS = Duration.ofMillis(10).toNanos();
 
-    private static final long LATEST_OVERDUE_NANOS = Duration.ofMillis(40).toNanos();
+    private static final long LATEST_OVERDUE_NANOS = Duration.ofMillis(120).toNanos();
     private static final int MOST_TRIED = 3;
 
     /** About 300 kB. One connection is often slower than its machine: 1.6 MB took 25 ms on one, and 9 ms on four. */
@@ -57,7 +57,7 @@ final class ResultCopies {
     private volatile Store store;
 
     /** From sending a new part to its acknowledgement, as a moving average. */
-    private long usualWaitNanos = LATEST_OVERDUE_NANOS;
+    private long usualWaitNanos = SOONEST_OVERDUE_NANOS;
 
     /** @param onCopied is run whenever a part is found to be on two servers */
     ResultCopies(Platform platform, Loop loop, Peers peers, Liveness liveness, Archive archive, Runnable onCopied) {
@@ -216,7 +216,8 @@ final class ResultCopies {
             return;
         }
         boolean anyKeeps = others.stream().anyMatch(twins::keeps);
-        Set<Long> goodTwins = others.stream()
+        // A twin that is only suspected is mostly back in a moment, and a repair would add to what held it up.
+        Set<Long> goodTwins = twins.notLost().stream()
                 .flatMap(server -> twins.storeOf(server).stream())
                 .filter(other -> other.keeps() || !anyKeeps)
                 .map(Store::name)

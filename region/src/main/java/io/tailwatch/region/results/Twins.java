@@ -62,11 +62,21 @@ final class Twins {
 
     /** Those that may be twins now. */
     synchronized List<Integer> up() {
+        return ring().stream().filter(liveness::isUp).toList();
+    }
+
+    synchronized List<Integer> notLost() {
+        return ring().stream()
+                .filter(server -> liveness.verdict(server) != Liveness.Verdict.LOST)
+                .toList();
+    }
+
+    private List<Integer> ring() {
         if (!members.equals(liveness.members())) {
             members = List.copyOf(liveness.members());
             arrange();
         }
-        return ring.stream().filter(liveness::isUp).toList();
+        return ring;
     }
 
     /**
