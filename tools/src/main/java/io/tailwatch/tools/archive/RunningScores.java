@@ -16,6 +16,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,7 @@ final class RunningScores {
     /** Bounds the memory of remembered searches, each of which has one distance a node. */
     private static final int REMEMBERED_DISTANCES = 4_000_000;
 
+    private static final int COLUMNS_A_TASK = 1 << 16;
     private static final long UNUSED = -1;
 
     private final RoadGraph graph;
@@ -34,6 +37,7 @@ final class RunningScores {
     private final Map<Integer, long[]> searches = new HashMap<>();
     private final Long2IntOpenHashMap columnOf = new Long2IntOpenHashMap();
     private final IntArrayList unusedColumns = new IntArrayList();
+    private final IntArrayList newTrips = new IntArrayList();
 
     /** The paths: a row for each slot, at its tick modulo W, and a column for each vehicle whose trip may go on. */
     private final long[][] slots;
@@ -45,7 +49,6 @@ final class RunningScores {
     private long[] reportedAt = {};
     private long[] reported = {};
     private long[] scores = {};
-    private boolean[] startsTrip = {};
     private int columns;
     private long tick;
 
@@ -70,7 +73,7 @@ final class RunningScores {
             reportedAt[column] = tick;
         }
         int riderColumn = columnOf.get(query.rider());
-        if (riderColumn < 0 || startsTrip[riderColumn] || !isLive(riderColumn)) {
+        if (riderColumn < 0 || newTrips.contains(riderColumn) || !isLive(riderColumn)) {
             rider.clear();
         }
         moveOn(rider.isEmpty() ? null : new Origin(graph, reported[riderColumn], this::search));
@@ -82,35 +85,43 @@ final class RunningScores {
         Origin oldest = newest == null ? null : rider.set(row, newest);
         long[] points = slots[row];
         for (int column = 0; column < columns; column++) {
-            if (vehicles[column] == UNUSED) {
-                continue;
-            }
-            if (startsTrip[column]) {
-                startTrip(column);
-            } else if (!isLive(column)) {
+            if (vehicles[column] != UNUSED && !isLive(column)) {
                 // Its next position will be more than W ticks after its last, and so on another trip.
                 columnOf.remove(vehicles[column]);
                 vehicles[column] = UNUSED;
                 unusedColumns.add(column);
-            } else {
-                if (newest != null && oldest != null) {
-                    scores[column] += newest.distanceTo(reported[column]) - oldest.distanceTo(points[column]);
-                }
-                points[column] = reported[column];
             }
         }
+        if (newest != null && oldest != null) {
+            forEachVehicle(column ->
+                    scores[column] += newest.distanceTo(reported[column]) - oldest.distanceTo(points[column]));
+        }
+        System.arraycopy(reported, 0, points, 0, columns);
+        startTrips();
     }
 
-    /** A trip's first position fills the slots before it. */
-    private void startTrip(int column) {
-        startsTrip[column] = false;
+    /** In parallel for a large fleet, so the action may change only its own column. */
+    private void forEachVehicle(IntConsumer action) {
+        IntStream.range(0, Math.ceilDiv(columns, COLUMNS_A_TASK)).parallel().forEach(task -> {
+            for (int column = task * COLUMNS_A_TASK;
+                    column < Math.min(columns, (task + 1) * COLUMNS_A_TASK);
+                    column++) {
+                if (vehicles[column] != UNUSED) {
+                    action.accept(column);
+                }
+            }
+        });
+    }
+
+    /** A trip's first position fills the slots before it. Row by row, since a column's slots lie far apart. */
+    private void startTrips() {
         for (long[] row : slots) {
-            row[column] = reported[column];
+            newTrips.forEach(column -> row[column] = reported[column]);
         }
-        scores[column] = 0;
-        for (Origin origin : rider) {
-            scores[column] += origin.distanceTo(reported[column]);
-        }
+        newTrips.forEach(column -> scores[column] = rider.stream()
+                .mapToLong(origin -> origin.distanceTo(reported[column]))
+                .sum());
+        newTrips.clear();
     }
 
     private boolean isLive(int column) {
@@ -159,9 +170,7 @@ final class RunningScores {
         for (long[] points : slots) {
             Origin origin = new Origin(graph, points[riderColumn], this::search);
             rider.add(origin);
-            for (int column = 0; column < columns; column++) {
-                scores[column] += origin.distanceTo(points[column]);
-            }
+            forEachVehicle(column -> scores[column] += origin.distanceTo(points[column]));
         }
     }
 
@@ -180,11 +189,10 @@ final class RunningScores {
             reportedAt = Arrays.copyOf(reportedAt, room);
             reported = Arrays.copyOf(reported, room);
             scores = Arrays.copyOf(scores, room);
-            startsTrip = Arrays.copyOf(startsTrip, room);
             Arrays.setAll(slots, row -> Arrays.copyOf(slots[row], room));
         }
         vehicles[column] = vehicle;
-        startsTrip[column] = true;
+        newTrips.add(column);
         columnOf.put(vehicle, column);
         return column;
     }
