@@ -94,7 +94,9 @@ final class ReplicaMover {
                 && placement.wantsLeadMoved(directory.shardsLedBy(local.self()), wanted.getFirst());
         boolean leaving = surplus.equals(Optional.of(local.self()));
         if (successor.isPresent() && (misplaced || leaving)) {
-            begin(replica.handOver(successor));
+            if (HandoverTime.isGood(local.config().schedule(), local.liveness().nowMillis())) {
+                begin(replica.handOver(successor));
+            }
         } else if (surplus.isPresent() && !leaving) {
             LOG.info("Dropping server {} from {}", surplus.get(), Groups.name(group));
             begin(replica.setVoters(voters.stream()

@@ -41,7 +41,8 @@ public final class Server implements AutoCloseable {
     /** A new server is ready after this much of its warm-up, which has by then compiled what matters most. */
     private static final int WARM_UP_SECONDS = 5;
 
-    private static final int STOP_SECONDS = 22;
+    private static final int LEAVE_SECONDS = 19;
+    private static final int CLOSE_SECONDS = 4;
 
     /** What has been started, newest first. */
     private final ArrayDeque<AutoCloseable> started = new ArrayDeque<>();
@@ -144,9 +145,9 @@ public final class Server implements AutoCloseable {
 
     /** Gives this server's work to the others, and closes it. Returns in time to exit within 25 s, even if its disk hangs. */
     public void stop() {
-        core().leave()
-                .thenRunAsync(this::close, Thread::startVirtualThread)
-                .completeOnTimeout(null, STOP_SECONDS, TimeUnit.SECONDS)
+        core().leave().completeOnTimeout(null, LEAVE_SECONDS, TimeUnit.SECONDS).join();
+        CompletableFuture.runAsync(this::close, Thread::startVirtualThread)
+                .completeOnTimeout(null, CLOSE_SECONDS, TimeUnit.SECONDS)
                 .join();
     }
 

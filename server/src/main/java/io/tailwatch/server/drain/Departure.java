@@ -1,7 +1,7 @@
 package io.tailwatch.server.drain;
 
+import io.tailwatch.consensus.HandoverTime;
 import io.tailwatch.consensus.HostedGroups;
-import io.tailwatch.log.TickClock;
 import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.Drain.Cause;
 import io.tailwatch.transport.Drain.Work;
@@ -17,9 +17,6 @@ import java.util.stream.IntStream;
 final class Departure {
     /** Leaves time to close, within the 25 s that are promised. */
     private static final Duration LONGEST = Duration.ofSeconds(18);
-
-    /** With long ticks, the leads do not wait for the best moment. */
-    private static final Duration LONGEST_FOR_LEADS = Duration.ofSeconds(1);
 
     private final Drainer.Parts parts;
     private final long startNanos;
@@ -37,21 +34,17 @@ final class Departure {
 
     /** @param sick what the server would give up if it stayed */
     Drain review(Drain sick) {
-        if (sick.givesUp(Work.LEADS) || isBetweenTicks() || hasTaken(LONGEST_FOR_LEADS)) {
+        if (sick.givesUp(Work.LEADS)
+                || HandoverTime.isGood(
+                        parts.clock().schedule(), parts.liveness().nowMillis())) {
             work.add(Work.LEADS);
         }
-        if (!majorityStays() || (work.contains(Work.LEADS) && !isNeeded()) || hasTaken(LONGEST)) {
+        if (!majorityStays()
+                || (work.contains(Work.LEADS) && !isNeeded())
+                || parts.platform().nanos() - startNanos >= LONGEST.toNanos()) {
             done.complete(null);
         }
         return sick.isUrgent() ? sick : new Drain(Cause.STOPPING, EnumSet.copyOf(work));
-    }
-
-    /** The last tick has been read, and a new leader has time to get ready for the next. */
-    private boolean isBetweenTicks() {
-        TickClock clock = parts.clock();
-        double share = (double) clock.millisSinceClose(clock.closed())
-                / (double) clock.schedule().tickMillis();
-        return clock.manual() || (share >= 0.3 && share < 0.5);
     }
 
     /** Otherwise the whole cluster is stopping, or stops with this server, and nobody can take its work. */
@@ -81,9 +74,5 @@ final class Departure {
         return groups.leads(group)
                 || (groups.replicas(group).contains(parts.self())
                         && groups.absentFrom(group).stream().anyMatch(parts.liveness()::isUp));
-    }
-
-    private boolean hasTaken(Duration time) {
-        return parts.platform().nanos() - startNanos >= time.toNanos();
     }
 }
