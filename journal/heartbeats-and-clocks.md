@@ -1,5 +1,7 @@
 # Heartbeats and clocks
 
+> **Partly overturned.** The monotonic clock is no longer trusted, and a silent zone is not waited for: see [slipping-clocks](slipping-clocks.md).
+
 Three things hang on heartbeats. A dead server must be noticed well within a tick. A server without a majority must
 refuse work within 2 s. One wrong clock must never close a tick early. And 40 servers have 1,560 ordered pairs.
 
