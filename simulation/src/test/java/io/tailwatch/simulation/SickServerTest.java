@@ -87,6 +87,25 @@ class SickServerTest {
         assertThat(causes).containsExactly(Drain.Cause.SLOW_DISK);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aLeaderWhoseDiskHangsIsReplacedThoughOthersWereSlowBefore(int slowBefore) {
+        assertThat(ticksLost(3, 3, (crew, injector) -> {
+                    crew.world.run(12_000);
+                    for (int server = 0; server < slowBefore; server++) {
+                        injector.inject(Fault.HUNG_DISK, crew.cluster.server(server), 2500);
+                        crew.world.run(2600);
+                    }
+                    crew.world.run(2000);
+                    int leader = crew.cluster.consensus.leaderOf(0);
+                    injector.inject(Fault.HUNG_DISK, crew.cluster.server(leader), 8000);
+                    crew.world.run(1000);
+                    assertThat(crew.cluster.consensus.leaderOf(0)).isNotEqualTo(leader);
+                    crew.world.run(8000);
+                }))
+                .hasSizeLessThanOrEqualTo(1);
+    }
+
     @Test
     void twoSlowServersBothGiveUpTheirWork() {
         assertThat(ticksLost(2, 7, (crew, injector) -> {

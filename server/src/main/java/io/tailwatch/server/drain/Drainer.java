@@ -1,5 +1,6 @@
 package io.tailwatch.server.drain;
 
+import java.util.stream.Stream;
 import io.tailwatch.consensus.HostedGroups;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.log.TickClock;
@@ -120,6 +121,9 @@ public final class Drainer {
         Cause seen = slowness.review(this::leads)
                 .map(symptom -> symptom.cause)
                 .orElse(parts.isShortOfDisk.getAsBoolean() ? Cause.FULL_DISK : Cause.NONE);
+        if (announced.cause().isSickness() && ownGroups().anyMatch(this::hasNoWillingLeader)) {
+            sickness.cutShort(millis());
+        }
         Drain sick = sickness.review(seen, millis());
         if (parts.layout.get().membership().retiring().contains(parts.self) && departure == null) {
             return new Drain(Cause.RETIRING, EnumSet.allOf(Work.class));
@@ -161,10 +165,16 @@ public final class Drainer {
 
     /** Whether a group's commits wait for this server even as a follower, since another of its replicas is sick too. */
     private boolean slowsAGroup() {
-        return IntStream.rangeClosed(0, parts.shards)
-                .mapToObj(parts.groups::replicas)
-                .filter(replicas -> replicas.contains(parts.self))
-                .anyMatch(replicas -> 2 * replicas.stream().filter(this::isSick).count() > replicas.size());
+        return ownGroups().anyMatch(replicas -> 2 * replicas.stream().filter(this::isSick).count() > replicas.size());
+    }
+
+    private boolean hasNoWillingLeader(List<Integer> replicas) {
+        return parts.liveness.hasMajority() && replicas.stream().noneMatch(server -> Drain.accepts(parts.liveness, server, Work.LEADS));
+    }
+
+    /** The replicas of each group that has one here. */
+    private Stream<List<Integer>> ownGroups() {
+        return IntStream.rangeClosed(0, parts.shards).mapToObj(parts.groups::replicas).filter(replicas -> replicas.contains(parts.self));
     }
 
     private boolean leads() {

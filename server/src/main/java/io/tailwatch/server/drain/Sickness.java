@@ -18,6 +18,7 @@ final class Sickness {
     /** As long as a server may be down before its replicas move. */
     private static final long REPLICAS_AFTER_MILLIS = 25_000;
 
+    private static final long SHORTEST_WAIT_MILLIS = 2_000;
     private static final long FIRST_WAIT_MILLIS = 10_000;
 
     private static final long LONGEST_WAIT_MILLIS = 160_000;
@@ -58,6 +59,11 @@ final class Sickness {
             work.add(Work.REPLICAS);
         }
         return new Drain(cause, work);
+    }
+
+    /** Ends the wait of a server that has been well for a moment, since the others need it. */
+    void cutShort(long now) {
+        cause = now - lastSeenAt >= SHORTEST_WAIT_MILLIS ? Cause.NONE : cause;
     }
 
     private void note(Cause seen, long now) {

@@ -1,5 +1,7 @@
 package io.tailwatch.server.drain;
 
+import java.util.Map;
+import io.tailwatch.transport.Drain;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
@@ -141,16 +143,17 @@ final class Slowness {
         return lasts && own.mean() >= SLOWER_BY * usualMillis(symptom);
     }
 
-    /** A bound on the waits of all other servers but the few that may be slow too. */
+    /** A bound on the waits of all other servers but those that are known to be sick, and the few that may be too. */
     private double usualMillis(Symptom symptom) {
         List<Member> members = liveness.members();
-        return members.stream()
-                .filter(member -> member.id() != self && liveness.isUp(member.id()))
-                .map(member -> liveness.announced(member.id(), SUBJECT)
-                        .map(levels -> (int) levels[SYMPTOMS.indexOf(symptom)])
-                        .orElse(0))
+        Map<Boolean, List<Integer>> bySickness = members.stream()
+                .map(Member::id)
+                .filter(server -> server != self && liveness.isUp(server))
+                .collect(Collectors.partitioningBy(server -> Drain.of(liveness, server).cause().isSickness()));
+        return bySickness.getOrDefault(false, List.of()).stream()
+                .map(server -> liveness.announced(server, SUBJECT).map(levels -> (int) levels[SYMPTOMS.indexOf(symptom)]).orElse(0))
                 .sorted(Comparator.reverseOrder())
-                .skip(mostAtOnce(members.size()) - 1)
+                .skip(Math.max(0, mostAtOnce(members.size()) - 1 - bySickness.getOrDefault(true, List.of()).size()))
                 .findFirst()
                 .map(level -> Math.scalb(1.0, level))
                 .orElse(Double.POSITIVE_INFINITY);
