@@ -1,6 +1,5 @@
 package io.tailwatch.server.drain;
 
-import java.util.stream.Stream;
 import io.tailwatch.consensus.HostedGroups;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.log.TickClock;
@@ -19,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -165,16 +165,20 @@ public final class Drainer {
 
     /** Whether a group's commits wait for this server even as a follower, since another of its replicas is sick too. */
     private boolean slowsAGroup() {
-        return ownGroups().anyMatch(replicas -> 2 * replicas.stream().filter(this::isSick).count() > replicas.size());
+        return ownGroups()
+                .anyMatch(replicas -> 2 * replicas.stream().filter(this::isSick).count() > replicas.size());
     }
 
     private boolean hasNoWillingLeader(List<Integer> replicas) {
-        return parts.liveness.hasMajority() && replicas.stream().noneMatch(server -> Drain.accepts(parts.liveness, server, Work.LEADS));
+        return parts.liveness.hasMajority()
+                && replicas.stream().noneMatch(server -> Drain.accepts(parts.liveness, server, Work.LEADS));
     }
 
     /** The replicas of each group that has one here. */
     private Stream<List<Integer>> ownGroups() {
-        return IntStream.rangeClosed(0, parts.shards).mapToObj(parts.groups::replicas).filter(replicas -> replicas.contains(parts.self));
+        return IntStream.rangeClosed(0, parts.shards)
+                .mapToObj(parts.groups::replicas)
+                .filter(replicas -> replicas.contains(parts.self));
     }
 
     private boolean leads() {

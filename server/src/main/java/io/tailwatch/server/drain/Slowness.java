@@ -1,8 +1,7 @@
 package io.tailwatch.server.drain;
 
-import java.util.Map;
-import io.tailwatch.transport.Drain;
 import io.tailwatch.runtime.Platform;
+import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
 import java.time.Duration;
@@ -10,6 +9,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -149,11 +149,18 @@ final class Slowness {
         Map<Boolean, List<Integer>> bySickness = members.stream()
                 .map(Member::id)
                 .filter(server -> server != self && liveness.isUp(server))
-                .collect(Collectors.partitioningBy(server -> Drain.of(liveness, server).cause().isSickness()));
+                .collect(Collectors.partitioningBy(
+                        server -> Drain.of(liveness, server).cause().isSickness()));
         return bySickness.getOrDefault(false, List.of()).stream()
-                .map(server -> liveness.announced(server, SUBJECT).map(levels -> (int) levels[SYMPTOMS.indexOf(symptom)]).orElse(0))
+                .map(server -> liveness.announced(server, SUBJECT)
+                        .map(levels -> (int) levels[SYMPTOMS.indexOf(symptom)])
+                        .orElse(0))
                 .sorted(Comparator.reverseOrder())
-                .skip(Math.max(0, mostAtOnce(members.size()) - 1 - bySickness.getOrDefault(true, List.of()).size()))
+                .skip(Math.max(
+                        0,
+                        mostAtOnce(members.size())
+                                - 1
+                                - bySickness.getOrDefault(true, List.of()).size()))
                 .findFirst()
                 .map(level -> Math.scalb(1.0, level))
                 .orElse(Double.POSITIVE_INFINITY);

@@ -46,7 +46,7 @@ public record SimulatedGateway(
         long[] points = IntStream.range(0, batch.size())
                 .mapToLong(i -> graph.point(batch.edgeIds()[i], batch.offsetsDm()[i]))
                 .toArray();
-        if (!schedule.manual() && tick > schedule.tickAt(liveness.latestMillis()) + 2) {
+        if (!schedule.manual() && !liveness.mayBeBehind() && tick > schedule.tickAt(liveness.nowMillis()) + 2) {
             byte[] outcomes = new byte[points.length];
             for (int i = 0; i < outcomes.length; i++) {
                 outcomes[i] = (points[i] == Point.NONE ? Outcome.INVALID : Outcome.EARLY).code();
