@@ -151,18 +151,15 @@ final class Slowness {
                 .filter(server -> server != self && liveness.isUp(server))
                 .collect(Collectors.partitioningBy(
                         server -> Drain.of(liveness, server).cause().isSickness()));
+        int sick = bySickness.getOrDefault(true, List.of()).size();
         return bySickness.getOrDefault(false, List.of()).stream()
                 .map(server -> liveness.announced(server, SUBJECT)
                         .map(levels -> (int) levels[SYMPTOMS.indexOf(symptom)])
                         .orElse(0))
                 .sorted(Comparator.reverseOrder())
-                .skip(Math.max(
-                        0,
-                        mostAtOnce(members.size())
-                                - 1
-                                - bySickness.getOrDefault(true, List.of()).size()))
+                .skip(Math.max(0, mostAtOnce(members.size()) - 1 - sick))
                 .findFirst()
                 .map(level -> Math.scalb(1.0, level))
-                .orElse(Double.POSITIVE_INFINITY);
+                .orElse(sick > 0 ? 0 : Double.POSITIVE_INFINITY);
     }
 }
