@@ -52,6 +52,20 @@ class DeliveryTest {
     }
 
     @Test
+    void aRegionWithFewResultsIsAskedForAllOfThemAndNotSentALongList() {
+        gateway.add("b", 1, LongStream.range(0, 3000).map(i -> REGIONS * i));
+        gateway.add("b", 1, LongStream.of(1, 2));
+        gateway.add("other", 1, LongStream.of(4, 5));
+        gateway.begin(1);
+        Client feed = gateway.feed("b", START + 1);
+        gateway.run(START + 1, START + 1);
+        long toEveryRegion = gateway.requestBytes;
+        gateway.run(START + 2, START + 2);
+        assertThat(gateway.requestBytes - toEveryRegion).isLessThan(toEveryRegion / 2);
+        assertThat(feed.statuses()).isEqualTo("e".repeat(3002) + " " + "e".repeat(3002));
+    }
+
+    @Test
     void aSlowRegionHoldsUpOnlyItsOwnQueriesAndThoseOnlyUntilTheCutoff() {
         begin(1);
         Client elsewhere = gateway.single(0, START + 1);

@@ -66,6 +66,7 @@ final class SteppedGateway {
     final FakeCluster cluster;
     final Streams streams;
     int requests;
+    long requestBytes;
 
     private final Map<Integer, Object> runs = new HashMap<>();
     private final IntFunction<ResultSpace> spaces;
@@ -316,6 +317,7 @@ final class SteppedGateway {
             @Override
             public CompletableFuture<byte[]> call(int server, Topic topic, byte[] request, Duration timeout) {
                 requests += topic == Topic.RESULTS ? 1 : 0;
+                requestBytes += topic == Topic.RESULTS ? request.length : 0;
                 boolean isCopy = topic == Topic.RESULT_COPY;
                 CompletableFuture<byte[]> reply = new CompletableFuture<>();
                 BooleanSupplier connected = () ->

@@ -70,7 +70,6 @@ record PackedResults(Scratch.Copy bytes) {
         int slots = (int) bytes.longAt(bytes.length() - Long.BYTES);
         int table = bytes.length() - (slots + 1) * Long.BYTES;
         LongArrayList found = new LongArrayList(Math.min(keys.length, slots / 2));
-        int size = 0;
         for (int key : keys) {
             long slot;
             for (int at = firstSlot(key, slots);
@@ -78,15 +77,36 @@ record PackedResults(Scratch.Copy bytes) {
                     at = next(at, slots)) {
                 if ((char) (slot >>> Character.SIZE) == (char) key) {
                     found.add(slot);
-                    size += ByteWriter.unsignedBytes((char) slot) + (char) slot;
                 }
             }
         }
-        return new Selection(bytes, found, size);
+        return new Selection(bytes, found);
     }
 
-    /** @param size how many bytes {@link #write} adds */
-    record Selection(Scratch.Copy bytes, LongArrayList slots, int size) {
+    Selection selectAll() {
+        int slots = (int) bytes.longAt(bytes.length() - Long.BYTES);
+        int table = bytes.length() - (slots + 1) * Long.BYTES;
+        LongArrayList found = new LongArrayList(slots / 2);
+        for (int at = 0; at < slots; at++) {
+            long slot = bytes.longAt(table + at * Long.BYTES);
+            if (slot != 0) {
+                found.add(slot);
+            }
+        }
+        return new Selection(bytes, found);
+    }
+
+    record Selection(Scratch.Copy bytes, LongArrayList slots) {
+        /** How many bytes {@link #write} adds. */
+        int size() {
+            int size = 0;
+            for (int i = 0; i < slots.size(); i++) {
+                int length = (char) slots.getLong(i);
+                size += ByteWriter.unsignedBytes(length) + length;
+            }
+            return size;
+        }
+
         /** Copies out the records, each behind its length. */
         void write(ByteWriter out) {
             for (int i = 0; i < slots.size(); i++) {

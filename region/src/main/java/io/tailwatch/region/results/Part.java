@@ -18,13 +18,9 @@ final class Part {
      * @param coverage holds for all of those together
      */
     record Label(long tick, int origin, long search, int index, int count, Coverage coverage) {
-        byte[] encode() {
-            ByteWriter out = new ByteWriter(32);
+        ByteWriter write(ByteWriter out) {
             out.signed(tick).unsigned(origin).signed(search).unsigned(index).unsigned(count);
-            return out.unsigned(coverage.map)
-                    .signed(coverage.epoch)
-                    .unsigned(coverage.regions)
-                    .toArray();
+            return out.unsigned(coverage.map).signed(coverage.epoch).unsigned(coverage.regions);
         }
 
         static Label read(ByteReader in) {

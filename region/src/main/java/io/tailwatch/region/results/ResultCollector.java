@@ -8,6 +8,7 @@ import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Topic;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -51,6 +52,10 @@ public final class ResultCollector implements ResultSource {
     private final Liveness liveness;
     private final LongSupplier published;
     private final LongConsumer rewind;
+
+    /** By server: the size of all that its region found, in the last tick for which it was asked. */
+    private final Map<Integer, Long> regionBytes = new HashMap<>();
+
     private Gap gap = new Gap(0, -1, 0);
 
     /**
@@ -135,10 +140,19 @@ public final class ResultCollector implements ResultSource {
                     queries = queries != null
                             ? queries
                             : ResultRequest.encodeQueries(ticks.size() == 1 ? first.openQueries() : first.queries());
+                    // In a large cluster, a large feed's list can be as long as all of one region's results.
+                    boolean takesAll = poll.seenParts == 0
+                            && waitMillis > 0
+                            && regionBytes.getOrDefault(member.id(), Long.MAX_VALUE) <= 2L * queries.length;
                     ask(
                             member.id(),
                             poll,
-                            new ResultRequest(first.tick(), ticks.size(), poll.seenParts, waitMillis, queries));
+                            new ResultRequest(
+                                    first.tick(),
+                                    ticks.size(),
+                                    poll.seenParts,
+                                    waitMillis,
+                                    takesAll ? ResultRequest.ALL : queries));
                 }
             }
         }
@@ -167,10 +181,10 @@ public final class ResultCollector implements ResultSource {
             Duration timeout = Duration.ofMillis(request.waitMillis() + PATIENCE_MILLIS / 2);
             loop.when(
                     peers.callRepeatable(server, Topic.RESULTS, request.encode(), timeout),
-                    (reply, _) -> accept(poll, request, reply));
+                    (reply, _) -> accept(server, poll, request, reply));
         }
 
-        private void accept(Poll poll, ResultRequest request, byte @Nullable [] reply) {
+        private void accept(int server, Poll poll, ResultRequest request, byte @Nullable [] reply) {
             poll.asked = false;
             // A server that broke off may come back with an empty store.
             poll.seenParts = 0;
@@ -181,6 +195,9 @@ public final class ResultCollector implements ResultSource {
             ResultReply.Summary summary = ResultReply.read(reply, ticks);
             poll.nextHeldTick = summary.nextHeldTick();
             poll.seenParts = summary.parts();
+            if (request.wantsOnlyOwnParts() && summary.parts() > 0) {
+                regionBytes.put(server, summary.wholeBytes());
+            }
             heardSinceReview = true;
             endIfDone();
             if (!first.hasEnded() && (first.isFull() || polls.values().stream().noneMatch(other -> other.asked))) {

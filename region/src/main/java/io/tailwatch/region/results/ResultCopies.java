@@ -2,6 +2,7 @@ package io.tailwatch.region.results;
 
 import io.tailwatch.model.Result;
 import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.HeapBytes;
 import io.tailwatch.paths.Scratch;
 import io.tailwatch.region.results.Twins.Store;
@@ -106,7 +107,7 @@ final class ResultCopies {
      * sends them, a byte that is 1 in a repair, and the label.
      */
     Part pack(Part.Label label, List<Result> results) {
-        byte[] encoded = label.encode();
+        byte[] encoded = label.write(new ByteWriter(48)).toArray();
         byte[] head = ByteBuffer.allocate(LABEL_AT + encoded.length)
                 .putLong(store.name())
                 .put(LABEL_AT, encoded)

@@ -10,13 +10,13 @@ import java.util.Map;
 
 /**
  * A store's answer to a {@link ResultRequest}. It begins with the first tick after the wanted ones that the store holds.
- * Then, for each part, come its label, the wanted records each behind its length, and a zero.
+ * Then, for each part, come its label, its whole size, the wanted records each behind its length, and a zero.
  */
 final class ResultReply {
     /** What a reply says besides its records. */
-    record Summary(long nextHeldTick, int parts) {}
+    record Summary(long nextHeldTick, int parts, long wholeBytes) {}
 
-    private record Section(byte[] label, PackedResults.Selection records) {}
+    private record Section(byte[] head, PackedResults.Selection records) {}
 
     private ResultReply() {}
 
@@ -28,10 +28,16 @@ final class ResultReply {
         for (int i = 0; i < parts.size(); i++) {
             Part.Label label = parts.get(i).label;
             try {
-                int[] wanted = keys.computeIfAbsent(label.count(), request::keysByPart)[label.index()];
-                var section = new Section(label.encode(), results.get(i).select(wanted));
+                PackedResults part = results.get(i);
+                PackedResults.Selection wanted = request.queries().length == 0
+                        ? part.selectAll()
+                        : part.select(keys.computeIfAbsent(label.count(), request::keysByPart)[label.index()]);
+                byte[] head = label.write(new ByteWriter(48))
+                        .unsigned(part.bytes().length())
+                        .toArray();
+                var section = new Section(head, wanted);
                 sections.add(section);
-                size += section.label.length + section.records.size() + 1;
+                size += section.head.length + section.records.size() + 1;
             } catch (Scratch.DamagedException _) {
                 // Its twin has it.
             }
@@ -40,7 +46,7 @@ final class ResultReply {
         for (Section section : sections) {
             int start = out.size();
             try {
-                section.records.write(out.raw(section.label, 0, section.label.length));
+                section.records.write(out.raw(section.head, 0, section.head.length));
                 out.unsigned(0);
             } catch (Scratch.DamagedException _) {
                 out.truncate(start);
@@ -54,10 +60,12 @@ final class ResultReply {
         ByteReader in = new ByteReader(reply);
         long nextHeldTick = in.unsigned();
         int parts = 0;
+        long wholeBytes = 0;
         for (; in.hasMore(); parts++) {
             Part.Label part = Part.Label.read(in);
+            wholeBytes += in.unsigned();
             ticks.get((int) (part.tick() - ticks.getFirst().tick())).accept(part, in);
         }
-        return new Summary(nextHeldTick, parts);
+        return new Summary(nextHeldTick, parts, wholeBytes);
     }
 }

@@ -12,13 +12,20 @@ import java.util.stream.Stream;
  * Asks a store for results. It answers once it has news, or after the wait once it has no more to come.
  *
  * @param seenParts how many parts its last reply had
- * @param queries as {@link #encodeQueries} gives them, since one list goes to every store
+ * @param queries as {@link #encodeQueries} gives them, since one list goes to every store, or else {@link #ALL}
  */
 record ResultRequest(long fromTick, int ticks, int seenParts, long waitMillis, byte[] queries) {
+    static final byte[] ALL = {};
+
     static byte[] encodeQueries(long[] ids) {
         ByteBuffer keys = ByteBuffer.allocate(Integer.BYTES * ids.length);
         LongStream.of(ids).forEach(id -> keys.putInt(PackedResults.keyOf(id)));
         return keys.array();
+    }
+
+    /** A first request that waits gets no copies, since in a healthy tick their origins send the same results. */
+    boolean wantsOnlyOwnParts() {
+        return seenParts == 0 && waitMillis > 0;
     }
 
     /** The keys of the wanted queries, for each of so many parts of a search. */

@@ -166,8 +166,7 @@ public final class ResultStore {
         ResultRequest request = waiter.request;
         List<Part> parts = partsFor(request);
         boolean copied = parts.stream().allMatch(Part::wasCopied);
-        // A first request gets no copies, since in a healthy tick their origins send the same results.
-        parts.removeIf(part -> request.seenParts() == 0 && request.waitMillis() > 0 && part.label.origin() != self);
+        parts.removeIf(part -> request.wantsOnlyOwnParts() && part.label.origin() != self);
         boolean ready = waiter.waited ? expectedTick != request.fromTick() : parts.size() > request.seenParts();
         if (ready && copied) {
             answer(waiter, parts);
