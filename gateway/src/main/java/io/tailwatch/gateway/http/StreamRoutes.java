@@ -10,6 +10,7 @@ import io.tailwatch.model.wire.FeedCodec;
 import io.vertx.core.Context;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.http.HttpVersion;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
 import java.util.List;
@@ -131,8 +132,7 @@ final class StreamRoutes {
         }
         if (parts.streams().openCount() >= maxStreams) {
             // Refused subscribers would otherwise hold the connections that are kept for senders.
-            response.putHeader("Connection", "close");
-            context.addEndHandler(_ -> request.connection().close());
+            closeAfterReply(context);
             throw new Refusal(429, "this server has too many open streams; use a feed, or another server");
         }
         if (response.closed()) {
@@ -144,11 +144,20 @@ final class StreamRoutes {
             return;
         }
         response.closeHandler(_ -> stream.get().left())
-                .setChunked(true)
+                .setChunked(request.version() != HttpVersion.HTTP_1_0)
                 .putHeader("Content-Type", subscription.format().mediaType())
                 .putHeader("Cache-Control", "no-store")
                 .putHeader("X-Accel-Buffering", "no");
-        var _ = EventSources.sent(request) ? response.write(EventSources.RECONNECT_SOON) : response.writeHead();
+        if (!response.isChunked()) {
+            // HTTP/1.0, which nginx speaks by default, has no chunks. Its body ends with the connection.
+            closeAfterReply(context);
+        }
+        response.write(EventSources.sent(request) ? EventSources.RECONNECT_SOON : "");
+    }
+
+    private static void closeAfterReply(RoutingContext context) {
+        context.response().putHeader("Connection", "close");
+        context.addEndHandler(_ -> context.request().connection().close());
     }
 
     /** The header comes first, since a browser updates it and leaves the address as it was. */

@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.model.FeedEvent;
@@ -145,6 +146,20 @@ class ManualStreamsTest {
         assertThat(stream.line().replace(large, "N").replace('"', '\''))
                 .contains("'query':N,'query_text':'N'", "'started_text':['N']", "'vehicle':N,'vehicle_text':'N'")
                 .containsOnlyOnce("vehicle_text");
+    }
+
+    @Test
+    void aClientThatKnowsNoChunksGetsNone() throws IOException {
+        api.send("PUT", "/v1/queries/7", "{'rider':5,'k':1,'from_tick':0,'until_tick':1}");
+        close(1);
+        try (var socket = new java.net.Socket("127.0.0.1", api.parts.self().httpPort())) {
+            socket.setSoTimeout(30_000);
+            socket.getOutputStream()
+                    .write("GET /v1/queries/7/results?from=0 HTTP/1.0\r\nConnection: keep-alive\r\n\r\n"
+                            .getBytes(UTF_8));
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8).split("\r\n\r\n", 2)[1])
+                    .matches("id: 0\ndata: .*\n\nid: 1\ndata: .*\n\n");
+        }
     }
 
     @Test
