@@ -3,8 +3,10 @@ package io.tailwatch.gateway.http;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.tailwatch.gateway.streams.Sink;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.impl.transports.EpollTransport;
@@ -26,6 +28,11 @@ final class Connections {
     static Transport limitedBy(ConnectionLimit limit) {
         var sockets = Epoll.isAvailable()
                 ? new EpollTransport() {
+                    @Override
+                    public IoHandlerFactory ioHandlerFactory() {
+                        return EpollIoHandler.newFactory(0, ReadTogether::new);
+                    }
+
                     @Override
                     public void configure(TcpConfig config, boolean domainSocket, ServerBootstrap server) {
                         super.configure(config, domainSocket, server.handler(limit));
