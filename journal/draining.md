@@ -59,6 +59,8 @@ The slow disk was named 0.3 s after it was capped, the delay after 0.7 s, and th
   takes a region back only after 3 s of that.
 - **Two healthy servers were called slow, four times in six minutes**: three times for a disk, and once for the link. A disk stall harms nobody unless its server leads, so a follower's must now last 1.5 s.
 - **A cold start on a busy machine called one disk slow.** In its first 10 s a server now needs eight times the wait.
+- **A server that had just been slow raised the bar for the next.** In the simulation a hung control leader of three then kept its lead for 5 s. Servers that are known to be sick no longer count, and one
+  that is well again ends its wait if nobody else in a group would lead.
 
 ## What is left
 

@@ -37,4 +37,4 @@ all of them are lost after the usual 350 ms, whatever patience they had asked fo
 Lowering the patience for everybody was rejected: [it is what keeps an overloaded cluster together](heartbeats-and-clocks.md#overload-is-not-death).
 
 On 40 machines a zone of 14 was lost 0.5 s after it was cut off, where it had taken about 2 s. Whole stale ticks fell from four to three. Electing a control leader and drawing the map took 0.7 s more, and the heirs then
-had 780,000 paths to load.
+had 780,000 paths to load. A voter's first drawing took 94 ms of CPU on a quick machine and later ones 10, so each voter now draws one recovery beforehand.

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -84,6 +85,23 @@ final class MapPlanner {
             return staying.length == 0 ? Optional.empty() : Optional.of(recovery(state, tick, staying));
         }
         return Arrays.stream(inUse).allMatch(liveness::isUp) ? move(state, tick, up, nowNanos) : Optional.empty();
+    }
+
+    /**
+     * A recovery to be drawn and thrown away, once every region has reported. The first takes ten times as long as later ones,
+     * and a voter would otherwise draw it just as it takes over from a lost leader.
+     */
+    Optional<Consumer<MapMaker>> rehearsal(ClusterState state) {
+        Optional<RegionMap> map = state.latestPlan()
+                .map(MapPlan::map)
+                .filter(latest -> latest.servers().length > 1
+                        && MapMaker.oldestReport(latest, reports) > Long.MIN_VALUE
+                        && !MapMaker.isEmpty(latest, reports));
+        return map.map(latest -> {
+            Map<Integer, CostProfile> known = new TreeMap<>(reports);
+            return spare -> spare.recover(
+                    latest, known, Arrays.stream(latest.servers()).skip(1).toArray());
+        });
     }
 
     /** It starts from the map in force and drops any that is planned, so only the lost regions' paths have to be loaded in haste. */

@@ -74,6 +74,7 @@ public final class Steering {
     private final MapPlanner maps;
     private final Set<Duty> busy = EnumSet.noneOf(Duty.class);
     private Role role = Role.FOLLOWING;
+    private boolean rehearsed;
 
     public Steering(Parts parts) {
         this.parts = parts;
@@ -84,7 +85,10 @@ public final class Steering {
                 parts.window,
                 parts.clock);
         parts.peers.serve(Topic.REGION_REPORT, (server, report) -> {
-            loop.execute(() -> maps.report(server, report));
+            loop.execute(() -> {
+                maps.report(server, report);
+                rehearseOnce();
+            });
             return CompletableFuture.completedFuture(new byte[0]);
         });
     }
@@ -106,6 +110,17 @@ public final class Steering {
     public void rewind(long tick) {
         if (state().canRewindTo(tick)) {
             var _ = parts.commit.apply(new Command.Rewind(tick));
+        }
+    }
+
+    private void rehearseOnce() {
+        if (!rehearsed) {
+            maps.rehearsal(state()).ifPresent(drawing -> {
+                rehearsed = true;
+                parts.platform
+                        .workers(Priority.BACKGROUND)
+                        .execute(() -> drawing.accept(new MapMaker(parts.roads, parts.window, parts.clock.schedule())));
+            });
         }
     }
 
