@@ -39,7 +39,10 @@ final class Forwarder {
     CompletableFuture<Outcomes> save(Save save) {
         if (parts.clock().isEarly(save.tick())) {
             // To a server that has just woken from a suspend, every position seems early.
-            if (parts.liveness().mayBeBehind() && parts.liveness().hasMajority()) {
+            if (parts.liveness().mayBeBehind()) {
+                if (!parts.liveness().hasMajority()) {
+                    return CompletableFuture.failedFuture(new PositionLog.TimeInDoubtException());
+                }
                 var later = new CompletableFuture<Save>();
                 parts.loop().after(Rounds.POLL, () -> later.complete(save));
                 return later.thenCompose(this::save);

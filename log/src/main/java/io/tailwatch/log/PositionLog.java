@@ -18,6 +18,13 @@ public interface PositionLog {
         }
     }
 
+    /** Nothing was saved, since the server lost its majority before it could tell whether the tick is early. */
+    final class TimeInDoubtException extends RuntimeException {
+        TimeInDoubtException() {
+            super("this server cannot reach a majority to learn the time");
+        }
+    }
+
     /** The positions that a tick's paths are made from have left the log. */
     final class ExpiredException extends RuntimeException {
         public ExpiredException(String message) {
@@ -27,7 +34,8 @@ public interface PositionLog {
 
     /**
      * Saves up to 65,536 positions, in order, and gives each one's {@code Outcome} or {@link Overload} code. Entries whose
-     * point is {@code Point.NONE} are skipped and come back as invalid. Fails only with {@link OverloadedException}.
+     * point is {@code Point.NONE} are skipped and come back as invalid. Fails only with {@link OverloadedException} or
+     * {@link TimeInDoubtException}.
      */
     CompletableFuture<byte[]> save(long tick, long[] vehicles, long[] points);
 

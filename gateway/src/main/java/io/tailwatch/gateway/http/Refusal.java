@@ -76,6 +76,7 @@ final class Refusal extends RuntimeException {
             case Refusal refusal -> refusal;
             case BadInputException _ -> new Refusal(400, message);
             case PositionLog.OverloadedException _ -> new Refusal(429, message);
+            case PositionLog.TimeInDoubtException _ -> new Refusal(503, message);
             case PositionLog.ExpiredException _ -> new Refusal(404, message);
             case QueryBook.ChangeException change -> new Refusal(status(change.kind()), message);
             case TimeoutException _ -> new Refusal(504, "no answer came in time; repeat the request");
