@@ -20,7 +20,7 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 
 | Entry | Question | Answer | Still holds? |
 | --- | --- | --- | --- |
-| [prediction](prediction.md) | How can a query look only at the few paths that may enter its top k? | Plan once an epoch, and let a pair sleep until the floor from its sketch comes due | Yes |
+| [prediction](prediction.md) | How can a query look only at the few paths that may enter its top k? | Plan once an epoch, and let a pair sleep until the floor from its sketch comes due | In part. The turn is now spread: see [spread-turn](spread-turn.md). |
 | [lower-bounds](lower-bounds.md) | Which cheap function never exceeds a road distance? | Repaired coordinates place paths, and eight landmarks give the floors | Yes |
 | [distance-index](distance-index.md) | How are millions of exact distances read in a tick? | Folded chains, a table for near pairs, and hub labels for the rest | Yes |
 | [searching-together](searching-together.md) | Why did the same code sometimes take three times as long? | The compiler boxed vectors. Searching queries together also overlaps their cache misses. | In part. Ticks are no longer amended: see [drafts](drafts.md). |
@@ -30,7 +30,11 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [costly-queries](costly-queries.md) | How is one slow search kept from holding up 50,000? | Budgets and tiers | No. Budgets and tiers are gone: see [forest](forest.md). |
 | [forest](forest.md) | Can one structure serve every rider that prediction does not suit? | Trees over whole paths, which sleep in clean traffic | No. This forest was replaced: see [bunches](bunches.md). |
 | [bunches](bunches.md) | Why are flickering riders so costly? | Landmarks tie falsely between far places, so paths are bunched round exact distances | In part. Loose paths no longer keep traces: see [stays](stays.md). |
-| [stays](stays.md) | How little can a leaping path keep? | Its few stays, in place of every tick | Yes |
+| [stays](stays.md) | How little can a leaping path keep? | Its few stays, in place of every tick | In part. The search now runs in the pause: see [shortlists](shortlists.md). |
+| [shortlists](shortlists.md) | Can costly riders be ranked before the close? | Yes, for a few places, and a short list proves the result after it. Probes cannot. | Yes |
+| [spread-turn](spread-turn.md) | How is the dear tick of each cycle avoided? | Two keys serve at once for five pauses, and planting takes the other three | Yes |
+| [misled-crowds](misled-crowds.md) | What if a district's phones all report one spot? | Riders that leap with a crowd stay in prediction | Yes |
+| [tick-roofline](tick-roofline.md) | How far is matching from its limit, and why? | About five times on a quiet machine, spread over many kinds of cache miss | Yes |
 
 ## Regions and the tick
 
@@ -86,7 +90,8 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [cold-start](cold-start.md) | Why were 50 ticks stale after a start at full load? | The client fed its own delay, and regions searched late ticks | In part. Drafts and backfills are gone: see [the-present](the-present.md). |
 | [warm-up](warm-up.md) | Which of six mechanisms make a start quick? | One warm-up, and no low priority for the compiler | Yes |
 | [power-cut](power-cut.md) | What limits the return from a power cut? | The compiler | Yes |
-| [memory-account](memory-account.md) | How is load refused before it kills a server? | One account divides the heap between vehicles and queries | Yes |
+| [memory-account](memory-account.md) | How is load refused before it kills a server? | One account divides the heap between vehicles and queries | In part. What queries keep is now bounded: see [query-memory](query-memory.md). |
+| [query-memory](query-memory.md) | Why did a crowd kill servers that showed room? | Queries kept more than they were charged, so all now share one budget | Yes |
 | [collector](collector.md) | Why were collections slow? | They were the first to touch their pages | Yes |
 | [jvm-flags](jvm-flags.md) | Can small servers compile less? | Yes, with less inlining | In part. The compiler no longer has a low priority: see [warm-up](warm-up.md). |
 

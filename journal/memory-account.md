@@ -1,5 +1,7 @@
 # One account of memory
 
+> **Partly overturned.** The charge for a query was no bound, and a crowd could exceed it: see [query-memory](query-memory.md).
+
 Valid load killed whole majorities with `OutOfMemoryError`, and nothing was refused first. There were two guards, and each watched the
 wrong thing. One compared the shards' tables with 65% of the heap, so it missed regions, queries and results. The other took 200,000
 vehicles a core for the capacity, counted only those that had reported in the last five ticks, and let an idle cluster take 4M at once.

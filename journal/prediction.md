@@ -1,5 +1,7 @@
 # Predicting which pairs come due
 
+> **Partly overturned.** A key is now six blocks of eight ticks, and the turn takes five pauses: see [spread-turn](spread-turn.md).
+
 ## The problem
 
 The city is 6×10^12 distances a tick by brute force. A prototype that planned every 10 ticks read 8.5M of them and took

@@ -1,5 +1,7 @@
 # Stays in place of traces
 
+> **Partly overturned.** The forest is now searched before the close, and lanes are called readings: see [shortlists](shortlists.md).
+
 This changed the loose paths of [the forest](bunches.md), whose last commit with traces is `959febb`.
 
 ## The problems

@@ -69,7 +69,7 @@ public final class PredictingEngine implements Engine {
         budget = new MemoryBudget(keptBytes);
     }
 
-    /** The heap that a path takes if it leaps. One that does not takes about 240 + 8 W. */
+    /** The heap that a path takes if it leaps. One that does not takes about 280 + 8 W. */
     public static int mostBytesPerPath(int window) {
         return 500 + Long.BYTES * window + 80 * Math.ceilDiv(window, Long.SIZE);
     }

@@ -15,13 +15,13 @@ class SharedJobTest {
     /** Each round's three tasks end only together, so all three threads must take one. */
     @Test
     void everyThreadWorksAndNoneLeavesBeforeTheEnd() {
-        SharedJob volunteers = new SharedJob();
+        SharedJob job = new SharedJob();
         Phaser together = new Phaser(3);
         AtomicInteger done = new AtomicInteger();
         try (var threads = Executors.newFixedThreadPool(3)) {
             List<CompletableFuture<Integer>> seen = Stream.generate(() -> CompletableFuture.supplyAsync(
                             () -> {
-                                volunteers.join(workers -> {
+                                job.join(workers -> {
                                     for (int round = 0; round < 50; round++) {
                                         workers.run(3, _ -> {
                                             together.arriveAndAwaitAdvance();
@@ -40,9 +40,9 @@ class SharedJobTest {
 
     @Test
     void aFailedTaskFailsEveryThread() {
-        SharedJob volunteers = new SharedJob();
+        SharedJob job = new SharedJob();
         for (int thread = 0; thread < 2; thread++) {
-            assertThatThrownBy(() -> volunteers.join(workers -> workers.run(2, _ -> {
+            assertThatThrownBy(() -> job.join(workers -> workers.run(2, _ -> {
                         throw new IllegalStateException("broken");
                     })))
                     .hasRootCauseMessage("broken");
