@@ -39,6 +39,10 @@ final class EndFloors {
      * @param ticksAhead 1 if the bar is for the next tick, and else 0
      */
     void thin(Forecast forecast, Listing due, int first, long bar, int ticksAhead) {
+        if (ends == 0) {
+            // A window of one tick is all key.
+            return;
+        }
         Pairs pairs = forecast.pairs;
         int head = forecast.index.head();
         // In a ring the head and the tail are next to each other.

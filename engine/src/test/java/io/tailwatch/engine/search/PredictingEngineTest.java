@@ -210,11 +210,11 @@ class PredictingEngineTest {
 
     /** More paths share one floor than a watch may collect. */
     @ParameterizedTest
-    @CsvSource({"1", "4"})
-    void equalsTheOracleInAndBesideATrain(int seed) {
+    @CsvSource({"1, 12", "4, 12", "2, 1", "3, 2"})
+    void equalsTheOracleInAndBesideATrain(int seed, int window) {
         Traffic traffic = new Traffic(TOWN.graph(), Scenario.STEADY, 3000, 4, seed);
         Seats seats = new Seats(traffic.riders());
-        new Trial(TOWN, 12, traffic.riders(), seed).run(20, tick -> {
+        new Trial(TOWN, window, traffic.riders(), seed).run(20, tick -> {
             PositionBatch batch = traffic.next(tick);
             for (int i = 0; i < batch.size(); i++) {
                 int seat = seats.of(batch, i);
