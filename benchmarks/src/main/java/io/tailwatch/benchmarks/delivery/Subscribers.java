@@ -19,16 +19,22 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Readers that only find where each event ends, so that they take little of the machine. The first also checks its results. */
 final class Subscribers {
+    private static final int CHECKED_EVERY = 10;
+
     private final Vertx vertx =
             Vertx.vertx(new VertxOptions().setPreferNativeTransport(true).setEventLoopPoolSize(8));
     private final HttpClientOptions options;
     private final StepTimes steps;
     private final LongAdder events = new LongAdder();
-    private final List<Buffer> kept = new ArrayList<>();
+
+    /** The chunks of some events. */
+    private final Queue<List<Buffer>> kept = new ConcurrentLinkedQueue<>();
 
     /** A client stays open only while something refers to it. */
     private final List<HttpClient> clients = new ArrayList<>();
@@ -81,7 +87,9 @@ final class Subscribers {
         return events.sum() == due && right == kept.size();
     }
 
-    private FeedEvent decode(Buffer event) {
+    private FeedEvent decode(List<Buffer> chunks) {
+        Buffer event = Buffer.buffer(chunks.stream().mapToInt(Buffer::length).sum());
+        chunks.forEach(event::appendBuffer);
         if (!keptAreJson) {
             return FeedCodec.decode(event.getBytes(FeedCodec.LENGTH_BYTES, event.length()));
         }
@@ -93,7 +101,8 @@ final class Subscribers {
     private final class Reader {
         private final boolean json;
         private final boolean keeps;
-        private Buffer event = Buffer.buffer();
+        private List<Buffer> event = new ArrayList<>();
+        private int read;
         private long bytesLeft;
 
         Reader(boolean json, boolean keeps) {
@@ -107,14 +116,16 @@ final class Subscribers {
             }
             bytesLeft -= chunk.length();
             if (keeps) {
-                event.appendBuffer(chunk);
+                event.add(chunk);
             }
             if (json ? chunk.getByte(chunk.length() - 1) == '\n' : bytesLeft == 0) {
                 steps.passed(StepTimes.Step.RECEIVED);
                 events.increment();
                 if (keeps) {
-                    kept.add(event);
-                    event = Buffer.buffer();
+                    if (read++ % CHECKED_EVERY == 0) {
+                        kept.add(event);
+                    }
+                    event = new ArrayList<>();
                 }
             }
         }

@@ -75,6 +75,10 @@ public final class Gateway implements AutoCloseable {
     private static final int ACCEPT_BACKLOG = 16_384;
 
     private static final int MOST_EVENT_LOOPS = 8;
+
+    /** A proxy that makes thousands of handshakes at once is slow to finish each. */
+    private static final int HANDSHAKE_SECONDS = 60;
+
     private static final int IDLE_SECONDS = 600;
     private static final int CHUNK_BYTES = 64 << 10;
 
@@ -171,6 +175,7 @@ public final class Gateway implements AutoCloseable {
         KeyFiles keys = parts.keys();
         if (keys != null) {
             options.setSsl(true)
+                    .setSslHandshakeTimeout(HANDSHAKE_SECONDS)
                     .setSslEngineOptions(Keys.engine())
                     .setKeyCertOptions(KeyCertOptions.wrap(
                             new HttpsCertificates(keys, parts.self().host())));

@@ -37,6 +37,9 @@ public final class ResultJsonWriter {
     /** Of a match: 59 bytes of names and marks, and four numbers of up to 20. The rest of a result takes under twice that. */
     private static final int MOST_BYTES = 144;
 
+    /** So many times the size of its records. A large feed would otherwise be copied as it grows. */
+    private static final int USUAL_GROWTH = 9;
+
     private final PackedEvent event;
     private final ByteReader in;
     private final ByteWriter out;
@@ -61,6 +64,7 @@ public final class ResultJsonWriter {
     }
 
     public void feedEvent() {
+        out.reserve((int) Math.min(Integer.MAX_VALUE / 2, (long) USUAL_GROWTH * event.records().length));
         put(FEED_TICK);
         number(event.tick());
         eventFields();
