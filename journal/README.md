@@ -70,8 +70,12 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [streams](streams.md) | How does a gateway give each stream every tick once? | Claims and a pump | No. This design was replaced; the findings on clients hold: see [delivery](delivery.md). |
 | [delivery](delivery.md) | How can one subscriber not cost another? | Each stream is in one state, and past ticks take turns | In part. No stream waits for a backfill now: see [two-copies](two-copies.md). |
 | [two-copies](two-copies.md) | What does a resumed stream get after a server is lost? | The copy on a second server, or `incomplete` at once | In part. A result is now copied before it is delivered: see [copy-first](copy-first.md). |
-| [copy-first](copy-first.md) | Can a delivered result still be lost? | No: it is copied first | Yes |
-| [a-crowd-of-resumes](a-crowd-of-resumes.md) | Why do 50,000 resumes make others stale? | They cost 2 ms each, so they are paced | Yes |
+| [copy-first](copy-first.md) | Can a delivered result still be lost? | No: it is copied first | In part. The twin is chosen by zone, room and speed: see [twins](twins.md). |
+| [twins](twins.md) | Which server holds the second copy? | One in another zone that has room and is quick | Yes |
+| [the-way-out](the-way-out.md) | What does a result cost from its search to its subscriber? | Less time and half the garbage if it stays bytes throughout, but still well over the roofline | Yes |
+| [a-crowd-of-resumes](a-crowd-of-resumes.md) | Why do 50,000 resumes make others stale? | They cost 2 ms each, so they are paced | No. The rates are gone: see [handshakes-in-turns](handshakes-in-turns.md). |
+| [handshakes-in-turns](handshakes-in-turns.md) | How does a crowd connect without making a sender late? | At full speed, newest first, in turns with open connections | Yes |
+| [browsers](browsers.md) | How does a plain `EventSource` outlast a fault? | It gets a stream that ends, never an error | Yes |
 | [clients-that-stall](clients-that-stall.md) | What may a client that never reads cost? | Only its share of memory, until another needs it | Yes |
 | [client](client.md) | When should the client leave a server? | When it has answered nothing for 200 ms | Yes |
 | [map-failover](map-failover.md) | How does the map outlast its server? | It asks three other members | Yes |

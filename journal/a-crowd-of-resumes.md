@@ -1,5 +1,7 @@
 # 50,000 streams that resume at once
 
+> **Overturned.** The rates are gone: see [handshakes-in-turns](handshakes-in-turns.md).
+
 Earlier runs missed this goal for an unknown cause, and their clients took up to 50 s to connect. `stress resume` now uses native TLS. Six machines of 4 cores each opened
 8,334 JSON streams, 58 ticks back, against five servers of 4 cores that carried the clean city from a seventh. The shares are of that city's 80 or 85 ticks. One run each.
 

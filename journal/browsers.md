@@ -25,7 +25,7 @@ Chromium followed one query from another origin, with TLS and a token for that q
 | The other two paused for 6 s | 8 incomplete | The same |
 | All three killed for 20 s | 27 incomplete | **It gave up**, at nginx's own 502 |
 
-No tick was skipped or repeated. The [example](../docs/load-balancer.md) now turns that 502 into a stream that ends.
+No tick was skipped or repeated. The [example](../docs/load-balancer.md) now turns that 502 into a stream that ends, and in a second run both pages came through all four faults.
 
 ## The map
 

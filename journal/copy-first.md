@@ -1,5 +1,7 @@
 # A result is copied before it is delivered
 
+> **Partly overturned.** The twin is no longer simply the next server: see [twins](twins.md). [the-way-out](the-way-out.md) has later timings.
+
 [Two copies](two-copies.md) left three holes in promise 3. Stepped tests showed each, and now guard it.
 
 | Hole | Now |

@@ -152,7 +152,8 @@ class ManualStreamsTest {
     void aClientThatKnowsNoChunksGetsNone() throws IOException {
         api.send("PUT", "/v1/queries/7", "{'rider':5,'k':1,'from_tick':0,'until_tick':1}");
         close(1);
-        try (var socket = new java.net.Socket(java.net.InetAddress.getLoopbackAddress(), api.parts.self().httpPort())) {
+        try (var socket = new java.net.Socket(
+                java.net.InetAddress.getLoopbackAddress(), api.parts.self().httpPort())) {
             socket.setSoTimeout(30_000);
             socket.getOutputStream()
                     .write("GET /v1/queries/7/results?from=0 HTTP/1.0\r\nConnection: keep-alive\r\n\r\n"
