@@ -18,7 +18,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -72,7 +71,7 @@ public final class WarmUp {
     /**
      * Gives how many results it computed. It ends early once there is real work, which warms the code better.
      *
-     * @param coresAreFree all but a short first round waits for this
+     * @param coresAreFree it waits for this
      */
     public static CompletableFuture<Long> start(
             RoadIndex roads,
@@ -88,15 +87,9 @@ public final class WarmUp {
                     ? 0
                     : new WarmUp(roads, window, count, number).play(ticks, realWork);
         };
-        Executor workers = platform.workers(Priority.BACKGROUND);
-        return CompletableFuture.supplyAsync(() -> round.applyAsLong(0), workers)
-                .thenCombineAsync(
-                        coresAreFree,
-                        (first, _) -> first
-                                + IntStream.rangeClosed(1, FULL_ROUNDS)
-                                        .mapToLong(round)
-                                        .sum(),
-                        workers);
+        return coresAreFree.thenApplyAsync(
+                _ -> IntStream.rangeClosed(0, FULL_ROUNDS).mapToLong(round).sum(),
+                platform.workers(Priority.BACKGROUND));
     }
 
     private long play(int ticks, BooleanSupplier realWork) {

@@ -45,7 +45,7 @@ class WarmUpTest {
     }
 
     @Test
-    void mostOfItWaitsUntilTheCoresAreFree() {
+    void itWaitsUntilTheCoresAreFree() {
         RoadIndex roads = RoadIndexes.build(CityGenerator.generate(3000, 1));
         var coresAreFree = new CompletableFuture<Void>();
         CompletableFuture<Long> results = WarmUp.start(roads, new Window(7), time, coresAreFree, () -> false);
