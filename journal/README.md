@@ -60,6 +60,7 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [saving-through-faults](saving-through-faults.md) | Why did one shard's fault refuse most positions? | Readiness, relays and replies each tied all shards together | Yes |
 | [the-cost-of-the-log](the-cost-of-the-log.md) | What does the log cost, running and restarting? | It follows entries, so there are fewer shards. Replaying early was dropped. | In part. Replicas do replay early, in another way: see [power-cut](power-cut.md). |
 | [the-cost-of-a-position](the-cost-of-a-position.md) | How near is saving to its roofline? | Cache misses and the network's bytes set it; the goal is missed | Yes |
+| [near-the-roofline](near-the-roofline.md) | What lies between all but matching and its limit? | Mostly waking threads. Pauses, coordinates and small requests got cheaper. | Yes |
 
 ## Queries and results
 
@@ -96,6 +97,7 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [power-cut](power-cut.md) | What limits the return from a power cut? | The compiler | Yes |
 | [memory-account](memory-account.md) | How is load refused before it kills a server? | One account divides the heap between vehicles and queries | In part. What queries keep is now bounded: see [query-memory](query-memory.md). |
 | [query-memory](query-memory.md) | Why did a crowd kill servers that showed room? | Queries kept more than they were charged, so all now share one budget | Yes |
+| [quick-start](quick-start.md) | Do a trained cache and compiler directives shorten a start? | Both do, but directives cost more for ever after | Yes |
 | [collector](collector.md) | Why were collections slow? | They were the first to touch their pages | Yes |
 | [jvm-flags](jvm-flags.md) | Can small servers compile less? | Yes, with less inlining | In part. The compiler no longer has a low priority: see [warm-up](warm-up.md). |
 
@@ -116,7 +118,7 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [snapping](snapping.md) | How often does noise put a follower on the wrong road? | Too often, without a bearing or whole tracks | Yes |
 | [index-file](index-file.md) | Which file may a server map? | Only a checked copy in its own cache | Yes |
 | [misread-files](misread-files.md) | How is a well-formed file in the wrong units noticed? | By a sign for each mistake; speed alone is not enough | Yes |
-| [starts](starts.md) | Why does a small replay take seconds? | Each JVM loads and compiles the same classes | Yes |
+| [starts](starts.md) | Why does a small replay take seconds? | Each JVM loads and compiles the same classes | In part. A trained cache has replaced the archive of classes: see [quick-start](quick-start.md). |
 | [replay](replay.md) | Why is a large replay slow? | Small Raft entries and collector pauses | Yes |
 
 ## Testing and measuring

@@ -67,6 +67,9 @@ With the usual notices every trained method joins the quick compiler's queue at 
 
 The last three were not timed in a cluster by themselves.
 
+A restarting server also used to match a first round of made-up traffic, for 1.6 core-seconds while it replayed its logs. That now waits until it is ready. Three pairs of runs could not
+tell the two apart: 99% were saved after 25, 13 and 13 s before, and after 13, 17 and 12 since, at load averages of 60 to 77. The simpler one stays.
+
 ## Replays and other commands
 
 Linking 11,000 classes takes 0.4 s, and `--help` took 1.05 s with the cache against 0.69 without. So only servers use it.

@@ -1,5 +1,7 @@
 # Starts and replays
 
+> **Partly overturned.** A trained cache has replaced the archive of classes, and the snapper is a grid: see [quick-start](quick-start.md) and [near-the-roofline](near-the-roofline.md).
+
 A replay of 150 small ticks took 12 s on 4 cores, and over a minute with seven servers on 2. A profile was flat: no method of ours
 mattered. The time went on each JVM loading, interpreting and compiling the same 8,000 classes, and on a close's round trips for every
 tick. The figures that followed are in [interfaces.md](interfaces.md#on-one-small-machine).

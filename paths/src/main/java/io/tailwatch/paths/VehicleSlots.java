@@ -14,6 +14,9 @@ final class VehicleSlots {
     private static final int MAX_SLOTS = 1 << 27;
     private static final int FIRST_SIZE = 16;
 
+    /** Removing one vehicle takes about as long as entering this many in a new table. */
+    private static final int REMOVAL_COST = 16;
+
     /** The lines fetched at once must still be cached when they are searched. */
     private static final int FETCH = 512;
 
@@ -89,17 +92,37 @@ final class VehicleSlots {
         return slot;
     }
 
-    /** Frees every slot that is not in the set. */
+    /** Frees every slot that is not in the set. A few leave a real fleet all the time, so that rebuilds nothing. */
     void keepOnly(BitSet kept) {
-        used.and(kept);
-        if (used.cardinality() < size) {
-            size = used.cardinality();
-            firstFree = 0;
-            if (vehicles.length > 2 * Math.max(limit(), FIRST_SIZE)) {
-                vehicles = Arrays.copyOf(vehicles, Math.max(limit(), FIRST_SIZE));
-            }
-            rehash();
+        BitSet leaving = SealedTicks.without(used, kept);
+        int count = leaving.cardinality();
+        if (count == 0) {
+            return;
         }
+        used.andNot(leaving);
+        size -= count;
+        firstFree = Math.min(firstFree, leaving.nextSetBit(0));
+        if (vehicles.length > 2 * Math.max(limit(), FIRST_SIZE)) {
+            vehicles = Arrays.copyOf(vehicles, Math.max(limit(), FIRST_SIZE));
+            rehash();
+        } else if (count > size / REMOVAL_COST) {
+            rehash();
+        } else {
+            leaving.stream().forEach(slot -> remove(search(vehicles[slot])));
+        }
+    }
+
+    /** Empties a bucket. A later entry moves back into the gap if its search would pass there, and so on from its place. */
+    private void remove(int bucket) {
+        int mask = buckets.length - 1;
+        int gap = bucket;
+        for (int next = (gap + 1) & mask; buckets[next] != 0; next = (next + 1) & mask) {
+            if (((next - hash(vehicles[slotIn(next)])) & mask) >= ((next - gap) & mask)) {
+                buckets[gap] = buckets[next];
+                gap = next;
+            }
+        }
+        buckets[gap] = 0;
     }
 
     /** Ids by slot. An entry stays as it is, even if the array is replaced, until its slot is freed. */
@@ -146,7 +169,25 @@ final class VehicleSlots {
 
     private void rehash() {
         buckets = new int[HashCommon.nextPowerOfTwo(2 * Math.max(limit(), FIRST_SIZE))];
-        used.stream().forEach(slot -> enter(slot, search(vehicles[slot])));
+        int mask = buckets.length - 1;
+        int[] slots = SealedTicks.toArray(used);
+        int[] hashes = new int[FETCH];
+        for (int from = 0; from < slots.length; from += FETCH) {
+            int count = Math.min(FETCH, slots.length - from);
+            for (int i = 0; i < count; i++) {
+                hashes[i] = hash(vehicles[slots[from + i]]);
+            }
+            for (int i = 0; i < count; i++) {
+                fetched[i] = buckets[hashes[i] & mask];
+            }
+            for (int i = 0; i < count; i++) {
+                int bucket = hashes[i] & mask;
+                while (buckets[bucket] != 0) {
+                    bucket = (bucket + 1) & mask;
+                }
+                enter(slots[from + i], bucket);
+            }
+        }
     }
 
     /** It is salted, since all of a shard's ids agree in some other hash. */

@@ -23,7 +23,7 @@ class VehicleSlotsTest {
                 int slot = slots.findOrAdd(ids[i]);
                 assertThat(expected.computeIfAbsent(ids[i], _ -> slot)).isEqualTo(slot);
             });
-            double leaving = random.nextDouble();
+            double leaving = random.nextDouble() / (random.nextBoolean() ? 1 : 20);
             expected.values().removeIf(_ -> random.nextDouble() < leaving);
             var kept = new BitSet();
             expected.values().forEach(kept::set);

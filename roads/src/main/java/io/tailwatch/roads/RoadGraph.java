@@ -34,6 +34,10 @@ public final class RoadGraph {
     public static final int TWO_WAY = 0;
 
     private static final int HEADER_BYTES = 16;
+
+    /** The lines fetched for so many ids are still cached when those that were not in their first slot look further. */
+    private static final int FETCH = 512;
+
     private static final long FREE = -1;
     private static final int LENGTH_UNIT_DM = 8;
 
@@ -191,25 +195,47 @@ public final class RoadGraph {
         return (int) idSlots.get(slotOf(edgeId, firstSlotOf(edgeId))) >> lengthBits;
     }
 
-    /** Gives each {@link #point}. The cost is cache misses, so they have a loop with no branch, in which they overlap. */
+    /** Gives each {@link #point}. */
     public long[] points(int[] ids, int[] offsetsDm) {
-        int[] slots = new int[ids.length];
-        for (int i = 0; i < ids.length; i++) {
-            slots[i] = firstSlotOf(ids[i]);
-        }
         long[] points = new long[ids.length];
-        for (int i = 0; i < ids.length; i++) {
-            points[i] = idSlots.get(slots[i]);
-        }
-        for (int i = 0; i < ids.length; i++) {
-            int found = (int) (idIn(points[i]) == ids[i] ? points[i] : idSlots.get(slotOf(ids[i], slots[i])));
-            int edge = found >> lengthBits;
-            int offset = offsetsDm[i];
-            boolean isOn = (edge | offset) >= 0
-                    && (offset <= (found & lengthMask()) * LENGTH_UNIT_DM || offset <= lengthDm(edge));
-            points[i] = isOn ? Point.of(edge, offset) : Point.NONE;
+        int[] slots = new int[FETCH];
+        int[] displaced = new int[FETCH];
+        for (int from = 0; from < ids.length; from += FETCH) {
+            int count = Math.min(FETCH, ids.length - from);
+            findEdges(ids, from, count, points, slots, displaced);
+            for (int i = from; i < from + count; i++) {
+                int edge = (int) points[i] >> lengthBits;
+                int offset = offsetsDm[i];
+                boolean isOn = (edge | offset) >= 0
+                        && (offset <= ((int) points[i] & lengthMask()) * LENGTH_UNIT_DM || offset <= lengthDm(edge));
+                points[i] = isOn ? Point.of(edge, offset) : Point.NONE;
+            }
         }
         return points;
+    }
+
+    /**
+     * Gives each id what its slot holds. The cost is cache misses, so each step reads the next slot of all the ids that are
+     * left, in a loop with no branch, in which the misses overlap.
+     */
+    private void findEdges(int[] ids, int from, int count, long[] found, int[] slots, int[] left) {
+        for (int i = 0; i < count; i++) {
+            slots[i] = firstSlotOf(ids[from + i]);
+            left[i] = from + i;
+        }
+        for (int remaining = count; remaining > 0; ) {
+            for (int i = 0; i < remaining; i++) {
+                found[left[i]] = idSlots.get(slots[i]);
+            }
+            int kept = 0;
+            for (int i = 0; i < remaining; i++) {
+                int at = left[i];
+                slots[kept] = slots[i] + 1 == idSlots.capacity() ? 0 : slots[i] + 1;
+                left[kept] = at;
+                kept += Integer.signum(idIn(found[at]) ^ ids[at]) & Long.signum(~found[at]) & 1;
+            }
+            remaining = kept;
+        }
     }
 
     public int from(int edge) {
