@@ -37,9 +37,9 @@ final class EncodedEvents {
     private static final int STATUSES = Status.values().length;
 
     /** The size of JSON is not known beforehand, so it is written here and then copied. */
-    private static final ThreadLocal<ByteWriter> DRAFTS = ThreadLocal.withInitial(() -> new ByteWriter(0));
+    private static final ThreadLocal<ByteWriter> BUFFERS = ThreadLocal.withInitial(() -> new ByteWriter(0));
 
-    private static final int LARGEST_KEPT_DRAFT = 2 << 20;
+    private static final int LARGEST_KEPT_BUFFER = 2 << 20;
 
     private final List<PackedEvent> events;
 
@@ -80,7 +80,7 @@ final class EncodedEvents {
     }
 
     private Encoding encode(long nowMillis) {
-        ByteWriter out = DRAFTS.get();
+        ByteWriter out = BUFFERS.get();
         out.truncate(0);
         List<Tally> tallies = new ArrayList<>(events.size());
         long trueUntil = Long.MAX_VALUE;
@@ -95,8 +95,8 @@ final class EncodedEvents {
             }
             streams.getFirst().subscription.format().encode(sent, out);
         }
-        if (out.array().length > LARGEST_KEPT_DRAFT) {
-            DRAFTS.remove();
+        if (out.array().length > LARGEST_KEPT_BUFFER) {
+            BUFFERS.remove();
         }
         return new Encoding(Arrays.copyOf(out.array(), out.size()), trueUntil, tallies);
     }

@@ -40,9 +40,9 @@ public final class ResultStore {
         boolean waited;
 
         /** The reply that was made while these parts were being copied. */
-        List<Part> draftedFor = List.of();
+        List<Part> preparedFor = List.of();
 
-        CompletableFuture<byte[]> draft = new CompletableFuture<>();
+        CompletableFuture<byte[]> prepared = new CompletableFuture<>();
 
         Waiter(ResultRequest request) {
             this.request = request;
@@ -171,7 +171,7 @@ public final class ResultStore {
         if (ready && copied) {
             answer(waiter, parts);
         } else if (ready) {
-            draft(waiter, parts);
+            prepare(waiter, parts);
         }
         return ready && copied;
     }
@@ -202,21 +202,23 @@ public final class ResultStore {
 
     private void answer(Waiter waiter, List<Part> parts) {
         waiter.timer.cancel();
-        draft(waiter, parts);
-        var _ = waiter.draft.thenAccept(waiter.reply::complete);
+        prepare(waiter, parts);
+        var _ = waiter.prepared.thenAccept(waiter.reply::complete);
     }
 
-    private void draft(Waiter waiter, List<Part> parts) {
-        if (parts.isEmpty() || !parts.equals(waiter.draftedFor)) {
+    private void prepare(Waiter waiter, List<Part> parts) {
+        if (parts.isEmpty() || !parts.equals(waiter.preparedFor)) {
             ResultRequest request = waiter.request;
             long nextHeld = nextHeldTick(request.fromTick() + request.ticks());
-            var draft = new CompletableFuture<byte[]>();
-            waiter.draftedFor = parts;
-            waiter.draft = draft;
+            var prepared = new CompletableFuture<byte[]>();
+            waiter.preparedFor = parts;
+            waiter.prepared = prepared;
             Executor ifOnHeap =
                     request.queries().length > BRIEF_REQUEST_BYTES ? platform.workers(Priority.LIVE) : Runnable::run;
             archive.read(
-                    parts, ifOnHeap, results -> draft.complete(ResultReply.encode(request, nextHeld, parts, results)));
+                    parts,
+                    ifOnHeap,
+                    results -> prepared.complete(ResultReply.encode(request, nextHeld, parts, results)));
         }
     }
 }
