@@ -1,7 +1,7 @@
 package io.tailwatch.consensus;
 
 import io.tailwatch.simulation.world.Jvm;
-import io.tailwatch.simulation.world.Lane;
+import io.tailwatch.simulation.world.SimulatedLoop;
 import io.tailwatch.transport.Liveness;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,7 +17,7 @@ import java.util.function.IntFunction;
 final class SimulatedGroups implements HostedGroups {
     final Jvm jvm;
     final Liveness liveness;
-    final Lane thread;
+    final SimulatedLoop thread;
 
     /** The groups that it believes it leads. */
     final Map<Integer, Reign> reigns = new TreeMap<>();

@@ -1,6 +1,6 @@
 package io.tailwatch.consensus;
 
-import io.tailwatch.simulation.world.Lane;
+import io.tailwatch.simulation.world.SimulatedLoop;
 import io.tailwatch.simulation.world.World;
 import java.nio.ByteBuffer;
 
@@ -77,7 +77,7 @@ final class SimulatedReplica {
     }
 
     private void open(SimulatedGroups server) {
-        Lane thread = copy == null ? server.jvm.newLoop("replica") : copy.thread;
+        SimulatedLoop thread = copy == null ? server.jvm.newLoop("replica") : copy.thread;
         close();
         copy = new Copy(server, thread, saved);
     }
@@ -91,7 +91,7 @@ final class SimulatedReplica {
 
     private final class Copy {
         final SimulatedGroups server;
-        final Lane thread;
+        final SimulatedLoop thread;
         final long wholeAt;
         Machine machine;
         long applied = EMPTY;
@@ -99,7 +99,7 @@ final class SimulatedReplica {
         boolean applying;
         boolean closed;
 
-        Copy(SimulatedGroups server, Lane thread, Saved from) {
+        Copy(SimulatedGroups server, SimulatedLoop thread, Saved from) {
             this.server = server;
             this.thread = thread;
             wholeAt = from == null ? 0 : from.takenAt;

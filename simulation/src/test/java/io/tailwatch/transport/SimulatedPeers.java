@@ -1,7 +1,7 @@
 package io.tailwatch.transport;
 
 import io.tailwatch.simulation.world.Jvm;
-import io.tailwatch.simulation.world.Lane;
+import io.tailwatch.simulation.world.SimulatedLoop;
 import io.tailwatch.simulation.world.Wires;
 import io.tailwatch.simulation.world.World;
 import java.time.Duration;
@@ -28,7 +28,7 @@ public final class SimulatedPeers implements Peers, NoteLinks {
     private final World world;
     private final Wires wires;
     private final Map<Integer, SimulatedPeers> everyone;
-    private final Lane thread;
+    private final SimulatedLoop thread;
     private final Handlers handlers;
     private final FailureDetector detector;
     private final Map<Integer, Line> lines = new HashMap<>();

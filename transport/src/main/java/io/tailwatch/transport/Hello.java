@@ -17,7 +17,7 @@ record Hello(int protocol, String clusterId, String graph, String settings, int 
         return new Hello(PROTOCOL, config.clusterId(), graph, settings, server, false);
     }
 
-    Hello onLane(boolean isBulk) {
+    Hello onLink(boolean isBulk) {
         return new Hello(protocol, clusterId, graph, settings, server, isBulk);
     }
 

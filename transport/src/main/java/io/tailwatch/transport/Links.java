@@ -20,7 +20,7 @@ final class Links implements NoteLinks {
     private final Vertx vertx;
     private final NetClient client;
     private final Hello hello;
-    private final Map<Integer, Way> byServer = new HashMap<>();
+    private final Map<Integer, Route> byServer = new HashMap<>();
     private final Set<Integer> overdue = ConcurrentHashMap.newKeySet();
     private List<Member> members = List.of();
 
@@ -33,23 +33,23 @@ final class Links implements NoteLinks {
 
     @Override
     public void send(int server, byte[] note) {
-        to(server).ifPresent(way -> way.urgent.note(Frame.note(Frame.Kind.BEAT, note)));
+        to(server).ifPresent(route -> route.urgent.note(Frame.note(Frame.Kind.BEAT, note)));
     }
 
     @Override
     public boolean refuses(int server) {
-        return to(server).filter(way -> way.urgent.refused()).isPresent();
+        return to(server).filter(route -> route.urgent.refused()).isPresent();
     }
 
     @Override
     public boolean tryDetour(int server) {
-        to(server).ifPresent(Way::suspect);
-        return to(server).filter(Way::hasDetour).isPresent();
+        to(server).ifPresent(Route::suspect);
+        return to(server).filter(Route::hasDetour).isPresent();
     }
 
     @Override
     public void redial(int server) {
-        to(server).ifPresent(Way::redial);
+        to(server).ifPresent(Route::redial);
     }
 
     /** On any thread. It wakes none, since callers repeat it many times a tick. */
@@ -60,10 +60,10 @@ final class Links implements NoteLinks {
     void step() {
         follow(detector.members());
         long now = System.nanoTime();
-        byServer.forEach((server, way) -> way.step(now, overdue.remove(server) && detector.isUp(server)));
+        byServer.forEach((server, route) -> route.step(now, overdue.remove(server) && detector.isUp(server)));
     }
 
-    Optional<Way> to(int server) {
+    Optional<Route> to(int server) {
         return Optional.ofNullable(byServer.get(server));
     }
 
@@ -71,12 +71,12 @@ final class Links implements NoteLinks {
         return client.connect(target).map(socket -> new Connection(vertx, socket, own, link));
     }
 
-    Optional<Way> anyResponsive() {
-        List<Way> ways = byServer.values().stream()
-                .filter(way -> detector.isUp(way.peer.id()) && !way.isSuspected())
+    Optional<Route> anyResponsive() {
+        List<Route> routes = byServer.values().stream()
+                .filter(route -> detector.isUp(route.peer.id()) && !route.isSuspected())
                 .toList();
-        return ways.stream()
-                .skip(ThreadLocalRandom.current().nextInt(Math.max(1, ways.size())))
+        return routes.stream()
+                .skip(ThreadLocalRandom.current().nextInt(Math.max(1, routes.size())))
                 .findFirst();
     }
 
@@ -86,14 +86,14 @@ final class Links implements NoteLinks {
             return;
         }
         members = current;
-        List<Way> gone = byServer.values().stream()
-                .filter(way -> current.stream()
-                        .noneMatch(member -> member.inZone(way.peer.zone()).equals(way.peer)))
+        List<Route> gone = byServer.values().stream()
+                .filter(route -> current.stream()
+                        .noneMatch(member -> member.inZone(route.peer.zone()).equals(route.peer)))
                 .toList();
         byServer.values().removeAll(gone);
         current.stream()
                 .filter(member -> member.id() != hello.server())
-                .forEach(member -> byServer.computeIfAbsent(member.id(), _ -> new Way(this, member, hello)));
-        gone.forEach(Way::retire);
+                .forEach(member -> byServer.computeIfAbsent(member.id(), _ -> new Route(this, member, hello)));
+        gone.forEach(Route::retire);
     }
 }

@@ -90,7 +90,7 @@ public final class Network implements Peers, AutoCloseable {
         detector = links.detector;
         handlers = new Handlers(self);
         callers = new Callers(loop, hello, handlers, detector);
-        Way.serveDetours(this);
+        Route.serveDetours(this);
         try {
             await(this::listen);
         } catch (CompletionException e) {
@@ -149,7 +149,7 @@ public final class Network implements Peers, AutoCloseable {
                 links.follow(closed ? List.of() : detector.members());
                 links.to(to)
                         .ifPresentOrElse(
-                                way -> way.call(topic, request, timeout, beforeCopy, reply),
+                                route -> route.call(topic, request, timeout, beforeCopy, reply),
                                 () -> reply.completeExceptionally(
                                         new NotSentException("server " + to + " is not a member")));
             });

@@ -12,7 +12,7 @@ import io.tailwatch.region.results.ResultSpace;
 import io.tailwatch.server.Core;
 import io.tailwatch.simulation.world.Host;
 import io.tailwatch.simulation.world.Jvm;
-import io.tailwatch.simulation.world.Lane;
+import io.tailwatch.simulation.world.SimulatedLoop;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.MemberList;
 import io.tailwatch.transport.Peers;
@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 /** One server through all its restarts. It assembles a real {@link Core}, as {@code Server} does, from fakes. */
 public final class SimulatedServer {
     /** Its liveness is the detector itself, whatever the seams put round that. */
-    public record Running(Jvm jvm, Lane eventLoop, Liveness liveness, Core core, SimulatedGateway gateway) {}
+    public record Running(Jvm jvm, SimulatedLoop eventLoop, Liveness liveness, Core core, SimulatedGateway gateway) {}
 
     private static final long DISK_BYTES = 100L << 30;
 
@@ -64,7 +64,7 @@ public final class SimulatedServer {
                         () -> new DiskWatch.Disk(host.diskFull ? 0 : DISK_BYTES, DISK_BYTES), _ -> Scratch.NONE),
                 ResultSpace.HEAP_ONLY,
                 new CompositeMeterRegistry());
-        Lane eventLoop = jvm.newLoop("http");
+        SimulatedLoop eventLoop = jvm.newLoop("http");
         var gateway = new SimulatedGateway(
                 eventLoop,
                 schedule,

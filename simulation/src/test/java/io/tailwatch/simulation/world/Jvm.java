@@ -17,7 +17,7 @@ public final class Jvm implements Platform {
     public final World world;
     private long nanosAtStart;
     private long clockStoppedAt = -1;
-    private final List<Lane> lanes = new ArrayList<>();
+    private final List<SimulatedLoop> loops = new ArrayList<>();
     private final List<Runnable> onEnd = new ArrayList<>();
     private final Map<Priority, Pool> pools = new EnumMap<>(Priority.class);
     private boolean alive = true;
@@ -58,7 +58,7 @@ public final class Jvm implements Platform {
         nanosAtStart -= clockStoppedAt < 0 ? 0 : world.nanos() - clockStoppedAt;
         clockStoppedAt = -1;
         paused = false;
-        lanes.forEach(Lane::wake);
+        loops.forEach(SimulatedLoop::wake);
     }
 
     /** For the world outside, which sees its connections break. */
@@ -75,10 +75,10 @@ public final class Jvm implements Platform {
     }
 
     @Override
-    public Lane newLoop(String name) {
-        Lane lane = new Lane(this);
-        lanes.add(lane);
-        return lane;
+    public SimulatedLoop newLoop(String name) {
+        SimulatedLoop loop = new SimulatedLoop(this);
+        loops.add(loop);
+        return loop;
     }
 
     @Override

@@ -12,7 +12,7 @@ final class Pool implements Executor {
     int running;
     long cpuNanos;
     private final Jvm jvm;
-    private final Lane ends;
+    private final SimulatedLoop ends;
     private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
 
     Pool(Jvm jvm, Priority priority) {

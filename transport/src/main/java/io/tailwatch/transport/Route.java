@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The links count as stalled only once an echo that went through another server has come back, and far sooner. So a
  * server that is merely slow, paused or dead is never sent a copy of anything.
  */
-final class Way {
+final class Route {
     private static final Topic[] TOPICS = Topic.values();
     private static final byte[] NOTHING = {};
 
@@ -43,14 +43,14 @@ final class Way {
 
     private long suspectedNanos;
     private long confirmedNanos;
-    private @Nullable Way through;
+    private @Nullable Route through;
 
-    Way(Links links, Member peer, Hello hello) {
+    Route(Links links, Member peer, Hello hello) {
         this.links = links;
         this.peer = peer;
         var address = new PeerAddress(peer);
-        urgent = new Link(links, peer, address, hello.onLane(false));
-        bulk = new Link(links, peer, address, hello.onLane(true));
+        urgent = new Link(links, peer, address, hello.onLink(false));
+        bulk = new Link(links, peer, address, hello.onLink(true));
     }
 
     /** Serves the other servers' echoes and detours. */
@@ -133,7 +133,7 @@ final class Way {
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private void scout(Way other) {
+    private void scout(Route other) {
         long leftNanos = System.nanoTime();
         var _ = callThrough(other, Topic.ECHO, NOTHING, LONGEST_STALL).thenRun(() -> {
             long now = System.nanoTime();
@@ -149,7 +149,7 @@ final class Way {
     }
 
     @SuppressWarnings("EnumOrdinal")
-    private CompletableFuture<byte[]> callThrough(Way other, Topic topic, byte[] request, Duration timeout) {
+    private CompletableFuture<byte[]> callThrough(Route other, Topic topic, byte[] request, Duration timeout) {
         byte[] wrapped = new ByteWriter(request.length + 24)
                 .unsigned(peer.id())
                 .unsigned(topic.ordinal())

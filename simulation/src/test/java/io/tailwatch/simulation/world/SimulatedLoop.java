@@ -6,7 +6,7 @@ import java.util.ArrayDeque;
 import java.util.random.RandomGenerator;
 
 /** A thread. It takes a random time to wake, so each seed interleaves a process's threads in its own way. */
-public final class Lane implements Loop {
+public final class SimulatedLoop implements Loop {
     private static final double WAKE_MILLIS = 0.2;
 
     private final Jvm jvm;
@@ -15,7 +15,7 @@ public final class Lane implements Loop {
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private boolean waking;
 
-    Lane(Jvm jvm) {
+    SimulatedLoop(Jvm jvm) {
         this.jvm = jvm;
         world = jvm.world;
         random = world.random().split();
