@@ -221,7 +221,11 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
 
     @Nullable
     Replica replica(int group) {
-        return groups.isEmpty() ? null : groups.get(group).keeper().replica();
+        return groups.isEmpty() ? null : keeper(group).replica();
+    }
+
+    ReplicaKeeper keeper(int group) {
+        return groups.get(group).keeper();
     }
 
     private CompletableFuture<byte[]> handle(int caller, byte[] request) {

@@ -36,6 +36,8 @@ class JoiningTest {
             });
             cluster.startAll();
 
+            // A sole voter leads without one, but no other replica would.
+            await("a fence", () -> cluster.get(0).keeper(SHARD).gate().hasFence());
             cluster.commit(SHARD, 1, 8);
             assertThat(cluster.tally(0, SHARD).count()).isEqualTo(1);
         }

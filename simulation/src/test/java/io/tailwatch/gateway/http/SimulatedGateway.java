@@ -15,6 +15,7 @@ import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.simulation.clients.Crew;
 import io.tailwatch.transport.Failures;
 import io.tailwatch.transport.Liveness;
 import java.util.List;
@@ -126,8 +127,13 @@ public record SimulatedGateway(
                     .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                             isOvertaken(failure) ? new Refusal(503, "this request may be old") : failure));
         }
+        long hangsUpAt = liveness.nowMillis() + (long) Crew.TIMEOUT_MILLIS;
         return book.version()
-                .thenComposeAsync(change::apply, eventLoop)
+                .thenComposeAsync(
+                        version -> liveness.nowMillis() < hangsUpAt
+                                ? change.apply(version)
+                                : CompletableFuture.<T>failedFuture(new Refusal(503, "the client has hung up")),
+                        eventLoop)
                 .exceptionallyCompose(failure -> isOvertaken(failure)
                         ? change(unchangedSince, change)
                         : CompletableFuture.failedFuture(failure));

@@ -35,7 +35,7 @@ public final class Crew {
         }
     }
 
-    static final double TIMEOUT_MILLIS = 3000;
+    public static final double TIMEOUT_MILLIS = 3000;
 
     public final SimulatedCluster cluster;
     public final World world;
