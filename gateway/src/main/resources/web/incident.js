@@ -43,7 +43,7 @@ export class IncidentView {
     const { from, window, rider, matches } = this.#incident;
     const tick = from + Number(byId('incident-tick').value);
     const inWindow = ({ ticks, places }) => places.filter((_, i) => ticks[i] > tick - window && ticks[i] <= tick);
-    const present = matches.filter((match) => inWindow(match).length > 0).slice(0, SHOWN_MATCHES);
+    const present = matches.filter(({ firstListed, lastListed }) => firstListed <= tick && tick <= lastListed).slice(0, SHOWN_MATCHES);
     this.#layer.clearLayers();
     L.polyline(rider.places, { color: '#fff', weight: 2, opacity: 0.35, interactive: false }).addTo(this.#layer);
     this.#drawPath(inWindow(rider), { color: '#fff', weight: 9, opacity: 0.85 }, element('span', 'rider-dot'), 2000);
@@ -75,6 +75,8 @@ function read(text) {
     vehicle: String(properties.vehicle_text),
     bestRank: String(properties.best_rank),
     ticksListed: String(properties.ticks_listed),
+    firstListed: properties.first_listed,
+    lastListed: properties.last_listed,
     ticks: [...properties.ticks],
     places: (geometry?.type === 'Point' ? [geometry.coordinates] : geometry?.coordinates ?? []).map(([lon, lat]) => L.latLng(lat, lon)),
   }));

@@ -18,9 +18,11 @@ class MapIncidentBrowserTest extends MapInBrowser {
             {"type":"FeatureCollection","query_text":"7","from_tick":10,"until_tick":30,"window":5,"features":[
             {"properties":{"vehicle_text":"5","ticks":[9,10,30]},
              "geometry":{"type":"LineString","coordinates":[[20,10],[20,10.001],[20.002,10.001]]}},
-            {"properties":{"vehicle_text":"9223372036854775805","ticks":[29,30],"best_rank":1,"ticks_listed":2},
+            {"properties":{"vehicle_text":"9223372036854775805","ticks":[29,30],"best_rank":1,"ticks_listed":2,
+             "first_listed":29,"last_listed":30},
              "geometry":{"type":"LineString","coordinates":[[20,10.001],[20.001,10.001]]}},
-            {"properties":{"vehicle_text":"<b>8</b>","ticks":[10],"best_rank":3,"ticks_listed":1},
+            {"properties":{"vehicle_text":"<b>8</b>","ticks":[10],"best_rank":3,"ticks_listed":1,
+             "first_listed":10,"last_listed":10},
              "geometry":{"type":"Point","coordinates":[20,10]}}]}""";
 
     @Test

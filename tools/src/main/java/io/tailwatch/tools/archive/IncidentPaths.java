@@ -97,6 +97,7 @@ final class IncidentPaths {
                 .put("role", track.equals(rider) ? "rider" : "match");
         if (!track.equals(rider)) {
             properties.put("best_rank", track.bestRank).put("ticks_listed", track.timesListed);
+            properties.put("first_listed", track.firstListed).put("last_listed", track.lastListed);
         }
         properties.putPOJO("ticks", track.ticks.toLongArray());
         List<double[]> places = track.points
