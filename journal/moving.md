@@ -18,7 +18,7 @@ close delay could not change at all.
 
 - **A road that one map lacks.** "Saved by one cluster only is `unknown`" would make such a position unknown for ever, and a sender would repeat it for ever. So a cluster that calls it `invalid` has no say.
 - **The standby must not hurt.** A receipt that waits for both would let a dead new cluster stall every sender for two minutes. It waits 2 s, and then only for its patience until the standby answers again.
-  A change of queries that misses the standby is only remembered as a flag, which stops the next step once. A queue that replays them was sketched, but a query that runs out meanwhile needs the flag anyway.
+  The ids of changes that miss the standby are remembered, and compared with the serving cluster's before subscriptions move. Replaying the changes instead would fail on a query that has run out meanwhile.
 - **Copying beside live changes.** Listing the old cluster and posting to the new can revive a query that a client has just ended on both. Clients change the old one first, and the copy names a
   [version](query-changes.md) of the new one from before its listing. That closes the race with no new code in a server.
 - **The copy never ends a query that the old cluster does not know as ended.** Otherwise a run after the move would delete every query started since.
@@ -49,3 +49,6 @@ With 1% of the roads changed, only 57% to 62% of the results were identical, tho
 
 The first check of an old release's queries compared the two clusters' counts from `/v1/status`, just after the copy. That count is refreshed on a timer, so it reported 619 missing. The new cluster's is now taken from its list.
 The old one's can still be a moment old, so the check is repeated before it fails.
+
+Pausing the whole new cluster for 20 s showed two more faults. One attempt at a silent server takes 10 s, so a change of queries waited that long, and the old cluster's queries started late. And a missed change only set a flag, which
+refused the move although `move` had since copied everything. A new cluster's cold start could have set it in any large move.

@@ -23,6 +23,7 @@ import io.tailwatch.tools.archive.Archiver;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -181,5 +182,30 @@ class MoveAndArchiveTest {
         thread.interrupt();
         thread.join();
         return said;
+    }
+
+    @Test
+    void changesThatTheNewClusterMissedAreMadeGoodBeforeSubscriptionsMove() throws Exception {
+        TailwatchClient client = connect(startCluster("a", 1));
+        ClientOptions next = startCluster("b", 1);
+        TailwatchClient newOnly = connect(next);
+        Query inFeed = new Query(3, 5, 2, "f", List.of(9L), Query.AT_ONCE, Query.FOREVER);
+        for (TailwatchClient each : List.of(client, newOnly)) {
+            each.addQueries(List.of(Query.of(1, 5, 3), Query.of(2, 5, 3), inFeed));
+        }
+        Path trusted = Files.copy(folder.resolve("a/ca.pem"), folder.resolve("trusted.pem"));
+
+        client.beginMove(next.withCredentials(trusted, next.token()));
+        client.endQuery(1);
+        client.endQuery(2);
+        client.addQueries(List.of(Query.of(2, 6, 3), Query.of(4, 7, 3)));
+        client.endFeed("f");
+        assertThat(newOnly.request("GET", "/v1/queries", null).get("queries")).hasSize(3);
+        Files.copy(next.caCert(), trusted, StandardCopyOption.REPLACE_EXISTING);
+        client.moveSubscriptions();
+
+        assertThat(newOnly.request("GET", "/v1/queries", null).get("queries"))
+                .map(query -> query.get("query") + " of " + query.get("rider"))
+                .containsExactly("2 of 6", "4 of 7");
     }
 }

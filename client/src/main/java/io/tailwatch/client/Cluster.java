@@ -1,14 +1,11 @@
 package io.tailwatch.client;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-
 /** What a client keeps for one cluster. */
 final class Cluster {
     final Router router;
     final Outbox outbox;
 
-    /** Whether a change of queries, made during a move, may not have reached it. */
-    final AtomicBoolean missedAChange = new AtomicBoolean();
+    final MissedChanges missed = new MissedChanges();
 
     /** Whether, during a move, a receipt was given up on and none has come since. */
     volatile boolean silent;

@@ -5,7 +5,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 
 /**
  * Where a client's writes go: to one cluster, or during a move to two. The one that subscribers read is <i>serving</i>.
@@ -14,10 +19,8 @@ import java.util.concurrent.TimeUnit;
  * @param all the old cluster first
  */
 record Destinations(List<Cluster> all, Cluster serving) {
-    /** How long after the serving cluster's receipt the standby's is awaited. An election takes less. */
-    private static final Duration STANDBY_RECEIPT = Duration.ofSeconds(2);
-
-    private static final Duration STANDBY_CHANGE = Duration.ofSeconds(5);
+    /** How long after the serving cluster's reply the standby's is awaited. An election takes less. */
+    private static final Duration STANDBY_PATIENCE = Duration.ofSeconds(2);
 
     record Replies(byte[] serving, Optional<byte[]> standby) {}
 
@@ -60,7 +63,7 @@ record Destinations(List<Cluster> all, Cluster serving) {
 
     private static CompletableFuture<Receipt> awaitBriefly(
             Cluster standby, CompletableFuture<Receipt> receipt, PositionBatch batch) {
-        Duration wait = standby.silent ? standby.router.options.patience() : STANDBY_RECEIPT;
+        Duration wait = standby.silent ? standby.router.options.patience() : STANDBY_PATIENCE;
         return receipt.orTimeout(wait.toMillis(), TimeUnit.MILLISECONDS).exceptionally(timedOut -> {
             standby.silent = true;
             return Receipt.unknown(batch);
@@ -71,26 +74,36 @@ record Destinations(List<Cluster> all, Cluster serving) {
      * The old cluster always comes first. Whoever copies its queries names a version of the new one from before it listed
      * them, and so undoes no change that is made in this order.
      */
-    Replies change(Call call) throws InterruptedException {
+    Replies change(Call call, Consumer<MissedChanges> ifMissed) throws InterruptedException {
         boolean oldServes = all.get(0).equals(serving);
-        Optional<byte[]> standby = oldServes ? Optional.empty() : changeStandby(all.get(0), call);
+        Optional<byte[]> standby = oldServes ? Optional.empty() : changeStandby(all.get(0), call, ifMissed);
         byte[] reply = serving.router.settleChange(call, serving.router.options.giveUpAfter());
-        return new Replies(reply, oldServes && isMoving() ? changeStandby(all.get(1), call) : standby);
+        return new Replies(reply, oldServes && isMoving() ? changeStandby(all.get(1), call, ifMissed) : standby);
     }
 
-    private static Optional<byte[]> changeStandby(Cluster standby, Call call) throws InterruptedException {
-        if (standby.silent) {
-            standby.missedAChange.set(true);
-            return Optional.empty();
-        }
+    private static Optional<byte[]> changeStandby(Cluster standby, Call call, Consumer<MissedChanges> ifMissed)
+            throws InterruptedException {
+        Optional<byte[]> reply = Optional.empty();
         try {
-            return Optional.of(standby.router.settleChange(call, STANDBY_CHANGE));
-        } catch (ClientException e) {
-            // A query that has not been copied yet need not be ended.
-            if (e.status() != 404) {
-                standby.missedAChange.set(true);
+            reply = standby.silent ? reply : tryBriefly(standby.router, call);
+            return reply;
+        } finally {
+            if (reply.isEmpty()) {
+                ifMissed.accept(standby.missed);
             }
+        }
+    }
+
+    /** On another thread, because one attempt at a silent server takes longer than this. */
+    private static Optional<byte[]> tryBriefly(Router standby, Call call) throws InterruptedException {
+        FutureTask<byte[]> change = new FutureTask<>(() -> standby.settleChange(call, STANDBY_PATIENCE));
+        try {
+            Future<?> unused = standby.start(change::run);
+            return Optional.of(change.get(STANDBY_PATIENCE.toMillis(), TimeUnit.MILLISECONDS));
+        } catch (ClientException | ExecutionException | TimeoutException refusedOrSlow) {
             return Optional.empty();
+        } finally {
+            change.cancel(true);
         }
     }
 }

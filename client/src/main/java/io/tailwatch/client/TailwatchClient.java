@@ -10,17 +10,12 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -41,6 +36,7 @@ public final class TailwatchClient implements AutoCloseable {
     private record Ended(long lastTick) {}
 
     private final ExecutorService threads = NewerJava.threadPerTask();
+    private final Workers workers = new Workers(threads);
     private final Set<Subscription> subscriptions = ConcurrentHashMap.newKeySet();
 
     /** Held for each whole step of a move. */
@@ -83,9 +79,7 @@ public final class TailwatchClient implements AutoCloseable {
      */
     public void moveSubscriptions() throws InterruptedException {
         synchronized (steps) {
-            Cluster next = moving().get(1);
-            requireEveryChange(next, "the new cluster has missed a change of queries; run tailwatch move again");
-            serveFrom(next);
+            serveFrom(moving().get(1));
         }
     }
 
@@ -100,18 +94,8 @@ public final class TailwatchClient implements AutoCloseable {
     /** Leaves the new cluster. Subscriptions that have moved go back. */
     public void abandonMove() throws InterruptedException {
         synchronized (steps) {
-            Cluster old = moving().get(0);
-            requireEveryChange(
-                    old, "the old cluster has missed a change of queries since subscriptions left it; make it there");
-            serveFrom(old);
+            serveFrom(moving().get(0));
             keepOnly(moving().get(0));
-        }
-    }
-
-    /** Refuses once, since only the caller can know when the change has been made good. */
-    private static void requireEveryChange(Cluster cluster, String problem) {
-        if (cluster.missedAChange.getAndSet(false)) {
-            throw new ClientException(ClientException.NO_REPLY, problem + ", and then repeat this");
         }
     }
 
@@ -124,10 +108,20 @@ public final class TailwatchClient implements AutoCloseable {
 
     /** The cluster serves only once every stream that was open has got there, so a failure leaves the other in charge. */
     private void serveFrom(Cluster cluster) throws InterruptedException {
+        Cluster before = clusters.serving();
+        if (!before.equals(cluster)) {
+            cluster.missed.makeGood(before.router, cluster.router, workers);
+        }
         Predicate<Subscription> elsewhere = subscription -> !subscription.reads(cluster.router);
         reopen(elsewhere, cluster.router);
         synchronized (subscriptions) {
             clusters = new Destinations(clusters.all(), cluster);
+        }
+        // What was missed or opened meanwhile.
+        for (Cluster other : clusters.all()) {
+            if (!other.equals(cluster)) {
+                cluster.missed.makeGood(other.router, cluster.router, workers);
+            }
         }
         reopen(elsewhere, cluster.router);
     }
@@ -147,23 +141,7 @@ public final class TailwatchClient implements AutoCloseable {
     }
 
     private void reopen(Predicate<Subscription> which, Router target) throws InterruptedException {
-        // A thread for each of thousands of streams would only wait for its turn to connect.
-        Queue<Subscription> waiting = new ConcurrentLinkedQueue<>(subscriptions);
-        Callable<Boolean> worker = () -> {
-            for (Subscription next = waiting.poll(); next != null; next = waiting.poll()) {
-                if (which.test(next)) {
-                    next.reopenAt(target);
-                }
-            }
-            return true;
-        };
-        for (Future<Boolean> done : threads.invokeAll(Collections.nCopies(Endpoint.MAX_OPENING_TO_ALL, worker))) {
-            try {
-                done.get();
-            } catch (ExecutionException e) {
-                throw e.getCause() instanceof RuntimeException cause ? cause : Router.closed();
-            }
-        }
+        workers.forEach(subscriptions.stream().filter(which).toList(), subscription -> subscription.reopenAt(target));
     }
 
     /**
@@ -186,7 +164,8 @@ public final class TailwatchClient implements AutoCloseable {
                     "POST",
                     "/v1/queries",
                     part.stream().map(TailwatchClient::body).toList());
-            Destinations.Replies replies = clusters.change(call);
+            Destinations.Replies replies =
+                    clusters.change(call, missed -> part.forEach(query -> missed.addQuery(query.id())));
             Started[] started = Json.read(replies.serving(), Started[].class);
             Started[] copies = replies.standby()
                     .map(reply -> Json.read(reply, Started[].class))
@@ -223,14 +202,19 @@ public final class TailwatchClient implements AutoCloseable {
 
     /** Ends a query and returns its last tick. */
     public long endQuery(long id) throws InterruptedException {
-        return Json.read(clusters.change(Call.of("DELETE", "/v1/queries/" + id)).serving(), Ended.class)
+        return Json.read(
+                        clusters.change(Call.of("DELETE", "/v1/queries/" + id), missed -> missed.addQuery(id))
+                                .serving(),
+                        Ended.class)
                 .lastTick();
     }
 
     /** Ends all of a feed's queries, and returns a tick after which none of them has a result. */
     public long endFeed(String feed) throws InterruptedException {
         return Json.read(
-                        clusters.change(Call.of("DELETE", pathOf(feed) + "/queries"))
+                        clusters.change(
+                                        Call.of("DELETE", pathOf(feed) + "/queries"),
+                                        missed -> missed.addFeed(pathOf(feed)))
                                 .serving(),
                         Ended.class)
                 .lastTick();

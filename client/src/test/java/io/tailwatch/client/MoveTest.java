@@ -122,7 +122,6 @@ class MoveTest {
 
             assertThat(client.send(batchOf(1)).join().outcome(0)).isEqualTo(Outcome.UNKNOWN);
             assertThat(client.endQuery(8)).isEqualTo(OLD_VEHICLE);
-            assertThatThrownBy(client::moveSubscriptions).hasMessageContaining("missed a change");
             assertThatThrownBy(client::finishMove).hasMessageContaining("401");
             publishAndAwait(2);
             client.abandonMove();
