@@ -52,3 +52,4 @@ The old one's can still be a moment old, so the check is repeated before it fail
 
 Pausing the whole new cluster for 20 s showed two more faults. One attempt at a silent server takes 10 s, so a change of queries waited that long, and the old cluster's queries started late. And a missed change only set a flag, which
 refused the move although `move` had since copied everything. A new cluster's cold start could have set it in any large move.
+In the same run now, every result was on time and the move went through. Positions were `unknown` while it was paused.
