@@ -38,6 +38,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PredictingEngineTest {
     private static final RoadIndex TOWN = RoadIndexes.build(CityGenerator.generate(1500, 7));
@@ -91,6 +92,16 @@ class PredictingEngineTest {
     void equalsTheOracleInATownWithAShortWindow(Scenario scenario) {
         Traffic traffic = new Traffic(TOWN.graph(), scenario, 1500, 5, 12);
         new Trial(TOWN, 30, traffic.riders(), 2).run(125, traffic::next);
+    }
+
+    /** Each has another period, or number of blocks or of pauses in a turn. The last is too long for the vector field. */
+    @ParameterizedTest
+    @ValueSource(ints = {8, 14, 19, 26, 45, 65, 260})
+    void equalsTheOracleInAnyWindow(int window) {
+        Traffic traffic = new Traffic(TOWN.graph(), Scenario.EVERYDAY, 300, 40, window);
+        long[] riders = Arrays.copyOf(traffic.riders(), 4);
+        new Trial(TOWN, window, riders, window, window % 2 == 0)
+                .run(window > 100 ? 50 : 2 * window + 10, traffic::next);
     }
 
     @Test

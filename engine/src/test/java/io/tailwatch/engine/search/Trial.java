@@ -74,17 +74,24 @@ final class Trial {
                 int percent = random.nextInt(8) == 0 ? 40 : 2;
                 regions.migrate(_ -> random.nextInt(100) < percent);
             }
-            for (int region = 0; region < 2; region++) {
-                int patience = random.nextInt(5) == 0 ? random.nextInt(4) : Integer.MAX_VALUE;
-                AtomicInteger asked = new AtomicInteger();
-                regions.engine(region).plan(Workers.INLINE, () -> asked.getAndIncrement() >= patience);
-            }
+            plan();
             if (random.nextInt(5) == 0) {
                 regions.migrate(_ -> random.nextInt(50) == 0);
                 checkAll(tick, truths);
+                plan();
             }
         }
         assertThat(checked).isGreaterThan(ticks);
+    }
+
+    private void plan() {
+        for (int region = 0; region < 2; region++) {
+            int patience = random.nextInt(5) == 0 ? random.nextInt(4) : Integer.MAX_VALUE;
+            AtomicInteger asked = new AtomicInteger();
+            if (random.nextInt(8) > 0) {
+                regions.engine(region).plan(Workers.INLINE, () -> asked.getAndIncrement() >= patience);
+            }
+        }
     }
 
     private void checkAll(long tick, Map<Query, Result> truths) {
