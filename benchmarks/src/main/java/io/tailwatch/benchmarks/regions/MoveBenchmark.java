@@ -88,7 +88,7 @@ public final class MoveBenchmark {
         RegionMap map = equalCounts(batch);
         QuerySet queries = QuerySet.EMPTY;
         for (long tick = 0; tick < LAST_TICK; tick++) {
-            long next = tick + 1;
+            long next = tick + 1L;
             CompletableFuture<PositionBatch> coming = CompletableFuture.supplyAsync(() -> traffic.next(next));
             shards.close(batch);
             if (tick == FIRST_TIMED_TICK) {
