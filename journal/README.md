@@ -41,11 +41,13 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | Entry | Question | Answer | Still holds? |
 | --- | --- | --- | --- |
 | [regions-and-runs](regions-and-runs.md) | How do regions get their paths, and finish a query together? | Everything is pulled from the sealed log, and the rider's region merges | In part. Lost results are no longer computed again, and a joiner no longer rehearses: see [two-copies](two-copies.md) and [forty-regions](forty-regions.md). |
-| [handoff](handoff.md) | How does a path change owner with no position lost or doubled? | A region says what it holds, and the reply is a function of that and the log | In part. The store that it describes was replaced: see [store](store.md). |
-| [partitioning](partitioning.md) | Should regions be cut by cost, by count or by hash? | By cost, for twice the headroom on 5 servers and five times on 40 | Yes |
+| [handoff](handoff.md) | How does a path change owner with no position lost or doubled? | A region says what it holds, and the reply is a function of that and the log | In part. The store that it describes was replaced: see [store](store.md). Keys and handovers: see [planned-moves](planned-moves.md). |
+| [partitioning](partitioning.md) | Should regions be cut by cost, by count or by hash? | By cost, for twice the headroom on 5 servers and five times on 40 | In part. Maps are timed and priced otherwise: see [planned-moves](planned-moves.md). |
 | [tick-driver](tick-driver.md) | How is a tick driven, and what may overload cost? | One state machine, which does the cheapest queries first | In part. Backfills, drafts and slices are gone: see [the-present](the-present.md) and [drafts](drafts.md). |
 | [the-present](the-present.md) | Why did a cluster that fell behind stay behind? | It served the past. Regions now go straight to the newest tick. | Yes |
-| [forty-regions](forty-regions.md) | Where does a tick's time go on forty servers? | Regions wait for their own cores, not for each other | Yes |
+| [forty-regions](forty-regions.md) | Where does a tick's time go on forty servers? | Regions wait for their own cores, not for each other | In part. Keys and joining have changed: see [planned-moves](planned-moves.md). |
+| [planned-moves](planned-moves.md) | How do paths change owner with no result late? | Keys end four ticks early, and regions fetch and warm in the pauses | Yes |
+| [sharing-a-spot](sharing-a-spot.md) | Should a spot that is too much for one server be cut, or held by several? | Cut. Sharing saves only cheap probes, and pays upkeep many times. | Yes |
 | [drafts](drafts.md) | Is it worth matching a tick before it closes? | It saved 50 ms, and cost a tenth more CPU and twice the stale results | No. Drafts were deleted, as the last section says. |
 
 ## Saving positions

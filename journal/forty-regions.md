@@ -1,5 +1,7 @@
 # Where a tick's time goes on forty servers
 
+> **Partly overturned.** Keys and joining have changed: see [planned-moves](planned-moves.md). Sharing a range was built after all: see [sharing-a-spot](sharing-a-spot.md).
+
 ## The problem
 
 The everyday city used a third of 80 cores, yet its median was 300 to 870 ms, and on busy hosts up to 16% of results missed the stop. We expected to find

@@ -1,6 +1,6 @@
 # Storing paths and handing them to regions
 
-> **Partly overturned.** The store that it describes was replaced: see [store](store.md).
+> **Partly overturned.** The store that it describes was replaced: see [store](store.md). Keys and handovers have changed: see [planned-moves](planned-moves.md).
 
 Every position is stored on three replicas and then sent to the region that owns its path: 6M stores and 2M transfers a
 second, out of a budget of 4 core-seconds. Paths also change owner in mid-window, while replicas and owners die, and one

@@ -1,5 +1,7 @@
 # Spreading the work
 
+> **Partly overturned.** Maps are timed and priced otherwise: see [planned-moves](planned-moves.md).
+
 In the rush-hour scenario 40% of the riders are on 2% of the streets. Regions of equal count left one of 40 servers with 8
 times the mean work, and regions of equal measured work held from 1,166 to 133,378 paths: over 100 times the cost a path.
 The aim is a busiest server within 1.15 times the mean over any 10 ticks, and 1.3 while the crowd moves.

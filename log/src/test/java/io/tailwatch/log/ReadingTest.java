@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.model.Schedule;
+import io.tailwatch.paths.PathRoster;
 import io.tailwatch.paths.Window;
 import io.tailwatch.testkit.ArrayBytes;
 import java.util.HashMap;
@@ -68,6 +69,38 @@ class ReadingTest {
         byte[] request = Town.allPaths(other.config, 0, tick);
         assertThat(follower.paths().answer(request))
                 .isEqualTo(other.await(other.log(2).readPaths(0, tick, request)));
+    }
+
+    @Test
+    void aFollowerThatLeadsAnotherShardKeysThisOneWhileItsLeaderIsOverdue() {
+        var other = new SimulatedLog(1, 3, 3, Schedule.WALL);
+        long[] vehicles = LongStream.range(0, 3000).toArray();
+        for (int tick = 0; tick < 20; tick++) {
+            var _ = other.log(2).save(other.tick(), vehicles, Town.points(other.random, vehicles.length));
+            other.advance(1000);
+        }
+        var follower = (ShardMachine)
+                Objects.requireNonNull(other.servers.get(1).machines.get(0));
+        other.advance(Schedule.WALL.closeMillis(follower.table().sealed() + 1)
+                - other.time.wall().millis()
+                - 10);
+        other.stall(0, 300);
+        other.advance(100);
+        long unkeyedBytes = ArrayBytes.of(follower.paths(), follower.table());
+        other.advance(150);
+        assertThat(ArrayBytes.of(follower.paths(), follower.table()) - unkeyedBytes)
+                .isGreaterThan(12L * follower.table().vehicleCount());
+    }
+
+    @Test
+    void aReadFromFarBehindTheOtherRegionsIsRefused() {
+        long now = FIRST + PathRoster.MOST_STEPS + 1;
+        untilCloseOf(now, 50);
+        cluster.await(log.readPaths(0, FIRST, Town.allPaths(cluster.config, 0, FIRST)));
+        cluster.await(log.readPaths(0, now, Town.allPaths(cluster.config, 0, now)));
+        cluster.await(log.readPaths(0, FIRST + 1, Town.allPaths(cluster.config, 0, FIRST + 1)));
+        assertThatThrownBy(() -> cluster.await(log.readPaths(0, FIRST, Town.allPaths(cluster.config, 0, FIRST))))
+                .hasCauseInstanceOf(PositionLog.ExpiredException.class);
     }
 
     @Test

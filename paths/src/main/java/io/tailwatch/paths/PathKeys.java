@@ -1,6 +1,9 @@
 package io.tailwatch.paths;
 
+import io.tailwatch.roads.Point;
+import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.distance.Plane;
+import java.util.stream.LongStream;
 
 /**
  * Where a path lies, for the purpose of owning it. Thread-safe.
@@ -11,6 +14,8 @@ import io.tailwatch.roads.distance.Plane;
  */
 public final class PathKeys {
     static final int ROUNDING_DM = 2;
+
+    private static final int SAMPLED_ROADS = 16_384;
 
     private final Window window;
     private final Plane plane;
@@ -52,6 +57,14 @@ public final class PathKeys {
     /** A centre's place on the {@link Curve}. */
     public long key(long centre) {
         return Curve.key(Curve.cell(Plane.x(centre), sideBits), Curve.cell(Plane.y(centre), sideBits));
+    }
+
+    /** The keys of a sample of the roads, sorted: a guess at where vehicles will be. */
+    public long[] ofRoads(RoadGraph graph) {
+        return LongStream.range(0, SAMPLED_ROADS)
+                .map(i -> key(plane.locate(Point.of((int) (i * graph.edgeCount() / SAMPLED_ROADS), 0))))
+                .sorted()
+                .toArray();
     }
 
     public Plane plane() {

@@ -133,6 +133,10 @@ final class SteppedCluster {
         return regions.values().stream().mapToLong(Region::lookups).sum();
     }
 
+    long migrated() {
+        return regions.values().stream().mapToLong(Region::migrated).sum();
+    }
+
     int probes() {
         return probes;
     }

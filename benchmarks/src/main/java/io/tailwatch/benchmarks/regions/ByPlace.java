@@ -7,6 +7,7 @@ import io.tailwatch.control.QuerySet;
 import io.tailwatch.engine.partition.Balancer;
 import io.tailwatch.engine.partition.Cadence;
 import io.tailwatch.engine.partition.CostProfile;
+import io.tailwatch.paths.PathKeys;
 import io.tailwatch.paths.RegionMap;
 import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.Window;
@@ -74,7 +75,12 @@ final class ByPlace implements Design {
         // The regions share one heap here.
         Stream.of(regions)
                 .forEach(region -> region.keepAtMost(Runtime.getRuntime().maxMemory() / 3 / servers));
-        plan(0, SharedSpot.none(RegionMap.even(1, IntStream.range(0, servers).toArray())));
+        plan(
+                0,
+                SharedSpot.none(RegionMap.sharing(
+                        1,
+                        IntStream.range(0, servers).toArray(),
+                        new PathKeys(window, roads.plane()).ofRoads(roads.graph()))));
     }
 
     List<Prediction> predictions() {
@@ -124,7 +130,9 @@ final class ByPlace implements Design {
         if (recent.size() > Cadence.TICKS_PER_REPORT) {
             recent.remove();
         }
-        if (Cadence.reportsAfter(tick) && mapFrom.lastKey() <= tick) {
+        if (Cadence.reportsAfter(tick)
+                && (mapFrom.lastKey() <= tick
+                        || Cadence.mayFollowAtOnce(window, mapFrom.lastKey(), Cadence.firstTick(tick)))) {
             balance(tick, tally);
         }
     }

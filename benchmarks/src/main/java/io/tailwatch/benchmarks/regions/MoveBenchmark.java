@@ -85,7 +85,10 @@ public final class MoveBenchmark {
         LongFunction<QuerySet> queriesAt = QuerySet.byTick(
                 Demand.of(traffic, LAST_TICK + 1, Query.DEFAULT_K).queries());
         PositionBatch batch = traffic.next(0);
-        RegionMap map = equalCounts(batch);
+        RegionMap map = RegionMap.sharing(
+                1,
+                IntStream.range(0, regions.length).toArray(),
+                new PathKeys(WINDOW, roads.plane()).ofRoads(roads.graph()));
         QuerySet queries = QuerySet.EMPTY;
         for (long tick = 0; tick < LAST_TICK; tick++) {
             long next = tick + 1L;
@@ -196,15 +199,5 @@ public final class MoveBenchmark {
         System.out.println("For each " + unit + ":");
         totals.forEach((what, total) -> System.out.printf("  %-32s %9.1f%n", what, total.sum() / units));
         totals.clear();
-    }
-
-    private RegionMap equalCounts(PositionBatch batch) {
-        PathKeys keys = new PathKeys(WINDOW, roads.plane());
-        long[] sorted = IntStream.range(0, batch.size())
-                .mapToLong(i -> roads.graph().point(batch.edgeIds()[i], batch.offsetsDm()[i]))
-                .map(point -> keys.key(roads.plane().locate(point)))
-                .sorted()
-                .toArray();
-        return RegionMap.sharing(1, IntStream.range(0, regions.length).toArray(), sorted);
     }
 }

@@ -8,7 +8,6 @@ import io.tailwatch.paths.Cut;
 import io.tailwatch.paths.PathKeys;
 import io.tailwatch.paths.RegionMap;
 import io.tailwatch.paths.Window;
-import io.tailwatch.roads.Point;
 import io.tailwatch.roads.distance.RoadIndex;
 import java.time.Duration;
 import java.util.Arrays;
@@ -20,8 +19,6 @@ import java.util.stream.LongStream;
 
 /** Draws region maps. For one worker at a time. */
 final class MapMaker {
-    private static final int SAMPLED_ROADS = 16_384;
-
     /** Until regions report, vehicles are taken to be where the roads are. */
     private final long[] roadKeys;
 
@@ -29,12 +26,7 @@ final class MapMaker {
 
     MapMaker(RoadIndex roads, Window window, Schedule schedule) {
         balancer = schedule.manual() ? new Balancer() : new Balancer(Duration.ofMillis(schedule.tickMillis()));
-        PathKeys keys = new PathKeys(window, roads.plane());
-        int edges = roads.graph().edgeCount();
-        roadKeys = LongStream.range(0, SAMPLED_ROADS)
-                .map(i -> keys.key(roads.plane().locate(Point.of((int) (i * edges / SAMPLED_ROADS), 0))))
-                .sorted()
-                .toArray();
+        roadKeys = new PathKeys(window, roads.plane()).ofRoads(roads.graph());
     }
 
     /** Whether every region has said that it holds no paths, which leaves the balancer nothing to go by. */

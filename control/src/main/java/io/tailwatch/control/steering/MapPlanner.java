@@ -108,6 +108,7 @@ final class MapPlanner {
     private Making recovery(ClusterState state, long tick, int[] staying) {
         RegionMap inForce = state.planFor(tick).orElseThrow().map();
         Map<Integer, CostProfile> known = new TreeMap<>(reports);
+        balancedTick = tick - 1;
         return () -> plan(state, tick, maker.recover(inForce, known, staying), true);
     }
 
@@ -121,22 +122,32 @@ final class MapPlanner {
             return Optional.empty();
         }
         long fromTick = Math.max(latest.fromTick(), Cadence.firstTick(tick));
+        if (!Arrays.equals(wanted, latest.map().servers())) {
+            // The next map must wait to see how a joiner does.
+            balancedTick = fromTick - 1;
+        }
         Map<Integer, CostProfile> known = new TreeMap<>(reports);
         return Optional.of(() -> maker.balance(latest.map(), known, wanted, Cadence.toleratedStrain(window, fromTick))
                 .flatMap(map -> plan(state, fromTick, map, false)));
     }
 
-    /** One map is planned at a time, but a server that is leaving does not wait for it. The state keeps the map in force and two more. */
+    /** The state keeps the map in force and two more. A server that is leaving does not wait for a planned map, and one that is joining does. */
     private boolean isTimeToMove(ClusterState state, long tick, int[] wanted) {
-        RegionMap latest = state.latestPlan().orElseThrow().map();
+        MapPlan latest = state.latestPlan().orElseThrow();
         long planned =
                 state.plans().stream().filter(plan -> plan.fromTick() > tick).count();
-        if (Arrays.stream(wanted).filter(latest::includes).count() < latest.servers().length) {
+        int servers = latest.map().servers().length;
+        if (Arrays.stream(wanted).filter(latest::includes).count() < servers) {
             return planned < 2;
         }
-        return planned == 0
-                && (wanted.length > latest.servers().length
-                        || (takeFreshReports(state.latestPlan().orElseThrow()) && hasSpareTime(latest)));
+        if (wanted.length > servers) {
+            return planned == 0;
+        }
+        // A report places its cost on the curve, so one from just before a map can serve for the next.
+        boolean atOnce = planned < 2 && Cadence.mayFollowAtOnce(window, latest.fromTick(), Cadence.firstTick(tick));
+        return (planned == 0 || atOnce)
+                && takeFreshReports(latest.map(), latest.fromTick() - (atOnce ? 1 : 0))
+                && hasSpareTime(latest.map());
     }
 
     /** While results are at stake, it must show that it can work, by keeping its empty region up with the ticks. */
@@ -201,10 +212,10 @@ final class MapPlanner {
         return nowNanos - upSinceNanos.getOrDefault(server, nowNanos) > JOIN_AFTER.toNanos();
     }
 
-    /** Whether every region has reported since the last balancing, under the latest map. */
-    private boolean takeFreshReports(MapPlan latest) {
-        long oldest = MapMaker.oldestReport(latest.map(), reports);
-        boolean fresh = oldest > balancedTick && oldest >= latest.fromTick();
+    /** Whether every region has reported since the last balancing, and from that tick on. */
+    private boolean takeFreshReports(RegionMap map, long fromTick) {
+        long oldest = MapMaker.oldestReport(map, reports);
+        boolean fresh = oldest > balancedTick && oldest >= fromTick;
         balancedTick = fresh ? oldest : balancedTick;
         return fresh;
     }

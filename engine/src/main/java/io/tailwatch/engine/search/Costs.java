@@ -19,19 +19,32 @@ final class Costs {
     /** Reading a probe and its rider's window, and writing the reply. */
     private static final float PROBE = 2500;
 
+    /** A probe that takes longer has scored some paths. */
+    private static final float MOST_DISMISSED = 20_000;
+
     private Costs() {}
 
     static float[] predict(PathStore paths, Horizon horizon, Tracker[] trackers, Forest forest) {
         float[] costs = new float[paths.slotCount()];
         float shared = 0;
+        float unplaced = 0;
         for (Tracker tracker : trackers) {
             if (tracker.searchedTick >= paths.tick() - 1) {
-                shared += charge(tracker, horizon, costs);
+                float left = charge(tracker, horizon, costs);
+                shared += Math.min(left, MOST_DISMISSED);
+                unplaced += Math.max(0, left - MOST_DISMISSED);
             }
         }
+        float placed = 0;
+        for (float cost : costs) {
+            placed += cost;
+        }
+        // A dear probe that kept nothing most likely spent its time where the other riders did.
+        float factor = placed > 0 ? 1 + unplaced / placed : 1;
+        shared += placed > 0 ? 0 : unplaced;
         float each = PATH + (forest.isAwake() ? PATH_IN_FOREST : 0) + shared / Math.max(1, paths.pathCount());
         for (int slot = 0; slot < costs.length; slot++) {
-            costs[slot] = paths.holds(slot) ? costs[slot] + each : 0;
+            costs[slot] = paths.holds(slot) ? costs[slot] * factor + each : 0;
         }
         return costs;
     }

@@ -1,0 +1,64 @@
+# Moving paths without making a result late
+
+This overturns the handover in [handoff.md](handoff.md), the keys and the joining in [forty-regions.md](forty-regions.md), and the timing of maps in [partitioning.md](partitioning.md).
+
+## The problem
+
+When a crowded district reported one wrong place, balancing itself made results stale. On 40 separate machines of 2 cores, c06c42b had 96.9% on time, and on five with one lost 88.2%. A new map moved up to
+590,000 paths in one pause, and the server that returned stood idle for almost a minute.
+
+We expected the load to be the trouble. A trace of the city on 40 regions, stepped in one process, showed a second and larger one. Cells are CPU milliseconds of the busiest region, on one thread.
+
+| Tick | Paths moved | In the pause before it | After its close | After the next close |
+| ---: | ---: | ---: | ---: | ---: |
+| 80, before the spot | 122,000 | 314 | 265 | 193 |
+| 90 | 177,000 | 340 | 780 | 229 |
+| 100 | 353,000 | 668 | 826 | 256 |
+
+The first tick under a new map was three times as dear as the second, with every path loaded. A region warmed the queries that it gained, but not the probes that it would get, and a moved costly query had lost its limit.
+
+## Knowing the owners early
+
+A path's key was its mean over the 50 ticks up to the epoch, so nobody knew who would own it until the last pause. Keys now cover 48 ticks and end four before an epoch of 8. A query's square grows by 4%. In return:
+
+| Pause after tick | What happens, for an epoch that starts at 8 |
+| --- | --- |
+| 3 | The keys are known. Regions report their cost at the paths' exact next places, and a map is drawn. |
+| 4, 5, 6 | Each region fetches its coming paths from a third of the shards, and holds them beside its own. |
+| 7 | It warms the queries that it gains, and the probes that it has had notice of. |
+| With tick 8's read | The old owner drops the paths. |
+
+- **Holding too much is harmless.** A fetched path has a true score, so it can only improve a search, and a merge drops repeats. Only the owner answers a rider's queries. So a fetch that is late, lost or for the wrong map costs
+  only time, and the next tick never waits for one.
+- **Shards take turns, not paths.** A quarter of a shard's arrivals cost nearly as much to read as all of them, since the same 60 columns are passed over. By turns each shard is still asked once for each move, so there are no more messages.
+- **Notices.** In tick 7 a costly query sends its probe, with its exact k-th score, to each region that will be new to it. Nobody answers. Its next owner takes the limit from it.
+
+On 40 regions with half of the city, the busiest region's first tick under a new map then took 64 ms against 48 for the second. The engine changed in the same hour, so only that ratio compares with the table above.
+
+Not built: fetching with the ticks' own reads, which saves a message but puts the bytes before the results; and taking paths from the old owner, which would make a move depend on a server that may be dead.
+
+## The roofline of a path
+
+A path is 60 codes of 5 bytes, one in each of 60 columns, in an order that has nothing to do with place. If one path in five moves, every cache line of those columns is read: 1,500 bytes a path, or 0.15 µs at 10 GB/s.
+Gathering, coding and decoding are three passes over 60 points at about 1.5 ns, and storing is 480 bytes. That is **0.5 µs**, before the engine indexes it. With one path in 25 the columns alone take 0.75 µs.
+
+- Each arrival was found by a binary search in the shard's encoded windows, and copied with a miss of its own. Now its rank is a count of bits, and 64 are fetched at once.
+- Keys were added up tick by tick, with a miss in the table of edges for every position. A period's 8 points lie on one or two edges, so they are now located together, once an epoch, and not while results wait.
+- **Wrong guess: masks in place of branches.** A change of edge cannot be predicted, so we coded paths without a branch. Decoding went from 207 ns to 310, as each point then waited for the last through 15 instructions. The same bytes with a branch take 160.
+- Copying and checking a scratch block in one loop gained between nothing and a quarter in four runs, and gathering a tick's codes in three loops about a sixth. Both are near this machine's noise.
+
+## A new leader's keys
+
+A shard's new leader keys every path before it can answer, and on five servers no follower kept keys. A follower now starts when its leader is a seventh of a tick overdue with a seal, or is leaving. That is 200 ms before
+the leader counts as lost. Keeping all followers keyed would cost about 0.1 core-seconds a tick for each city, and was not needed.
+
+## The balancer
+
+| What went wrong | Cause | Now |
+| --- | --- | --- |
+| A returned server stayed nearly empty | It was taken to be four times as slow, and a small region's timing was not trusted, so that was never unlearnt | It gets 0.6 of a share once its empty region keeps up, and the rest with the next map |
+| An overloaded server was given more | Queries that it had no time for cost nothing in its report | They count at their last measured cost |
+| Relieving a spot moved 200,000 cheap paths | Only the ends of a range could be given away | Any part can, and the price of a move is the work to load it. A part that the taker holds already is free. |
+| One map was more than a server could load | Nothing limited it | A server gets what fits in its spare time over three pauses |
+| A recovery undid a planned map in haste | It started from the newest map, not the one in force | It starts from the one in force |
+| Heirs of a suburb took longest | They got equal cost | They get equal work to load |
