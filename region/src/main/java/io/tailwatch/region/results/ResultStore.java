@@ -4,6 +4,7 @@ import io.tailwatch.model.Result;
 import io.tailwatch.paths.RegionMap;
 import io.tailwatch.paths.RegionView;
 import io.tailwatch.region.results.Part.Coverage;
+import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.Priority;
@@ -203,7 +204,7 @@ public final class ResultStore {
     private void answer(Waiter waiter, List<Part> parts) {
         waiter.timer.cancel();
         prepare(waiter, parts);
-        var _ = waiter.prepared.thenAccept(waiter.reply::complete);
+        Futures.ifSucceeds(waiter.prepared, waiter.reply::complete);
     }
 
     private void prepare(Waiter waiter, List<Part> parts) {
