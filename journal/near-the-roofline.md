@@ -101,4 +101,5 @@ A replay of a million vehicles for 20 ticks took 17 s twice, against 18 and 16, 
   [relays made positions late](saving-through-faults.md).
 - **One thread for all timers.** About 60 ms a tick, but one slow task would delay every other loop's checks.
 - **Segments of 8 MB.** About 40 ms a tick, for 12 MB more that each collection copies for each replica.
-- **Building the column before the close.** A seal takes 3 ms for 400,000 vehicles, beside one commit. The time from the close to a readable column was not measured as a whole.
+- **Building the column before the close.** That would save 3 ms for 400,000 vehicles. In `LogBenchmark` with the city on five servers, the last shard was sealed 13 ms after the close at the median,
+  and 21 at worst in 25 ticks. The rest is one commit on a busy machine.

@@ -17,7 +17,7 @@ The cache is tied to the JDK's build, and the release has no JDK. So it must be 
 | --- | --- |
 | In the background, beside the first server | It takes 100 core-seconds just when that server is short of them, and the first start gains nothing. |
 | From a real server's own run | A JVM that records cannot use a cache, and must exit cleanly. |
-| **After a build, or before the first server** | 33 s here, once, against about 6 for the archive. The demo does without. |
+| **After a build, or before the first server** | 33 s here and 34 on two cores, once, against about 6 for the archive. The demo does without. |
 
 Of the 33 s, 17 are traffic and 14 are the JVM writing its files. Three servers train in one JVM, so that their counts add up.
 

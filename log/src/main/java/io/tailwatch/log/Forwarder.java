@@ -20,9 +20,9 @@ final class Forwarder {
     private final List<LeaderCalls> leaders;
 
     // Requests share their messages' fate, so those for closed ticks travel apart. So do those that a seal waits for.
-    private final Lane timely;
-    private final Lane closing;
-    private final Lane late;
+    private final Holding timely;
+    private final Holding closing;
+    private final Holding late;
 
     Forwarder(LogParts parts) {
         this.parts = parts;
@@ -30,9 +30,9 @@ final class Forwarder {
         leaders = IntStream.range(0, parts.shards().count())
                 .mapToObj(shard -> new LeaderCalls(shard, parts))
                 .toList();
-        timely = new Lane(true);
-        closing = new Lane(true);
-        late = new Lane(false);
+        timely = new Holding(true);
+        closing = new Holding(true);
+        late = new Holding(false);
     }
 
     /** From any thread. */
@@ -54,19 +54,20 @@ final class Forwarder {
         }
         long now = parts.liveness().nowMillis();
         long sendBy = parts.rounds().sendByMillis(save.tick(), now);
-        Lane lane = save.tick() <= parts.clock().closed()
+        Holding holding = save.tick() <= parts.clock().closed()
                 ? late
                 : sendBy < parts.rounds().endMillis(now) ? closing : timely;
         var held = new Held(save, new CompletableFuture<>());
-        lane.held.add(held, sendBy, now);
+        holding.held.add(held, sendBy, now);
         return held.outcomes;
     }
 
-    private final class Lane {
+    /** Requests that leave together. */
+    private final class Holding {
         private final Gathering<Held> held = new Gathering<>(parts.loop(), this::send);
         private final boolean isTimely;
 
-        Lane(boolean isTimely) {
+        Holding(boolean isTimely) {
             this.isTimely = isTimely;
         }
 

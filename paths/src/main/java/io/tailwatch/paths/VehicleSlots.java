@@ -21,7 +21,7 @@ final class VehicleSlots {
     private static final int FETCH = 512;
 
     /**
-     * Open addressing, at most half full. The low bits of an id's hash name its home. An entry is 0, or the hash with
+     * Open addressing, at most half full. The low bits of an id's hash name its first bucket. An entry is 0, or the hash with
      * slot + 1 in their place, so that the ids of other vehicles are seldom read.
      */
     private int[] buckets = new int[2 * FIRST_SIZE];
