@@ -52,6 +52,8 @@ The everyday city on 40 separate machines of 2 cores, one run of each. Cells are
 
 The slow disk was named 0.3 s after it was capped, the delay after 0.7 s, and the narrow link after 1.3 s. The loss at SIGTERM was in the ticks of the region's moves, and none at the handover.
 
+Five servers and their load generator on four shared cores, with more matching than fits, had a third of their results stale for two minutes. None gave anything up, in the cold start or after it.
+
 ## What was wrong with the first build
 
 - **A delay was made worse.** The region was taken as after a crash, and that cost a whole tick, where the delay alone cost next to nothing. It now gets a planned move while it keeps up.
