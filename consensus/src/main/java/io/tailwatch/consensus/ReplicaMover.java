@@ -86,6 +86,9 @@ final class ReplicaMover {
         }
         Optional<Integer> missing = wanted.stream()
                 .filter(server -> !voters.contains(server) && local.liveness().isUp(server))
+                // Feeding a sick server is slow, and holds up this server's other groups.
+                .filter(server -> ready.size() < wanted.size()
+                        || !Drain.of(local.liveness(), server).cause().isSickness())
                 .findFirst();
         Optional<Integer> surplus = surplus(wanted, voters, ready);
         // The control group's leader has no more work than its followers, so it stays wherever it is elected.
