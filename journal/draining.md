@@ -70,3 +70,4 @@ A link that narrows at a close loses that tick. The leader is already serving it
 
 Two slow disks in one shard slow it, whoever leads. They cost five ticks of twelve on five small servers, so their replicas now move at once. The next run, on other servers, lost eight: the election took 2.3 s,
 as it needs a slow disk's vote, and one replica was sent to the second sick server, which held up another for 11 s. A whole group now adds none on a sick server.
+Two more runs then lost five and four.
