@@ -42,10 +42,32 @@ Not built: fetching with the ticks' own reads, which saves a message but puts th
 A path is 60 codes of 5 bytes, one in each of 60 columns, in an order that has nothing to do with place. If one path in five moves, every cache line of those columns is read: 1,500 bytes a path, or 0.15 µs at 10 GB/s.
 Gathering, coding and decoding are three passes over 60 points at about 1.5 ns, and storing is 480 bytes. That is **0.5 µs**, before the engine indexes it. With one path in 25 the columns alone take 0.75 µs.
 
+`MoveBenchmark`, the everyday city on five regions and shards, side by side on a machine whose 32 threads were all busy. Ranges are over two losses.
+
+| Nanoseconds of CPU | Before | After |
+| --- | ---: | ---: |
+| Reading a lost region's path at its shard | 2,640–3,110 | 1,880–2,710 |
+| Decoding it | 360–390 | 250–300 |
+| Loading it, with the decoding, before the search can start | 5,310–5,860 | 2,020–2,090 |
+| A new leader's keys, for each vehicle | 2,170–2,230 | 1,380–1,530 |
+| Serving a tick, for each vehicle, while results wait | 36 | 28 |
+| Keys and handovers, for each vehicle and tick | 55, of which 35 ran beside the searches | 56, all in pauses |
+
+So a moved path takes about 4 µs where it took 8.5, and **the aim of 1 µs is missed**. Most of the gain in loading is the engine's, which now leaves part of its indexing to the next pause. One shard alone, at the best of 12 runs, reads
+a path in 1.0 µs where it took 1.5. What remains is flat: a third is copying and checking blocks, and the rest is scalar work of 3 to 4 ns a point. We stopped there, since only a recovery now waits for it.
+
 - Each arrival was found by a binary search in the shard's encoded windows, and copied with a miss of its own. Now its rank is a count of bits, and 64 are fetched at once.
 - Keys were added up tick by tick, with a miss in the table of edges for every position. A period's 8 points lie on one or two edges, so they are now located together, once an epoch, and not while results wait.
 - **Wrong guess: masks in place of branches.** A change of edge cannot be predicted, so we coded paths without a branch. Decoding went from 207 ns to 310, as each point then waited for the last through 15 instructions. The same bytes with a branch take 160.
 - Copying and checking a scratch block in one loop gained between nothing and a quarter in four runs, and gathering a tick's codes in three loops about a sixth. Both are near this machine's noise.
+
+## Under load
+
+On 40 machines near their limit, searches ended 500 to 750 ms after the close. A fetch that started then took the whole pause and was dropped, so the move fell on the tick that needed it: 221,000 paths, and 79% on time.
+A fetch now starts a third of a tick after the close at the latest, and the leader has its keys from the pause before.
+
+When a zone returned, 2.6 whole ticks were lost. By reading, its servers' 40-tick-old requests arrived at last, and made every shard key old epochs in the lane of the live reads. A shard now refuses a read that is 20 ticks
+behind the others', and a server that has been away waits for the current map. Neither change has been measured alone.
 
 ## A new leader's keys
 
@@ -62,3 +84,14 @@ the leader counts as lost. Keeping all followers keyed would cost about 0.1 core
 | One map was more than a server could load | Nothing limited it | A server gets what fits in its spare time over three pauses |
 | A recovery undid a planned map in haste | It started from the newest map, not the one in force | It starts from the one in force |
 | Heirs of a suburb took longest | They got equal cost | They get equal work to load |
+
+## Five servers and a crash
+
+The city on 5 × 4, pinned on one quiet machine. Cells are ticks' worth of results lost. The engine changed between the runs too.
+
+| Build | At the crash | At the return |
+| --- | --- | --- |
+| Planned moves, but followers not keyed | 1.03 | 0.04. It had an equal share 14 ticks after its process started. |
+| All of this entry | 0.38, 0.11 and 0.31 | None, three times |
+
+The first run then lost another server at the peak of a wrong place. That cost 2.2 ticks' worth, spread over 42 ticks in which the other four had no spare cores.

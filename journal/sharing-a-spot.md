@@ -31,11 +31,14 @@ Half of the city on 16 regions, seed 11, with the spot in ticks 85 to 154, on a 
 | 140–149 | 8,980; 2.81 | 19,360; 6.83 | 38,100; 28,500 |
 | 150–159 | 9,500; 1.63 | 9,280; 2.75 | 40,800; 23,800 |
 
+On 40 regions with seed 21, which goes round a circle, sharing took 4,900 ms against 4,590 in ticks 90–99, and 5,700 against 4,510 in the next ten. Its busiest was at 1.63 and 1.85, against 2.24 and 1.30. It moved six times as many paths.
+Cutting by count left the busiest at 22.7. Those runs were stopped before the centres met.
+
 ## Why cutting is in the product
 
-- Sharing saves up to 40% of the probes, but those are the cheap ones. A probe's work is the paths that it scores, and that is the same wherever it is done.
+- Sharing saves up to 42% of the probes, but those are the cheap ones. A probe's work is the paths that it scores, and that is the same wherever it is done.
 - The spot moves in each epoch, so every holder loads and indexes it again each time. That is the third more in the first stage.
-- Sharing did better in one place: when the centres first meet, the queries are spread already. But a rider from outside then asks one holder about the whole spot, and the cost model, which charges paths, no longer says which server will pay.
+- Sharing did better just after a sudden rise, as its queries are spread already. But a rider from outside then asks one holder about the whole spot, and the cost model, which charges paths, no longer says which server will pay.
   A balancer made for sharing might cure that. It would not cure the upkeep.
 
 ## What the balancer needed
@@ -45,6 +48,9 @@ Half of the city on 16 regions, seed 11, with the spot in ticks 85 to 154, on a 
 - **Work that the model missed was learnt as a slow server.** One region took 2.44 times the mean with a predicted 1.02. Its paths were then handed on at that low price, and overloaded the next. Time beyond 1.15 times what is
   expected is now added to the region's paths.
 - **A map in mid-epoch kept the next epoch from getting one**, as no report counted while a map was planned.
+
+With these three, a quarter of the city on 40 regions and seed 21 had its busiest at 1.85 as the spot started, 1.87 and 1.70 as the centres met, and 1.19 to 1.43 otherwise. They were not measured one by one. The table above
+has only the second of them.
 
 ## A second round of probes, which lost
 
