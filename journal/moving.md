@@ -41,7 +41,7 @@ A server was killed, and started again 6 s later, at five moments: as sending to
 | Servers of the old cluster | 99.987%: 21 results of one tick, at the second kill | 100% | 208 ms | 329 and 71 |
 | Servers of the new cluster | 100% | 100% | 302 ms | 302 and 98 |
 
-No tick was skipped or repeated. In the last two runs a phone's token from the old cluster read its query on both.
+Both runs with kills were played again on the final client, and had 100% in both columns. No tick was ever skipped or repeated. In the last two rows a phone's token from the old cluster read its query on both.
 
 With 1% of the roads changed, only 57% to 62% of the results were identical, though 99.6% of the matches were shared. So the comparison counts matches, and not equal results.
 
