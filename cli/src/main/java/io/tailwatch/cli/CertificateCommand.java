@@ -57,7 +57,9 @@ final class CertificateCommand {
         }
     }
 
-    @Command(description = "Lists the certificates and when they expire. Exits with 1 if a server has others.")
+    @Command(
+            description = "Lists the certificates and when they expire. Exits with 1 if a server has others.",
+            footer = "  tailwatch certificate list --cluster marrow")
     int list(@Mixin FolderOption cluster) throws IOException, InterruptedException {
         ClusterFolder folder = withKeys(cluster);
         List<Path> files = new ArrayList<>(List.of(folder.caCert()));
@@ -80,7 +82,9 @@ final class CertificateCommand {
         return new Rollout(folder, List.of()).report("ca.pem, server-ID.pem and server-ID.key", both) ? 0 : Main.FAILED;
     }
 
-    @Command(description = "Gives servers new keys and certificates, signed by the newest authority.")
+    @Command(
+            description = "Gives servers new keys and certificates, signed by the newest authority.",
+            footer = "  tailwatch certificate renew --cluster marrow --days 365")
     void renew(
             @Mixin FolderOption cluster,
             @Option(names = "--id", paramLabel = "N", description = "Only this server.") @Nullable Integer id,
@@ -114,7 +118,8 @@ final class CertificateCommand {
 
     @Command(
             name = "new-authority",
-            description = "Adds an authority to ca.pem, which signs from now on. The old one stays trusted.")
+            description = "Adds an authority to ca.pem, which signs from now on. The old one stays trusted.",
+            footer = "  tailwatch certificate new-authority --cluster marrow")
     void newAuthority(@Mixin FolderOption cluster, @Mixin Lifetime lifetime) throws IOException, InterruptedException {
         ClusterFolder folder = withKeys(cluster);
         CertificateAuthority.addSuccessor(folder.path(), folder.config().clusterId(), lifetime.get());
@@ -122,7 +127,10 @@ final class CertificateCommand {
         System.out.println("Give ca.pem to every client too. Then run: tailwatch certificate renew");
     }
 
-    @Command(name = "drop-old-authority", description = "Leaves only the newest authority in ca.pem.")
+    @Command(
+            name = "drop-old-authority",
+            description = "Leaves only the newest authority in ca.pem.",
+            footer = "  tailwatch certificate drop-old-authority --cluster marrow")
     void dropOldAuthority(@Mixin FolderOption cluster, @Mixin Insistence insistence)
             throws IOException, InterruptedException {
         ClusterFolder folder = withKeys(cluster);

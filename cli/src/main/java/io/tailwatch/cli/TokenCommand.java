@@ -34,7 +34,9 @@ final class TokenCommand {
     private static final String OLD = ".old";
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,49}");
 
-    @Command(description = "Lists the tokens, without their secrets. Exits with 1 if a server has others.")
+    @Command(
+            description = "Lists the tokens, without their secrets. Exits with 1 if a server has others.",
+            footer = "  tailwatch token list --cluster marrow")
     int list(@Mixin FolderOption cluster) throws IOException, InterruptedException {
         Tokens tokens = read(cluster.folder());
         for (Tokens.Token token : tokens.tokens()) {
@@ -48,7 +50,9 @@ final class TokenCommand {
                 : Main.FAILED;
     }
 
-    @Command(description = "Adds a token, and prints its secret on the first line.")
+    @Command(
+            description = "Adds a token, and prints its secret on the first line.",
+            footer = "  tailwatch token add --cluster marrow --name desk --rights query,vehicles")
     void add(
             @Mixin FolderOption cluster,
             @Option(names = "--name", paramLabel = "NAME", required = true, description = "For the audit log.")
@@ -75,7 +79,8 @@ final class TokenCommand {
 
     @Command(
             description =
-                    "Gives a token a new secret, and prints it. The old one works on, as NAME.old, until it is removed.")
+                    "Gives a token a new secret, and prints it. The old one works on, as NAME.old, until it is removed.",
+            footer = "  tailwatch token rotate --cluster marrow --name desk")
     void rotate(
             @Mixin FolderOption cluster,
             @Option(names = "--name", paramLabel = "NAME", required = true, description = "The token.") String name)
@@ -91,7 +96,9 @@ final class TokenCommand {
         });
     }
 
-    @Command(description = "Removes a token. That ends its streams, and those of the phones' tokens that it gave out.")
+    @Command(
+            description = "Removes a token. That ends its streams, and those of the phones' tokens that it gave out.",
+            footer = "  tailwatch token remove --cluster marrow --name desk.old")
     void remove(
             @Mixin FolderOption cluster,
             @Option(names = "--name", paramLabel = "NAME", required = true, description = "The token.") String name)
@@ -106,7 +113,8 @@ final class TokenCommand {
 
     @Command(
             description =
-                    "Gives a new cluster an old one's tokens in place of its own, so that phones' tokens work on both.")
+                    "Gives a new cluster an old one's tokens in place of its own, so that phones' tokens work on both.",
+            footer = "  tailwatch token copy --from marrow --to marrow-2")
     void copy(
             @Option(names = "--from", paramLabel = "DIR", required = true, description = "The old cluster's folder.")
                     Path from,

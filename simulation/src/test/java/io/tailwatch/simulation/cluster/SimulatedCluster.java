@@ -39,7 +39,7 @@ public final class SimulatedCluster {
         config.members().forEach(member -> add(member.id()));
     }
 
-    /** @param zones 0 for none */
+    /** With 0 zones, the member has none. */
     public static Member member(int id, int zones) {
         return new Member(id, "server-" + id, 0, 0, zones == 0 ? "" : "zone-" + id % zones);
     }
