@@ -1,7 +1,7 @@
 package io.tailwatch.region;
 
-import io.tailwatch.paths.RegionMap;
 import io.tailwatch.paths.Window;
+import io.tailwatch.paths.map.RegionMap;
 import io.tailwatch.roads.distance.RoadIndex;
 import java.util.function.UnaryOperator;
 

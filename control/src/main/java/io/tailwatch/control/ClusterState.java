@@ -1,7 +1,7 @@
 package io.tailwatch.control;
 
 import io.tailwatch.model.Schedule;
-import io.tailwatch.paths.RegionMap;
+import io.tailwatch.paths.map.RegionMap;
 import io.tailwatch.transport.Member;
 import java.util.List;
 import java.util.Optional;

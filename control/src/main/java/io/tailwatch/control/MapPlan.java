@@ -1,6 +1,6 @@
 package io.tailwatch.control;
 
-import io.tailwatch.paths.RegionMap;
+import io.tailwatch.paths.map.RegionMap;
 
 /** A region map and the first tick that it is for. */
 public record MapPlan(long fromTick, RegionMap map) {

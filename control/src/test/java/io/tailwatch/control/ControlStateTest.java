@@ -9,7 +9,7 @@ import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
-import io.tailwatch.paths.RegionMap;
+import io.tailwatch.paths.map.RegionMap;
 import io.tailwatch.transport.Member;
 import java.util.Base64;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.tailwatch.engine;
 
-import io.tailwatch.paths.PathSink;
 import io.tailwatch.paths.VehiclePath;
 import io.tailwatch.paths.Workers;
+import io.tailwatch.paths.handoff.PathSink;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 

@@ -1,6 +1,6 @@
 package io.tailwatch.log;
 
-import io.tailwatch.paths.Scratch;
+import io.tailwatch.paths.store.Scratch;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;

@@ -2,9 +2,9 @@ package io.tailwatch.log;
 
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
-import io.tailwatch.paths.NumberedVehicles;
-import io.tailwatch.paths.PositionTable;
 import io.tailwatch.paths.RadixSort;
+import io.tailwatch.paths.store.NumberedVehicles;
+import io.tailwatch.paths.store.PositionTable;
 import java.util.Arrays;
 import java.util.List;
 

@@ -2,7 +2,7 @@ package io.tailwatch.log;
 
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
-import io.tailwatch.paths.PositionTable;
+import io.tailwatch.paths.store.PositionTable;
 import io.tailwatch.roads.Point;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -2,8 +2,8 @@ package io.tailwatch.log;
 
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
-import io.tailwatch.paths.PathServer;
-import io.tailwatch.paths.PositionTable;
+import io.tailwatch.paths.handoff.PathServer;
+import io.tailwatch.paths.store.PositionTable;
 import io.tailwatch.runtime.Priority;
 import java.util.List;
 

@@ -1,6 +1,6 @@
 package io.tailwatch.log;
 
-import io.tailwatch.paths.PathRoster;
+import io.tailwatch.paths.handoff.PathRoster;
 import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;

@@ -1,6 +1,6 @@
 package io.tailwatch.log;
 
-import io.tailwatch.paths.PositionTable;
+import io.tailwatch.paths.store.PositionTable;
 import io.tailwatch.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.tailwatch.log;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
-import io.tailwatch.paths.TickSpans;
+import io.tailwatch.paths.store.TickSpans;
 import io.tailwatch.transport.ClusterConfig;
 import java.util.ArrayDeque;
 

@@ -1,7 +1,7 @@
 package io.tailwatch.log;
 
-import io.tailwatch.paths.PositionTable;
-import io.tailwatch.paths.PositionTable.Novelty;
+import io.tailwatch.paths.store.PositionTable;
+import io.tailwatch.paths.store.PositionTable.Novelty;
 import io.tailwatch.runtime.Futures;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;

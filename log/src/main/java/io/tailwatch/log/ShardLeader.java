@@ -1,7 +1,7 @@
 package io.tailwatch.log;
 
 import io.tailwatch.consensus.Groups;
-import io.tailwatch.paths.PositionTable;
+import io.tailwatch.paths.store.PositionTable;
 import io.tailwatch.runtime.Futures;
 import io.tailwatch.transport.Failures;
 import java.time.Duration;

@@ -2,7 +2,7 @@ package io.tailwatch.log;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine;
-import io.tailwatch.paths.Scratch;
+import io.tailwatch.paths.store.Scratch;
 import io.tailwatch.roads.distance.Plane;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.runtime.Futures;

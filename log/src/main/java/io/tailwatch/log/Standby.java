@@ -1,7 +1,7 @@
 package io.tailwatch.log;
 
-import io.tailwatch.paths.PositionTable;
-import io.tailwatch.paths.Scratch;
+import io.tailwatch.paths.store.PositionTable;
+import io.tailwatch.paths.store.Scratch;
 import io.tailwatch.runtime.Priority;
 import io.tailwatch.transport.Drain;
 import java.util.Arrays;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.model.Schedule;
-import io.tailwatch.paths.PathRoster;
 import io.tailwatch.paths.Window;
+import io.tailwatch.paths.handoff.PathRoster;
 import io.tailwatch.testkit.ArrayBytes;
 import java.util.HashMap;
 import java.util.Map;

@@ -3,7 +3,7 @@ package io.tailwatch.log;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine;
 import io.tailwatch.model.Schedule;
-import io.tailwatch.paths.Scratch;
+import io.tailwatch.paths.store.Scratch;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.testkit.SimulatedTime;
 import io.tailwatch.transport.ClusterConfig;

@@ -1,10 +1,10 @@
 package io.tailwatch.log;
 
 import io.tailwatch.model.Outcome;
-import io.tailwatch.paths.PathRoster;
-import io.tailwatch.paths.RegionMap;
-import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.Window;
+import io.tailwatch.paths.handoff.PathRoster;
+import io.tailwatch.paths.map.RegionMap;
+import io.tailwatch.paths.map.RegionView;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.city.CityGenerator;
 import io.tailwatch.roads.distance.RoadIndex;

@@ -44,12 +44,12 @@ public record Window(int size) {
         return Math.max(1, lag());
     }
 
-    long lastKeyTick(long epoch) {
+    public long lastKeyTick(long epoch) {
         return epoch - lag() - 1;
     }
 
     /** Throws unless the window at the tick holds the epoch's key ticks. */
-    void checkEpoch(long tick, long epoch) {
+    public void checkEpoch(long tick, long epoch) {
         if (epoch != epochOf(tick) && epoch != newestKeyedEpoch(tick)) {
             throw new IllegalArgumentException("the window at tick " + tick + " lacks the key ticks of epoch " + epoch);
         }

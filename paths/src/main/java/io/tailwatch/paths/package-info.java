@@ -1,4 +1,4 @@
-/** Paths: how a shard stores them, which region owns them, and how they reach it. */
+/** What a path is, and what the store, the region maps and the handoff share. */
 @NullMarked
 package io.tailwatch.paths;
 

@@ -6,17 +6,17 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** The contract's rules for storing positions and forming paths, written as plainly as possible. */
-final class NaiveLog {
+public final class NaiveLog {
     private final int size;
     private final Map<Long, TreeMap<Long, Long>> byVehicle = new TreeMap<>();
-    long sealed = -1;
-    long retainedFrom;
+    public long sealed = -1;
+    public long retainedFrom;
 
-    NaiveLog(Window window) {
+    public NaiveLog(Window window) {
         size = window.size();
     }
 
-    Outcome store(long tick, long vehicle, long point) {
+    public Outcome store(long tick, long vehicle, long point) {
         if (tick < retainedFrom) {
             return Outcome.EXPIRED;
         }
@@ -31,12 +31,12 @@ final class NaiveLog {
         return Outcome.ACCEPTED;
     }
 
-    NavigableMap<Long, Long> positions(long vehicle) {
+    public NavigableMap<Long, Long> positions(long vehicle) {
         return byVehicle.computeIfAbsent(vehicle, _ -> new TreeMap<>());
     }
 
     /** Every live vehicle's path. */
-    Map<Long, VehiclePath> paths(long tick) {
+    public Map<Long, VehiclePath> paths(long tick) {
         Map<Long, VehiclePath> paths = new TreeMap<>();
         byVehicle.forEach((vehicle, positions) -> {
             Long latest = positions.floorKey(tick);

@@ -2,6 +2,10 @@ package io.tailwatch.paths;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.paths.map.Cut;
+import io.tailwatch.paths.map.RegionMap;
+import io.tailwatch.paths.store.HeapBytes;
+import io.tailwatch.paths.store.Scratch;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.distance.Plane;
 import java.util.Arrays;
@@ -13,11 +17,11 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Random inputs for this package's tests. */
-final class Samples {
+public final class Samples {
     private Samples() {}
 
     /** A plane with a point's edge as its x and its offset as its y. */
-    record Grid(int side) implements Plane {
+    public record Grid(int side) implements Plane {
         @Override
         public long locate(long point) {
             return Point.of(Point.edge(point) & (side - 1), Point.offset(point) & (side - 1));
@@ -25,10 +29,10 @@ final class Samples {
     }
 
     /** Copies out of the heap, and spoils what is released, as using its room again would. */
-    static final class ReusedScratch implements Scratch {
-        final Set<HeapBytes> copies = ConcurrentHashMap.newKeySet();
+    public static final class ReusedScratch implements Scratch {
+        public final Set<HeapBytes> copies = ConcurrentHashMap.newKeySet();
 
-        long bytes() {
+        public long bytes() {
             return copies.stream().mapToLong(HeapBytes::length).sum();
         }
 
@@ -62,12 +66,12 @@ final class Samples {
     }
 
     /** Any number of bits is as likely as any other, so every width of code and of escape comes up. */
-    static long anyPoint(SplittableRandom random) {
+    public static long anyPoint(SplittableRandom random) {
         return Point.of(anyWidth(random), anyWidth(random));
     }
 
     /** A map cut at, or right beside, the places of the given paths. */
-    static RegionMap mapAround(long number, int[] servers, List<Cut> paths, SplittableRandom random) {
+    public static RegionMap mapAround(long number, int[] servers, List<Cut> paths, SplittableRandom random) {
         TreeMap<Cut, Integer> owners = new TreeMap<>(Map.of(Cut.FIRST, servers[random.nextInt(servers.length)]));
         for (int cuts = random.nextInt(12); cuts > 0 && !paths.isEmpty(); cuts--) {
             Cut path = paths.get(random.nextInt(paths.size()));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.paths.handoff.WindowCodec;
 import io.tailwatch.roads.Point;
 import java.util.Arrays;
 import java.util.SplittableRandom;

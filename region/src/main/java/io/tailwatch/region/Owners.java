@@ -1,7 +1,7 @@
 package io.tailwatch.region;
 
-import io.tailwatch.paths.Cover;
-import io.tailwatch.paths.RegionMap;
+import io.tailwatch.paths.map.Cover;
+import io.tailwatch.paths.map.RegionMap;
 
 /** Which regions own which paths and queries in an epoch. A query must have its rider's centre for that epoch. */
 record Owners(Cover cover, RegionMap queryOwners, long epoch) {

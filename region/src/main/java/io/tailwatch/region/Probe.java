@@ -2,7 +2,7 @@ package io.tailwatch.region;
 
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
-import io.tailwatch.paths.WindowCodec;
+import io.tailwatch.paths.handoff.WindowCodec;
 import java.util.Arrays;
 
 /**

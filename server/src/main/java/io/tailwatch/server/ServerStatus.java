@@ -3,7 +3,7 @@ package io.tailwatch.server;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.MapPlan;
-import io.tailwatch.paths.RegionMap;
+import io.tailwatch.paths.map.RegionMap;
 import io.tailwatch.region.tick.TickStats;
 import io.tailwatch.runtime.Build;
 import io.tailwatch.server.memory.Headroom;

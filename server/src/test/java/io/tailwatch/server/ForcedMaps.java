@@ -3,7 +3,7 @@ package io.tailwatch.server;
 import io.tailwatch.control.Command;
 import io.tailwatch.control.Control;
 import io.tailwatch.control.MapPlan;
-import io.tailwatch.paths.RegionMap;
+import io.tailwatch.paths.map.RegionMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;

@@ -1,8 +1,8 @@
 package io.tailwatch.benchmarks.baselines;
 
 import io.tailwatch.engine.Engine;
-import io.tailwatch.paths.PathSink;
 import io.tailwatch.paths.VehiclePath;
+import io.tailwatch.paths.handoff.PathSink;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.distance.Plane;
 import it.unimi.dsi.fastutil.ints.IntArrayList;

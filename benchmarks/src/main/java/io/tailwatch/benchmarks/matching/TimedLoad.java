@@ -3,10 +3,10 @@ package io.tailwatch.benchmarks.matching;
 import io.tailwatch.benchmarks.rig.Cpu;
 import io.tailwatch.benchmarks.rig.ShardSet;
 import io.tailwatch.engine.Engine;
-import io.tailwatch.paths.PathRoster;
-import io.tailwatch.paths.PathSink;
-import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.VehiclePath;
+import io.tailwatch.paths.handoff.PathRoster;
+import io.tailwatch.paths.handoff.PathSink;
+import io.tailwatch.paths.map.RegionView;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Loads an engine just as a server does. */

@@ -1,8 +1,8 @@
 package io.tailwatch.benchmarks.regions;
 
 import io.tailwatch.engine.partition.CostProfile;
-import io.tailwatch.paths.Cut;
-import io.tailwatch.paths.RegionMap;
+import io.tailwatch.paths.map.Cut;
+import io.tailwatch.paths.map.RegionMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;

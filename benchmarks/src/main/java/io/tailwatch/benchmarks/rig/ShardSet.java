@@ -1,12 +1,12 @@
 package io.tailwatch.benchmarks.rig;
 
 import io.tailwatch.model.PositionBatch;
-import io.tailwatch.paths.PathRoster;
-import io.tailwatch.paths.PathServer;
-import io.tailwatch.paths.PositionTable;
-import io.tailwatch.paths.RegionView;
-import io.tailwatch.paths.Scratch;
 import io.tailwatch.paths.Window;
+import io.tailwatch.paths.handoff.PathRoster;
+import io.tailwatch.paths.handoff.PathServer;
+import io.tailwatch.paths.map.RegionView;
+import io.tailwatch.paths.store.PositionTable;
+import io.tailwatch.paths.store.Scratch;
 import io.tailwatch.roads.distance.RoadIndex;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

@@ -1,6 +1,6 @@
 package io.tailwatch.engine.partition;
 
-import io.tailwatch.paths.RegionMap;
+import io.tailwatch.paths.map.RegionMap;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;

@@ -2,8 +2,8 @@ package io.tailwatch.engine.partition;
 
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
-import io.tailwatch.paths.Cut;
-import io.tailwatch.paths.RegionMap;
+import io.tailwatch.paths.map.Cut;
+import io.tailwatch.paths.map.RegionMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.tailwatch.engine.partition;
 
 import io.tailwatch.engine.partition.CostProfile.Piece;
-import io.tailwatch.paths.Cut;
-import io.tailwatch.paths.RegionMap;
+import io.tailwatch.paths.map.Cut;
+import io.tailwatch.paths.map.RegionMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

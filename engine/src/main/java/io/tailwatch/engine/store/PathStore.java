@@ -1,9 +1,9 @@
 package io.tailwatch.engine.store;
 
 import io.tailwatch.engine.Engine;
-import io.tailwatch.paths.PathSink;
 import io.tailwatch.paths.VehiclePath;
 import io.tailwatch.paths.Workers;
+import io.tailwatch.paths.handoff.PathSink;
 import io.tailwatch.roads.Point;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;

@@ -2,10 +2,10 @@ package io.tailwatch.engine.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tailwatch.paths.Curve;
-import io.tailwatch.paths.Cut;
-import io.tailwatch.paths.RegionMap;
 import io.tailwatch.paths.Window;
+import io.tailwatch.paths.map.Curve;
+import io.tailwatch.paths.map.Cut;
+import io.tailwatch.paths.map.RegionMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

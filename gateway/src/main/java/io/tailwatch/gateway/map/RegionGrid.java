@@ -1,8 +1,8 @@
 package io.tailwatch.gateway.map;
 
-import io.tailwatch.paths.PathKeys;
-import io.tailwatch.paths.RegionMap;
 import io.tailwatch.paths.Window;
+import io.tailwatch.paths.map.PathKeys;
+import io.tailwatch.paths.map.RegionMap;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.distance.RoadIndex;

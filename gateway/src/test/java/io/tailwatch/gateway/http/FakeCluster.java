@@ -11,7 +11,7 @@ import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.model.wire.ResultCodec;
-import io.tailwatch.paths.RegionMap;
+import io.tailwatch.paths.map.RegionMap;
 import io.tailwatch.region.results.ResultSource;
 import io.tailwatch.region.results.TickResults;
 import io.tailwatch.roads.Point;

@@ -1,7 +1,7 @@
 package io.tailwatch.region.results;
 
 import io.tailwatch.model.Schedule;
-import io.tailwatch.paths.Scratch;
+import io.tailwatch.paths.store.Scratch;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
 import java.io.UncheckedIOException;

@@ -2,7 +2,7 @@ package io.tailwatch.region.results;
 
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
-import io.tailwatch.paths.Scratch;
+import io.tailwatch.paths.store.Scratch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.tailwatch.region.results;
 
 import io.tailwatch.log.ScratchFiles;
-import io.tailwatch.paths.Scratch;
+import io.tailwatch.paths.store.Scratch;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import java.util.function.LongUnaryOperator;

@@ -1,8 +1,8 @@
 package io.tailwatch.region.results;
 
 import io.tailwatch.model.Result;
-import io.tailwatch.paths.RegionMap;
-import io.tailwatch.paths.RegionView;
+import io.tailwatch.paths.map.RegionMap;
+import io.tailwatch.paths.map.RegionView;
 import io.tailwatch.region.results.Part.Coverage;
 import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;

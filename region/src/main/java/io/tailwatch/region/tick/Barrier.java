@@ -3,7 +3,7 @@ package io.tailwatch.region.tick;
 import io.tailwatch.control.steering.Progress;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
-import io.tailwatch.paths.RegionView;
+import io.tailwatch.paths.map.RegionView;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Peers;

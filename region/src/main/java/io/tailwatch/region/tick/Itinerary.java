@@ -2,7 +2,7 @@ package io.tailwatch.region.tick;
 
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.MapPlan;
-import io.tailwatch.paths.RegionView;
+import io.tailwatch.paths.map.RegionView;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.tailwatch.region.tick;
 
 import io.tailwatch.control.steering.Progress;
-import io.tailwatch.paths.RegionView;
+import io.tailwatch.paths.map.RegionView;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the other servers how far this region has got. For the loop. */

@@ -1,6 +1,6 @@
 package io.tailwatch.region.tick;
 
-import io.tailwatch.paths.PositionTable;
+import io.tailwatch.paths.store.PositionTable;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.RoadGraph;
 import java.util.Arrays;

@@ -1,8 +1,8 @@
 package io.tailwatch.region.tick;
 
-import io.tailwatch.paths.PathRoster;
-import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.Workers;
+import io.tailwatch.paths.handoff.PathRoster;
+import io.tailwatch.paths.map.RegionView;
 import io.tailwatch.region.Region;
 import io.tailwatch.runtime.Loop;
 import java.util.List;

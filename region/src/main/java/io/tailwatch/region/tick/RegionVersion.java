@@ -2,7 +2,7 @@ package io.tailwatch.region.tick;
 
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
-import io.tailwatch.paths.RegionView;
+import io.tailwatch.paths.map.RegionView;
 import java.util.Comparator;
 
 /**

@@ -3,7 +3,7 @@ package io.tailwatch.region.tick;
 import io.tailwatch.control.QuerySet;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.wire.ByteWriter;
-import io.tailwatch.paths.RegionView;
+import io.tailwatch.paths.map.RegionView;
 import io.tailwatch.region.Agenda;
 import io.tailwatch.region.ProbeAnswer;
 import io.tailwatch.region.ProbeBatch;

@@ -2,7 +2,7 @@ package io.tailwatch.region.tick;
 
 import io.tailwatch.engine.partition.Cadence;
 import io.tailwatch.engine.partition.CostProfile;
-import io.tailwatch.paths.RegionView;
+import io.tailwatch.paths.map.RegionView;
 import io.tailwatch.region.Region;
 import io.tailwatch.runtime.Priority;
 import java.lang.ref.WeakReference;

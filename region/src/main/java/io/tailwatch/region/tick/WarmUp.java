@@ -2,13 +2,13 @@ package io.tailwatch.region.tick;
 
 import io.tailwatch.control.QuerySet;
 import io.tailwatch.model.Query;
-import io.tailwatch.paths.PathKeys;
-import io.tailwatch.paths.PathServer;
-import io.tailwatch.paths.PositionTable;
-import io.tailwatch.paths.RegionMap;
-import io.tailwatch.paths.RegionView;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
+import io.tailwatch.paths.handoff.PathServer;
+import io.tailwatch.paths.map.PathKeys;
+import io.tailwatch.paths.map.RegionMap;
+import io.tailwatch.paths.map.RegionView;
+import io.tailwatch.paths.store.PositionTable;
 import io.tailwatch.region.DirectSearch;
 import io.tailwatch.region.Region;
 import io.tailwatch.roads.distance.RoadIndex;

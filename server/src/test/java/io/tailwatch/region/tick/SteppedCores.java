@@ -11,7 +11,7 @@ import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.Status;
-import io.tailwatch.paths.Scratch;
+import io.tailwatch.paths.store.Scratch;
 import io.tailwatch.region.results.ResultCollector;
 import io.tailwatch.region.results.ResultSpace;
 import io.tailwatch.region.results.TickResults;

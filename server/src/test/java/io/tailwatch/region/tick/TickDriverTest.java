@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import io.tailwatch.control.Command;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
-import io.tailwatch.paths.RegionMap;
+import io.tailwatch.paths.map.RegionMap;
 import io.tailwatch.region.results.TickResults;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Priority;

@@ -7,7 +7,7 @@ import io.tailwatch.gateway.http.SimulatedGateway;
 import io.tailwatch.log.DiskWatch;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.ShardedLog;
-import io.tailwatch.paths.Scratch;
+import io.tailwatch.paths.store.Scratch;
 import io.tailwatch.region.results.ResultSpace;
 import io.tailwatch.server.Core;
 import io.tailwatch.simulation.world.Host;

@@ -3,7 +3,7 @@ package io.tailwatch.simulation.faults;
 import io.tailwatch.control.Command;
 import io.tailwatch.control.Control;
 import io.tailwatch.control.MapPlan;
-import io.tailwatch.paths.RegionMap;
+import io.tailwatch.paths.map.RegionMap;
 import io.tailwatch.region.tick.Phase;
 import io.tailwatch.simulation.clients.Crew;
 import io.tailwatch.simulation.cluster.SimulatedServer;

@@ -1,0 +1,166 @@
+package io.tailwatch.paths.handoff;
+
+import io.tailwatch.paths.Window;
+import io.tailwatch.paths.Workers;
+import io.tailwatch.paths.map.PathKeys;
+import io.tailwatch.paths.store.Column;
+import io.tailwatch.paths.store.SealedTicks;
+import io.tailwatch.roads.distance.Plane;
+import java.util.Arrays;
+import java.util.function.LongFunction;
+
+/**
+ * Works out the curve keys of a shard's paths. It keeps each path's mean place in every period of the key ticks, so the
+ * next epoch's keys need only one more period. A period's points lie on one or two edges, and are located together while those are in the cache.
+ */
+final class Centres {
+    private static final int SLOTS_PER_TASK = 8 * SealedTicks.BATCH;
+
+    private final Window window;
+    private final PathKeys keys;
+    private final Workers workers;
+    private final int period;
+
+    /** The last tick that has been added. */
+    private long lastTick = Long.MIN_VALUE;
+
+    /** By slot, its point in that tick. This and its means mean nothing if it was not live then. */
+    private long[] latest = {};
+
+    /** A ring of the key's periods, with each slot's mean place. */
+    private final long[][] means;
+
+    Centres(PathKeys keys, Workers workers) {
+        this.keys = keys;
+        this.workers = workers;
+        window = keys.window();
+        period = window.period();
+        means = new long[window.keyTicks() / period][0];
+    }
+
+    /**
+     * By slot, the key of each of the slots that are live at the tick, as an unsigned int.
+     *
+     * @param live ascending
+     * @param tick the last key tick
+     * @param starting the slots whose trips start in a tick
+     */
+    int[] keys(SealedTicks ticks, int[] live, long tick, LongFunction<int[]> starting) {
+        int[] keyBySlot = new int[ticks.slotLimit()];
+        if (means.length == 0) {
+            return keyBySlot;
+        }
+        makeRoom(ticks.slotLimit());
+        // A slot is sure to keep its vehicle only while its positions are open.
+        boolean leadsOn = lastTick == tick - period && ticks.reachesBackTo(lastTick - window.size() + 1);
+        for (long next = tick - period + 1; leadsOn && next <= tick; next++) {
+            startTrips(ticks.column(next), starting.apply(next));
+        }
+        lastTick = Long.MIN_VALUE;
+        long firstTick = tick + 1 - (leadsOn ? period : window.keyTicks());
+        workers.inBatches(live.length, SLOTS_PER_TASK, (from, to) -> {
+            Batch batch = new Batch(ticks, live, Math.min(SealedTicks.BATCH, to - from));
+            for (int first = from; first < to; first += SealedTicks.BATCH) {
+                batch.begin(first, Math.min(SealedTicks.BATCH, to - first), leadsOn, firstTick, tick);
+                for (long start = firstTick; start <= tick; start += period) {
+                    batch.addPeriod(start);
+                }
+                batch.end(keyBySlot);
+            }
+        });
+        lastTick = tick;
+        return keyBySlot;
+    }
+
+    /** A trip's first position fills all of the window before it. */
+    private void startTrips(Column column, int[] slots) {
+        for (int slot : slots) {
+            latest[slot] = column.point(slot);
+            long place = keys.plane().locate(latest[slot]);
+            for (long[] mean : means) {
+                mean[slot] = place;
+            }
+        }
+    }
+
+    private void makeRoom(int slots) {
+        if (latest.length < slots) {
+            int room = slots + slots / 16;
+            latest = Arrays.copyOf(latest, room);
+            Arrays.setAll(means, i -> Arrays.copyOf(means[i], room));
+        }
+    }
+
+    /** One thread's run of neighbouring slots, taken through the ticks together. */
+    private final class Batch {
+        private final SealedTicks ticks;
+        private final int[] slots;
+        private final long[] points;
+        private final long[] reported;
+        private final long[] places;
+        private final long[] xSums;
+        private final long[] ySums;
+        private final byte[] buffer;
+        private int from;
+        private int count;
+
+        Batch(SealedTicks ticks, int[] slots, int size) {
+            this.ticks = ticks;
+            this.slots = slots;
+            points = new long[size];
+            reported = new long[size];
+            places = new long[size];
+            xSums = new long[size];
+            ySums = new long[size];
+            buffer = SealedTicks.bufferFor(size);
+        }
+
+        void begin(int first, int size, boolean leadsOn, long firstTick, long tick) {
+            from = first;
+            count = size;
+            if (leadsOn) {
+                for (int i = 0; i < count; i++) {
+                    points[i] = latest[slots[from + i]];
+                }
+            } else {
+                ticks.pointsAt(slots, from, count, firstTick, tick, points, buffer);
+            }
+        }
+
+        void addPeriod(long start) {
+            Arrays.fill(xSums, 0);
+            Arrays.fill(ySums, 0);
+            for (long tick = start; tick < start + period; tick++) {
+                ticks.column(tick).points(slots, from, count, reported, buffer);
+                SealedTicks.fillGaps(reported, points, count, points);
+                keys.plane().locate(points, count, places);
+                addPlaces();
+            }
+            long[] mean = means[Math.floorMod(Math.floorDiv(start, period), means.length)];
+            for (int i = 0; i < count; i++) {
+                mean[slots[from + i]] = PathKeys.mean(xSums[i], ySums[i], period);
+            }
+        }
+
+        private void addPlaces() {
+            for (int i = 0; i < count; i++) {
+                xSums[i] += places[i] >>> Integer.SIZE;
+                ySums[i] += places[i] & 0xFFFF_FFFFL;
+            }
+        }
+
+        void end(int[] keyBySlot) {
+            for (int i = 0; i < count; i++) {
+                int slot = slots[from + i];
+                long x = 0;
+                long y = 0;
+                for (long[] mean : means) {
+                    x += Plane.x(mean[slot]);
+                    y += Plane.y(mean[slot]);
+                }
+                latest[slot] = points[i];
+                keyBySlot[slot] = (int) keys.key(keys.centreOfSums(x, y));
+            }
+        }
+    }
+}

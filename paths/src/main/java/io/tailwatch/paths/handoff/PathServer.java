@@ -1,0 +1,237 @@
+package io.tailwatch.paths.handoff;
+
+import io.tailwatch.paths.Window;
+import io.tailwatch.paths.Workers;
+import io.tailwatch.paths.handoff.Share.Ranges;
+import io.tailwatch.paths.store.Column;
+import io.tailwatch.paths.store.PositionTable;
+import io.tailwatch.paths.store.SealedTicks;
+import io.tailwatch.roads.distance.Plane;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers regions' requests for one shard's paths. An answer depends only on the request and the sealed positions, so
+ * any replica gives the same bytes, as often as it is asked. It answers one request at a time, and shares out only the large parts of that.
+ */
+public final class PathServer {
+    /** A share's slots in order of vehicle id, which is the order of the reader's roster. */
+    private record Members(Share share, int[] slots, long digest) {
+        static Members none(Share share) {
+            return new Members(share, new int[0], 0);
+        }
+    }
+
+    /** What a request comes to, before any point is read. */
+    private record Change(PathRequest asked, Members now, int[] departures, int[] staying, int[] arrivals) {}
+
+    /** A reader that has not asked for this long has gone. If it comes back, its share is worked out again. */
+    private static final int REMEMBERED_TICKS = PathRoster.MOST_STEPS;
+
+    /** Enough for the compiler to see what real paths are like, and a few milliseconds' work. */
+    private static final int STANDBY_PATHS = 2000;
+
+    private final PositionTable table;
+    private final Window window;
+    private final Workers workers;
+    private final Ownership ownership;
+
+    /** By server, both ends of its last request, for its next one starts from one of them. */
+    private final Map<Integer, List<Members>> lastAsked = new HashMap<>();
+
+    /** The ticks that the last reader stepped through. Others are about to. */
+    private final NavigableMap<Long, Column> onHeap = new TreeMap<>();
+
+    private @Nullable Share standbyShare;
+    /** Only between {@link #expect} and {@link #rest}. */
+    private @Nullable EncodedWindows expected;
+
+    public PathServer(PositionTable table, Window window, Plane plane) {
+        this(table, window, plane, Workers.INLINE);
+    }
+
+    public PathServer(PositionTable table, Window window, Plane plane, Workers workers) {
+        this.table = table;
+        this.window = window;
+        this.workers = workers;
+        ownership = new Ownership(window, plane, workers);
+    }
+
+    /**
+     * Answers a {@link PathRoster#request}. The wanted tick must be sealed.
+     *
+     * @throws PositionTable.ExpiredException unless the held and the wanted tick both have their 2W - 1 ticks
+     */
+    public byte[] answer(byte[] request) {
+        return answer(PathRequest.decode(request));
+    }
+
+    /**
+     * Serves a sealed tick to a small region that does not exist. Done at every tick, that keeps the epoch's keys and
+     * compiled code ready for the day when real regions come here.
+     *
+     * @throws PositionTable.ExpiredException as {@link #answer} does
+     */
+    public synchronized void standBy(long tick) {
+        long epoch = window.epochOf(tick);
+        // Each epoch starts from nothing, so that whole windows are written too.
+        Share held = standbyShare != null
+                        && standbyShare.tick() == tick - 1
+                        && standbyShare.own().epoch() == epoch
+                ? standbyShare
+                : null;
+        try (SealedTicks ticks = table.read(tick, tick)) {
+            standbyShare = new Share(
+                    tick, held != null ? held.own() : ownership.first(ticks, tick, epoch, STANDBY_PATHS), null);
+        }
+        answer(new PathRequest(-1, 0, held, standbyShare));
+    }
+
+    /**
+     * Reads the windows that these requests will need, all in one pass. Each region's arrivals are a sparse sample of the shard, and cost
+     * several times as much when they are read alone. Call {@link #rest} once they have been answered.
+     *
+     * @throws PositionTable.ExpiredException as {@link #answer} does
+     */
+    public synchronized void expect(List<byte[]> requests) {
+        List<PathRequest> all = requests.stream()
+                .map(PathRequest::decode)
+                .filter(asked -> !asked.bringsOnlyNewTrips())
+                .toList();
+        if (all.size() < 2) {
+            return;
+        }
+        long tick = all.stream().mapToLong(asked -> asked.want().tick()).max().orElseThrow();
+        List<PathRequest> newest =
+                all.stream().filter(asked -> asked.want().tick() == tick).toList();
+        try (SealedTicks ticks = table.read(
+                newest.stream().mapToLong(PathRequest::heldTick).min().orElseThrow(), tick)) {
+            BitSet arrivals = new BitSet();
+            newest.forEach(asked -> Arrays.stream(change(ticks, asked).arrivals).forEach(arrivals::set));
+            expected = new EncodedWindows(ticks, arrivals, tick, window.size(), workers);
+        }
+    }
+
+    /**
+     * For a leader, in the pause after a sealed tick: does what the next requests would otherwise wait for. That is an epoch's keys
+     * once they are known, and before the epoch starts, what each reader will keep of the paths that it holds.
+     *
+     * @throws PositionTable.ExpiredException as {@link #answer} does
+     */
+    public synchronized void workAhead(long tick) {
+        try (SealedTicks ticks = table.read(tick, tick)) {
+            if (!lastAsked.isEmpty() && window.lag() > 0) {
+                ownership.key(ticks, tick, window.newestKeyedEpoch(tick));
+            }
+            lastAsked.replaceAll((_, known) -> {
+                Members last = known.getLast();
+                Ranges coming = last.share.coming();
+                if (coming == null || coming.epoch() != tick + 1 || last.share.tick() != tick) {
+                    return known;
+                }
+                Share kept = new Share(tick, coming, null);
+                return List.of(after(last, ticks, kept, ownership.slots(ticks, kept)), last);
+            });
+        }
+    }
+
+    /** For when a tick's readers have their answers: lets go of what {@link #expect} read, and forgets readers that have gone. */
+    public synchronized void rest(long tick) {
+        expected = null;
+        lastAsked.values().removeIf(ends -> ends.getLast().share.tick() < tick - REMEMBERED_TICKS);
+    }
+
+    private synchronized byte[] answer(PathRequest asked) {
+        try (SealedTicks ticks = table.read(asked.heldTick(), asked.want().tick())) {
+            return reply(ticks, change(ticks, asked)).encode();
+        }
+    }
+
+    private Change change(SealedTicks ticks, PathRequest asked) {
+        asked.check(window);
+        Share heldShare = asked.held();
+        Share want = asked.want();
+        List<Members> known = lastAsked.getOrDefault(asked.server(), List.of());
+        Members held = heldShare == null ? Members.none(want) : members(ticks, heldShare, known);
+        Members now = find(want, known).orElseGet(() -> {
+            Optional<Members> earlier = heldShare == null
+                    ? Optional.empty()
+                    : Stream.concat(Stream.of(held), known.stream())
+                            .filter(members ->
+                                    members.share.tick() == heldShare.tick() && members.share.sameRanges(want))
+                            .findFirst();
+            return earlier.map(from ->
+                            after(from, ticks, want, ownership.follow(ticks, from.slots, from.share.tick(), want)))
+                    .orElseGet(() -> after(held, ticks, want, ownership.slots(ticks, want)));
+        });
+        lastAsked.put(asked.server(), heldShare == null ? List.of(now) : List.of(held, now));
+        RosterChange leaving = new RosterChange(
+                ticks, held.slots, ownership.unbroken(ticks, now.slots, asked.heldTick(), want.tick()));
+        int[] staying = leaving.staying();
+        // Only a load of several ticks can span the end of one trip and the start of the vehicle's next.
+        RosterChange joining = asked.steps() > 1 ? new RosterChange(ticks, staying, now.slots) : leaving;
+        return new Change(asked, now, leaving.departures(), staying, joining.arrivals());
+    }
+
+    private PathReply reply(SealedTicks ticks, Change change) {
+        PathRequest asked = change.asked;
+        long tick = asked.want().tick();
+        BitSet liveBefore = asked.held() == null ? new BitSet() : ownership.live(ticks, asked.heldTick());
+        return new PathReply(
+                tick,
+                asked.want().own().epoch(),
+                asked.mapNumber(),
+                change.now.slots.length,
+                change.now.digest,
+                change.departures,
+                ticks.vehicles(change.arrivals),
+                (int) Arrays.stream(change.arrivals).filter(liveBefore::get).count(),
+                steps(ticks, change.staying, asked.heldTick(), tick),
+                asked.bringsOnlyNewTrips()
+                        ? WindowCodec.writeNewTrips(ticks.column(tick), change.arrivals, window.size())
+                        : windows(ticks, change.arrivals, tick));
+    }
+
+    private byte[] windows(SealedTicks ticks, int[] slots, long tick) {
+        if (expected != null && expected.has(tick, slots)) {
+            return expected.of(slots);
+        }
+        BitSet members = new BitSet();
+        Arrays.stream(slots).forEach(members::set);
+        return new EncodedWindows(ticks, members, tick, window.size(), workers).of(slots);
+    }
+
+    private List<Steps> steps(SealedTicks ticks, int[] slots, long heldTick, long tick) {
+        if (tick > heldTick) {
+            onHeap.keySet().removeIf(kept -> kept <= heldTick || kept > tick);
+        }
+        return LongStream.rangeClosed(heldTick + 1, tick)
+                .mapToObj(step -> Steps.of(
+                        slots,
+                        onHeap.computeIfAbsent(step, _ -> ticks.column(step).onHeap())))
+                .toList();
+    }
+
+    private Members members(SealedTicks ticks, Share share, List<Members> known) {
+        return find(share, known)
+                .orElseGet(() -> after(Members.none(share), ticks, share, ownership.slots(ticks, share)));
+    }
+
+    private static Optional<Members> find(Share share, List<Members> known) {
+        return known.stream().filter(members -> members.share.equals(share)).findFirst();
+    }
+
+    private static Members after(Members before, SealedTicks ticks, Share share, int[] slots) {
+        long digest = before.digest + new RosterChange(ticks, before.slots, slots).digestChange();
+        return new Members(share, slots, digest);
+    }
+}

@@ -1,0 +1,105 @@
+package io.tailwatch.paths.handoff;
+
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.paths.VehiclePath;
+import java.util.Arrays;
+import java.util.List;
+
+/** The paths that a region holds from one shard, in order of vehicle id. One thread at a time. */
+final class ShardRoster {
+    /** Few enough to stay in cache between being decoded and being stored. */
+    private static final int APPENDED_AT_ONCE = 512;
+
+    private final int windowSize;
+    private long[] vehicles = {};
+    private int[] sinkSlots = {};
+    private int count;
+    private long idDigest;
+
+    ShardRoster(int windowSize) {
+        this.windowSize = windowSize;
+    }
+
+    int count() {
+        return count;
+    }
+
+    /** Whether the reply leads from this roster to the one that the shard meant. */
+    boolean fits(PathReply reply, long steps) {
+        int[] departures = reply.departures();
+        int staying = count - departures.length;
+        if (staying + reply.arrivals().length != reply.count()
+                || reply.steps().size() != steps
+                || reply.steps().stream().anyMatch(step -> step.count() != staying)
+                || (departures.length > 0 && departures[departures.length - 1] >= count)) {
+            return false;
+        }
+        long digest = idDigest;
+        for (int index : departures) {
+            digest -= PathReply.digestOf(vehicles[index]);
+        }
+        for (long vehicle : reply.arrivals()) {
+            digest += PathReply.digestOf(vehicle);
+        }
+        return digest == reply.digest();
+    }
+
+    void removeDepartures(PathReply reply, PathSink sink) {
+        for (int index : reply.departures()) {
+            sink.remove(sinkSlots[index]);
+        }
+        if (reply.departures().length > 0) {
+            for (Object array : List.of(vehicles, sinkSlots)) {
+                RosterChange.copyWithout(reply.departures(), array, count, array);
+            }
+            count -= reply.departures().length;
+        }
+    }
+
+    void append(Steps steps, PathSink sink) {
+        int[] slots = new int[Math.min(steps.count(), APPENDED_AT_ONCE)];
+        long[] points = new long[slots.length];
+        for (int from = 0; from < steps.count(); from += slots.length) {
+            int length = Math.min(slots.length, steps.count() - from);
+            System.arraycopy(sinkSlots, from, slots, 0, length);
+            steps.decode(from, length, points);
+            sink.append(slots, points, length);
+        }
+    }
+
+    void addArrivals(PathReply reply, PathSink sink) {
+        long[] arrivals = reply.arrivals();
+        if (vehicles.length < reply.count()) {
+            int capacity = reply.count() + reply.count() / 8;
+            vehicles = Arrays.copyOf(vehicles, capacity);
+            sinkSlots = Arrays.copyOf(sinkSlots, capacity);
+        }
+        int[] places = makeRoom(arrivals);
+        ByteReader windows = new ByteReader(reply.windows());
+        long[] points = new long[windowSize];
+        for (int i = 0; i < arrivals.length; i++) {
+            int silentTicks = WindowCodec.read(windows, points);
+            vehicles[places[i]] = arrivals[i];
+            sinkSlots[places[i]] = sink.add(new VehiclePath(arrivals[i], points, silentTicks));
+        }
+        count = reply.count();
+        idDigest = reply.digest();
+    }
+
+    /** Opens a gap for each arrival, from the back so that nothing is overwritten, and returns their indexes. */
+    private int[] makeRoom(long[] arrivals) {
+        int[] places = new int[arrivals.length];
+        int end = count;
+        for (int i = arrivals.length - 1; i >= 0; i--) {
+            // The search starts a few gaps back, since many arrivals lie close together.
+            int near = (int) Math.max(0, end - 8L * (end / (i + 1) + 1));
+            int from = ~Arrays.binarySearch(
+                    vehicles, near < end && vehicles[near] < arrivals[i] ? near : 0, end, arrivals[i]);
+            System.arraycopy(vehicles, from, vehicles, from + i + 1, end - from);
+            System.arraycopy(sinkSlots, from, sinkSlots, from + i + 1, end - from);
+            places[i] = from + i;
+            end = from;
+        }
+        return places;
+    }
+}

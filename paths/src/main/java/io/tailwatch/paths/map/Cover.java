@@ -1,0 +1,122 @@
+package io.tailwatch.paths.map;
+
+import io.tailwatch.paths.Window;
+import io.tailwatch.roads.distance.Plane;
+import java.util.Arrays;
+
+/**
+ * Finds the regions that a query must visit. Thread-safe.
+ *
+ * <p>The floor. The key ticks are slots of the window and no term is negative, so a score is at least the sum of their
+ * distances. Each distance is at least |x(rider) - x(vehicle)|, so that sum is at least keyTicks times the difference
+ * of the mean x; likewise y. A path scoring at most L therefore has true means within L / keyTicks of the rider's. Both
+ * centres are rounded down by less than {@link PathKeys#ROUNDING_DM}, which the square searched here adds.
+ */
+public final class Cover {
+    /** A square of the curve's cells, with the servers that own any of it. It is divided only if they are several. */
+    private record Square(int x, int y, int side, int[] servers, Square[] quarters) {}
+
+    private record Box(int west, int east, int south, int north) {
+        boolean misses(Square square) {
+            return square.x > east
+                    || square.x + square.side <= west
+                    || square.y > north
+                    || square.y + square.side <= south;
+        }
+
+        boolean holds(Square square) {
+            return square.x >= west
+                    && square.x + square.side - 1 <= east
+                    && square.y >= south
+                    && square.y + square.side - 1 <= north;
+        }
+    }
+
+    private static final int[] NOBODY = {};
+
+    private final int keyTicks;
+    private final int side;
+    private final int sideBits;
+    private final RegionMap map;
+    private final Square root;
+
+    public Cover(Window window, Plane plane, RegionMap map) {
+        keyTicks = window.keyTicks();
+        side = plane.side();
+        sideBits = Integer.numberOfTrailingZeros(side);
+        this.map = map;
+        root = square(map, 0, 0, 1 << Curve.BITS);
+    }
+
+    public RegionMap map() {
+        return map;
+    }
+
+    /**
+     * Every server that may own a path scoring at most the limit, in ascending order.
+     *
+     * @param riderCentre for the same epoch as the paths' keys
+     */
+    public int[] reached(long riderCentre, long limitDm) {
+        // With no key ticks there is no floor.
+        long radius = keyTicks == 0 ? side : Math.clamp(limitDm / keyTicks, 0, side) + PathKeys.ROUNDING_DM;
+        int x = Plane.x(riderCentre);
+        int y = Plane.y(riderCentre);
+        Box box = new Box(cell(x - radius), cell(x + radius), cell(y - radius), cell(y + radius));
+        int straddled = (box.west ^ box.east) | (box.south ^ box.north);
+        Square square = root;
+        while (square.quarters.length > 0 && straddled < square.side / 2) {
+            int half = square.side / 2;
+            square = square.quarters[((box.west & half) == 0 ? 0 : 1) + ((box.south & half) == 0 ? 0 : 2)];
+        }
+        return collect(square, box, NOBODY).clone();
+    }
+
+    private int cell(long coordinate) {
+        return Curve.cell(Math.clamp(coordinate, 0, side - 1), sideBits);
+    }
+
+    private static int[] collect(Square square, Box box, int[] found) {
+        if (square.quarters.length == 0 || box.holds(square)) {
+            return union(found, square.servers);
+        }
+        int[] all = found;
+        for (Square quarter : square.quarters) {
+            if (!box.misses(quarter)) {
+                all = collect(quarter, box, all);
+            }
+        }
+        return all;
+    }
+
+    private static int[] union(int[] some, int[] others) {
+        if (some.length == 0) {
+            return others;
+        }
+        int[] all = some;
+        for (int server : others) {
+            int at = ~Arrays.binarySearch(all, server);
+            if (at >= 0) {
+                all = Arrays.copyOf(all, all.length + 1);
+                System.arraycopy(all, at, all, at + 1, all.length - 1 - at);
+                all[at] = server;
+            }
+        }
+        return all;
+    }
+
+    private static Square square(RegionMap map, int x, int y, int side) {
+        long keyCount = (long) side * side;
+        long firstKey = Curve.key(x, y) & -keyCount;
+        int firstRange = map.rangeOf(firstKey, 0);
+        int lastRange = map.rangeOf(firstKey + keyCount - 1, Long.MAX_VALUE);
+        int[] servers = Arrays.stream(map.owners(), firstRange, lastRange + 1)
+                .distinct()
+                .sorted()
+                .toArray();
+        Square[] quarters = new Square[servers.length > 1 && side > 1 ? 4 : 0];
+        int half = side / 2;
+        Arrays.setAll(quarters, i -> square(map, x + (i & 1) * half, y + (i >> 1) * half, half));
+        return new Square(x, y, side, servers, quarters);
+    }
+}

@@ -1,0 +1,119 @@
+package io.tailwatch.paths.store;
+
+import io.tailwatch.model.Outcome;
+import io.tailwatch.roads.Point;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * A tick that still takes positions, as a list in the order in which they were saved. Vehicles come in random order, so
+ * adding to a list spares the cache miss that a column would cost.
+ */
+final class OpenTick {
+    private static final int PAGE = 512;
+    private static final byte ACCEPTED = Outcome.ACCEPTED.code();
+
+    private int[] slots = {};
+    private long[] points = {};
+    private int size;
+    private long[] present = {};
+    private int greatestEdge;
+    private int greatestOffset;
+
+    /** By slot, in pages, the place in the list of the first {@link #indexed} positions. Only repeats need it. */
+    private int[][] places = {};
+
+    private int indexed;
+
+    /** What the tick was last counted for in its table. */
+    private long chargedBytes;
+
+    /**
+     * The most heap that a tick takes with a list of this length: 12 bytes in the list, as many again for a copy that a
+     * checkpoint may need, a bit for each slot, and the pages of places.
+     */
+    static long mostBytes(long positions, long slotLimit) {
+        return 256 + 24 * positions + slotLimit / 7 + Integer.BYTES * Math.min(PAGE * positions, slotLimit + PAGE);
+    }
+
+    long chargedBytes() {
+        return chargedBytes;
+    }
+
+    /** The first position of a slot wins. Every slot is below the limit. */
+    void store(int[] newSlots, int slotLimit, long[] newPoints, int count, byte[] outcomes) {
+        if (slotLimit > present.length * Long.SIZE) {
+            present = Arrays.copyOf(present, Math.ceilDiv(slotLimit, Long.SIZE));
+        }
+        if (size + count > slots.length) {
+            slots = Arrays.copyOf(slots, size + size / 4 + count);
+            points = Arrays.copyOf(points, slots.length);
+        }
+        chargedBytes = mostBytes(slots.length, slotLimit);
+        Arrays.fill(outcomes, 0, count, ACCEPTED);
+        for (int i = 0; (i = claim(newSlots, newPoints, i, count)) < count; i++) {
+            outcomes[i] = repeat(point(newSlots[i]), newPoints[i]);
+        }
+    }
+
+    /** Stores the points from this index on, up to the first whose slot has one already, and gives that index. */
+    private int claim(int[] newSlots, long[] newPoints, int from, int count) {
+        int edge = greatestEdge;
+        int offset = greatestOffset;
+        int end = from;
+        for (; end < count && (present[newSlots[end] >>> 6] & (1L << newSlots[end])) == 0; end++) {
+            present[newSlots[end] >>> 6] |= 1L << newSlots[end];
+            edge = Math.max(edge, Point.edge(newPoints[end]));
+            offset = Math.max(offset, Point.offset(newPoints[end]));
+        }
+        greatestEdge = edge;
+        greatestOffset = offset;
+        System.arraycopy(newSlots, from, slots, size, end - from);
+        System.arraycopy(newPoints, from, points, size, end - from);
+        size += end - from;
+        return end;
+    }
+
+    static byte repeat(long stored, long offered) {
+        return stored == offered ? ACCEPTED : Outcome.CONFLICT.code();
+    }
+
+    /** A new set of the slots that have a position. */
+    BitSet slots() {
+        return BitSet.valueOf(present);
+    }
+
+    boolean has(int slot) {
+        return slot >>> 6 < present.length && (present[slot >>> 6] & (1L << slot)) != 0;
+    }
+
+    /** The slot's point, or {@code Point.NONE}. */
+    long point(int slot) {
+        if (!has(slot)) {
+            return Point.NONE;
+        }
+        if (places.length <= present.length * Long.SIZE / PAGE) {
+            places = Arrays.copyOf(places, present.length * Long.SIZE / PAGE + 1);
+        }
+        for (; indexed < size; indexed++) {
+            int page = slots[indexed] / PAGE;
+            places[page] = places[page] == null ? new int[PAGE] : places[page];
+            places[page][slots[indexed] % PAGE] = indexed;
+        }
+        return points[places[slot / PAGE][slot % PAGE]];
+    }
+
+    Column pack() {
+        return new Column(slots(), PointCode.covering(greatestEdge, greatestOffset), slots, points);
+    }
+
+    /** An empty tick, with this one's list if that was well used. A new one would live just long enough for the collector to copy it. */
+    OpenTick successor() {
+        var next = new OpenTick();
+        if (2 * size >= slots.length) {
+            next.slots = slots;
+            next.points = points;
+        }
+        return next;
+    }
+}

@@ -1,0 +1,315 @@
+package io.tailwatch.paths.store;
+
+import io.tailwatch.model.Outcome;
+import io.tailwatch.paths.Window;
+import io.tailwatch.paths.handoff.PathServer;
+import io.tailwatch.roads.Point;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's saved positions: an {@link OpenTick} for each tick that still takes them, and a {@link Column} for each
+ * sealed one that has any. Thread-safe. Columns never change, so a {@link PathServer} reads them without the lock and
+ * never holds up the writer, and they can leave the heap.
+ */
+public final class PositionTable {
+    /** Ticks that were asked for have been dropped. */
+    public static final class ExpiredException extends RuntimeException {
+        ExpiredException(String message) {
+            super(message);
+        }
+    }
+
+    /** How a position relates to those that are stored. */
+    public enum Novelty {
+        NEW_VEHICLE,
+        NEXT_POSITION,
+        REPEAT
+    }
+
+    private final Window window;
+    private final Scratch scratch;
+    private final VehicleSlots slots = new VehicleSlots();
+    private final TreeMap<Long, OpenTick> open = new TreeMap<>();
+    private final Columns columns = new Columns();
+    private final TreeMap<Long, Numbering> numberings = new TreeMap<>();
+
+    /** The first tick of each open {@link SealedTicks}. Columns and slots are not reused under a reader. */
+    private final LongArrayList pinned = new LongArrayList();
+
+    private OpenTick spare = new OpenTick();
+
+    /** The slots of the numbered batch that is being stored. */
+    private int[] resolved = {};
+
+    private boolean closed;
+    private long offloadedThrough = -1;
+
+    private volatile long sealed = -1;
+    private volatile long retainedFrom;
+    private volatile int vehicleCount;
+    private long openBytes;
+
+    /** A table that stays on the heap. */
+    public PositionTable(Window window) {
+        this(window, Scratch.NONE);
+    }
+
+    public PositionTable(Window window, Scratch scratch) {
+        this.window = window;
+        this.scratch = scratch;
+    }
+
+    /**
+     * Stores the first {@code count} positions, which must be valid, in order, and gives each an {@link Outcome} code. The
+     * first position of a vehicle and tick wins, and repeating it is accepted until the tick expires.
+     */
+    public void store(long tick, long[] vehicles, long[] points, int count, byte[] outcomes) {
+        int[] found;
+        SealedTicks ticks;
+        synchronized (this) {
+            if (closed || tick < retainedFrom) {
+                Arrays.fill(outcomes, 0, count, notStored(tick));
+                return;
+            }
+            if (tick > sealed) {
+                storeOpen(tick, slots.findOrAddAll(vehicles, count), points, count, outcomes);
+                return;
+            }
+            found = slots.findAll(vehicles, count);
+            ticks = pin(tick, tick);
+        }
+        // Without the lock, since an old column may have to come from the disk.
+        try (ticks) {
+            // Under overload most are late, and this spares them a checked read each.
+            BitSet saved = ticks.reporting(tick, tick);
+            for (int i = 0; i < count; i++) {
+                outcomes[i] = found[i] != VehicleSlots.ABSENT && saved.get(found[i])
+                        ? OpenTick.repeat(ticks.column(tick).point(found[i]), points[i])
+                        : Outcome.LATE.code();
+            }
+        }
+    }
+
+    /**
+     * The first {@code count} vehicles of a batch as a leader should log them, in the given arrays. Null, with nothing
+     * changed, unless the tick is open and closes soon.
+     */
+    public synchronized @Nullable NumberedVehicles number(long tick, long[] vehicles, int count, long[] numbers) {
+        if (closed || !TickSpans.isSoonAfter(sealed, tick)) {
+            return null;
+        }
+        return numberingOf(tick).shorten(vehicles, count, numbers, slots);
+    }
+
+    /**
+     * Stores a numbered batch, in its place in the log. If a seal has overtaken it, nothing is stored or told: its
+     * numbers may be forgotten, and sending it again gives the outcomes.
+     */
+    public synchronized void store(long tick, NumberedVehicles vehicles, long[] points, byte[] outcomes) {
+        Arrays.fill(outcomes, 0, vehicles.count(), notStored(tick));
+        // A restored table replays only parts of the spans that have wholly expired. In the span where expiry ends, the
+        // expired ticks still give numbers.
+        if (closed || tick <= sealed || tick < TickSpans.startOf(retainedFrom)) {
+            return;
+        }
+        resolved = resolved.length < vehicles.count() ? new int[vehicles.count()] : resolved;
+        numberingOf(tick).resolve(vehicles, slots, resolved);
+        if (tick >= retainedFrom) {
+            storeOpen(tick, resolved, points, vehicles.count(), outcomes);
+        }
+    }
+
+    /** Closes every tick up to this one. */
+    public synchronized void seal(long throughTick) {
+        if (throughTick <= sealed) {
+            return;
+        }
+        Map<Long, OpenTick> closing = open.headMap(throughTick, true);
+        closing.forEach((tick, positions) -> {
+            columns.add(tick, positions);
+            openBytes -= positions.chargedBytes();
+            spare = positions.successor();
+        });
+        closing.clear();
+        numberings.headMap(TickSpans.startOf(throughTick + 1)).clear();
+        sealed = throughTick;
+    }
+
+    /** Moves newly sealed ticks into the scratch, and holds no lock while it writes. If that fails, close the table. */
+    public void offload() {
+        SortedMap<Long, Column> unmoved;
+        synchronized (this) {
+            unmoved = columns.between(offloadedThrough + 1, sealed);
+            offloadedThrough = sealed;
+        }
+        unmoved.forEach((tick, column) -> {
+            Column moved = column.movedTo(scratch);
+            synchronized (this) {
+                columns.replace(tick, moved);
+            }
+        });
+    }
+
+    /** Expires every earlier tick. */
+    public synchronized void dropBefore(long tick) {
+        retainedFrom = Math.max(retainedFrom, tick);
+        reclaim();
+    }
+
+    /** Expires everything, and gives the scratch back as soon as no reader is left. */
+    public synchronized void close() {
+        closed = true;
+        dropBefore(Long.MAX_VALUE);
+    }
+
+    /** The last closed tick; -1 at first. */
+    public long sealed() {
+        return sealed;
+    }
+
+    /** The first tick that has not expired; 0 at first. */
+    public long retainedFrom() {
+        return retainedFrom;
+    }
+
+    /** The vehicles with positions, and for up to 16 ticks those whose last one has expired. Takes no lock. */
+    public int vehicleCount() {
+        return vehicleCount;
+    }
+
+    /** The most heap that the open ticks take. */
+    public synchronized long openBytes() {
+        return openBytes;
+    }
+
+    /** What so many positions for one tick may add to {@link #openBytes}. */
+    public long mostBytesToOpen(int positions) {
+        return OpenTick.mostBytes(positions, vehicleCount + (long) positions);
+    }
+
+    /** What positions of these vehicles for this open tick would be to the table. */
+    public synchronized Novelty[] novelties(long tick, long[] vehicles) {
+        OpenTick reported = open.getOrDefault(tick, spare);
+        int[] found = slots.findAll(vehicles, vehicles.length);
+        Novelty[] novelties = new Novelty[found.length];
+        for (int i = 0; i < found.length; i++) {
+            novelties[i] = found[i] == VehicleSlots.ABSENT
+                    ? Novelty.NEW_VEHICLE
+                    : reported.has(found[i]) ? Novelty.REPEAT : Novelty.NEXT_POSITION;
+        }
+        return novelties;
+    }
+
+    /** The first tick from this one on that has a position, or may have: one that is still open, or has expired. */
+    public synchronized long firstNotSilent(long from) {
+        return from < retainedFrom || from > sealed ? from : columns.firstFrom(from, sealed + 1);
+    }
+
+    /** A vehicle's saved points by tick, sealed or not, from this one on. */
+    public SortedMap<Long, Long> positions(long vehicle, long fromTick) {
+        var saved = new TreeMap<Long, Long>();
+        int slot;
+        long first;
+        SortedMap<Long, Column> sealedTicks;
+        synchronized (this) {
+            slot = slots.find(vehicle);
+            if (slot == VehicleSlots.ABSENT) {
+                return saved;
+            }
+            first = Math.max(fromTick, retainedFrom);
+            open.tailMap(first).forEach((tick, positions) -> saved.put(tick, positions.point(slot)));
+            sealedTicks = columns.between(first, sealed);
+            pinned.add(first);
+        }
+        // Without the lock, since a column may have to come from the disk.
+        try {
+            sealedTicks.forEach((tick, column) -> saved.put(tick, column.point(slot)));
+        } finally {
+            unpin(first);
+        }
+        saved.values().removeIf(point -> point == Point.NONE);
+        return saved;
+    }
+
+    /** Gives all of a sealed tick's positions, in batches of at most that many, in an order of this replica's own. */
+    public void export(long tick, int batchSize, BiConsumer<long[], long[]> vehiclesAndPoints) {
+        try (SealedTicks ticks = pin(tick, tick)) {
+            int[] reporting = SealedTicks.toArray(ticks.reporting(tick, tick));
+            Column column = ticks.column(tick);
+            for (int from = 0; from < reporting.length; from += batchSize) {
+                int[] batch = Arrays.copyOfRange(reporting, from, Math.min(reporting.length, from + batchSize));
+                vehiclesAndPoints.accept(
+                        ticks.vehicles(batch),
+                        Arrays.stream(batch).mapToLong(column::point).toArray());
+            }
+        }
+    }
+
+    /** Opens everything that the paths of ticks {@code first..last} are made from. */
+    public SealedTicks read(long first, long last) {
+        return pin(first - 2L * window.size() + 2, last);
+    }
+
+    private synchronized SealedTicks pin(long from, long last) {
+        if (last > sealed) {
+            throw new IllegalStateException("tick " + last + " is not sealed; the last sealed tick is " + sealed);
+        }
+        if (Math.max(from, 0) < retainedFrom) {
+            throw new ExpiredException("reading tick " + last + " needs positions from tick " + Math.max(from, 0)
+                    + ", but ticks before " + retainedFrom + " have expired");
+        }
+        Column[] run = columns.run(from, last);
+        pinned.add(from);
+        return new SealedTicks(window, from, run, slots.vehicles(), slots.limit(), () -> unpin(from));
+    }
+
+    private Numbering numberingOf(long tick) {
+        return numberings.computeIfAbsent(TickSpans.startOf(tick), _ -> new Numbering(slots.limit()));
+    }
+
+    private byte notStored(long tick) {
+        return (closed || tick >= retainedFrom ? Outcome.UNAVAILABLE : Outcome.EXPIRED).code();
+    }
+
+    private void storeOpen(long tick, int[] found, long[] points, int count, byte[] outcomes) {
+        if (open.putIfAbsent(tick, spare) == null) {
+            spare = new OpenTick();
+        }
+        OpenTick positions = Objects.requireNonNull(open.get(tick));
+        openBytes -= positions.chargedBytes();
+        positions.store(found, slots.limit(), points, count, outcomes);
+        openBytes += positions.chargedBytes();
+        vehicleCount = slots.size();
+    }
+
+    private synchronized void unpin(long tick) {
+        pinned.rem(tick);
+        if (closed) {
+            reclaim();
+        }
+    }
+
+    /** Frees what has expired and has no reader. The rest waits for the next call. */
+    private void reclaim() {
+        long keepFrom = Math.min(retainedFrom, pinned.longStream().min().orElse(Long.MAX_VALUE));
+        Map<Long, OpenTick> neverSealed = open.headMap(keepFrom);
+        if (columns.dropBefore(keepFrom) || !neverSealed.isEmpty()) {
+            neverSealed.values().forEach(positions -> openBytes -= positions.chargedBytes());
+            neverSealed.clear();
+            BitSet used = new BitSet(slots.limit());
+            columns.addSlotsTo(used);
+            open.values().forEach(positions -> used.or(positions.slots()));
+            numberings.values().forEach(numbering -> numbering.addSlotsTo(used));
+            slots.keepOnly(used);
+        }
+        vehicleCount = slots.size();
+    }
+}
