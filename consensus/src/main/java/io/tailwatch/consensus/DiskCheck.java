@@ -110,10 +110,10 @@ final class DiskCheck {
     }
 
     private void found() throws IOException {
-        List<List<Integer>> layout = TargetPlacement.founding(local.config());
-        for (int group = 0; group < layout.size(); group++) {
-            if (layout.get(group).contains(local.self())) {
-                folders.get(group).install(Snapshot.founding(layout.get(group)), false);
+        List<List<Integer>> placement = TargetPlacement.founding(local.config());
+        for (int group = 0; group < placement.size(); group++) {
+            if (placement.get(group).contains(local.self())) {
+                folders.get(group).install(Snapshot.founding(placement.get(group)), false);
                 diskRecord.setMark(group, DiskRecord.Mark.FOUNDED);
             }
         }

@@ -22,11 +22,11 @@ class PlacementTest {
                     .collect(Collectors.partitioningBy(server -> server == 0 || random.nextInt(5) > 0));
             List<Integer> up = Objects.requireNonNull(byUp.get(true));
             List<Integer> down = Objects.requireNonNull(byUp.get(false));
-            List<List<Integer>> layout = Placement.of(shards, up, down, Zones.NONE);
+            List<List<Integer>> placement = Placement.of(shards, up, down, Zones.NONE);
             int members = up.size() + down.size();
 
-            assertThat(layout.getFirst()).doesNotHaveDuplicates().hasSize(members >= 5 ? 5 : Math.min(3, members));
-            List<List<Integer>> ofShards = layout.subList(1, layout.size());
+            assertThat(placement.getFirst()).doesNotHaveDuplicates().hasSize(members >= 5 ? 5 : Math.min(3, members));
+            List<List<Integer>> ofShards = placement.subList(1, placement.size());
             for (List<Integer> holders : ofShards) {
                 assertThat(holders).doesNotHaveDuplicates().hasSize(Math.min(3, members));
                 assertThat(up).containsAll(holders.subList(0, Math.min(3, up.size())));

@@ -41,10 +41,10 @@ class ReplicationTest {
     void commitsInOrderAndEveryServerKnowsTheLeaders() {
         try (var cluster = new TestCluster(folder, 4, 4, TestCluster.WHOLE_LOG)) {
             cluster.startAll();
-            List<List<Integer>> layout = TargetPlacement.founding(cluster.config);
+            List<List<Integer>> placement = TargetPlacement.founding(cluster.config);
             for (int group = 1; group <= 4; group++) {
                 int shard = group;
-                List<Integer> holders = layout.get(group);
+                List<Integer> holders = placement.get(group);
                 await(
                         "all know of group " + group,
                         () -> cluster.all().stream()
@@ -60,7 +60,7 @@ class ReplicationTest {
             cluster.awaitWhole(Groups.CONTROL, 0, 1, 2);
             assertThatThrownBy(leader.propose(SHARD, new byte[Groups.MAX_ENTRY_BYTES + 1])::join)
                     .hasCauseInstanceOf(Groups.NotProposedException.class);
-            assertThatThrownBy(cluster.get(layout.get(SHARD).stream()
+            assertThatThrownBy(cluster.get(placement.get(SHARD).stream()
                                     .filter(server -> server != cluster.leader(SHARD))
                                     .findFirst()
                                     .orElseThrow())
@@ -242,15 +242,15 @@ class ReplicationTest {
         var tuning = TestCluster.tuning(Duration.ofMillis(300), Duration.ofSeconds(1));
         try (var cluster = new TestCluster(folder, 3, 3, tuning)) {
             cluster.startAll();
-            awaitLayout(cluster, List.of(0, 1, 2), List.of());
+            awaitPlacement(cluster, List.of(0, 1, 2), List.of());
             cluster.add();
             cluster.add();
-            awaitLayout(cluster, List.of(0, 1, 2, 3, 4), List.of());
+            awaitPlacement(cluster, List.of(0, 1, 2, 3, 4), List.of());
             cluster.stop(1);
-            awaitLayout(cluster, List.of(0, 2, 3, 4), List.of(1));
+            awaitPlacement(cluster, List.of(0, 2, 3, 4), List.of(1));
             cluster.start(1);
             cluster.all().forEach(server -> server.place(Set.of(0), Set.of()));
-            awaitLayout(cluster, List.of(1, 2, 3, 4), List.of());
+            awaitPlacement(cluster, List.of(1, 2, 3, 4), List.of());
             await("server 0 is drained", () -> !cluster.get(1).holdsReplicas(0));
             await(
                     "server 0 has no replica open",
@@ -263,7 +263,7 @@ class ReplicationTest {
     void aReturningServerTakesNoLeadFromOneThatHasNoOther() {
         try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
             cluster.startAll();
-            awaitLayout(cluster, List.of(0, 1, 2), List.of());
+            awaitPlacement(cluster, List.of(0, 1, 2), List.of());
             int first = Placement.of(1, List.of(0, 1, 2), List.of(), Zones.NONE)
                     .get(SHARD)
                     .getFirst();
@@ -325,15 +325,15 @@ class ReplicationTest {
     void drainedServersGiveUpTheirReplicasOnlyIfThreeOthersRemain() {
         try (var cluster = new TestCluster(folder, 4, 3, TestCluster.WHOLE_LOG)) {
             cluster.startAll();
-            awaitLayout(cluster, List.of(0, 1, 2, 3), List.of());
+            awaitPlacement(cluster, List.of(0, 1, 2, 3), List.of());
 
             new Drain(Drain.Cause.NONE, Set.of(Drain.Work.REPLICAS))
                     .announce(cluster.networks.get(1).liveness());
-            awaitLayout(cluster, List.of(0, 2, 3), List.of(1));
+            awaitPlacement(cluster, List.of(0, 2, 3), List.of(1));
 
             new Drain(Drain.Cause.FULL_DISK, Set.of(Drain.Work.REPLICAS))
                     .announce(cluster.networks.get(2).liveness());
-            awaitLayout(cluster, List.of(0, 1, 3), List.of(2));
+            awaitPlacement(cluster, List.of(0, 1, 3), List.of(2));
         }
     }
 
@@ -342,7 +342,7 @@ class ReplicationTest {
     void aNewVoterVotesEvenIfItsLeaderDiedAsItWasAdded() {
         try (var cluster = new TestCluster(folder, 3, 4, TestCluster.WHOLE_LOG)) {
             cluster.startAll();
-            awaitLayout(cluster, List.of(0, 1, 2), List.of());
+            awaitPlacement(cluster, List.of(0, 1, 2), List.of());
             cluster.lose((server, request) -> server == 3
                     && append(request)
                             .filter(append -> !append.getInitializing())
@@ -413,28 +413,28 @@ class ReplicationTest {
     }
 
     /** Commits to every group until each has just the replicas, that it should, and no server leads more shards than it must. */
-    private static void awaitLayout(TestCluster cluster, List<Integer> up, List<Integer> down) {
-        List<List<Integer>> layout = Placement.of(cluster.config.shards(), up, down, Zones.NONE);
+    private static void awaitPlacement(TestCluster cluster, List<Integer> up, List<Integer> down) {
+        List<List<Integer>> placement = Placement.of(cluster.config.shards(), up, down, Zones.NONE);
         long mostLeads = Math.ceilDiv(cluster.config.shards(), up.size());
         await(
-                "the layout " + layout,
-                () -> IntStream.range(0, layout.size())
+                "the placement " + placement,
+                () -> IntStream.range(0, placement.size())
                                 .filter(group -> {
                                     cluster.commit(group, 1, 1_000);
                                     int leader = cluster.leader(group);
                                     Replica replica = cluster.get(leader).replica(group);
                                     return replica != null
-                                            && Set.copyOf(replica.voters()).equals(Set.copyOf(layout.get(group)))
+                                            && Set.copyOf(replica.voters()).equals(Set.copyOf(placement.get(group)))
                                             && (group == Groups.CONTROL
                                                     || (up.contains(leader)
                                                             && shardsLedBy(cluster, leader) <= mostLeads));
                                 })
                                 .count()
-                        == layout.size());
-        for (int group = 0; group < layout.size(); group++) {
+                        == placement.size());
+        for (int group = 0; group < placement.size(); group++) {
             cluster.awaitWhole(
                     group,
-                    layout.get(group).stream()
+                    placement.get(group).stream()
                             .filter(up::contains)
                             .mapToInt(id -> id)
                             .toArray());

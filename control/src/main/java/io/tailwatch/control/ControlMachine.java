@@ -68,7 +68,7 @@ final class ControlMachine implements Machine {
         encoding = null;
         Optional<Checkpoint> ready = Optional.ofNullable(last).map(CompletableFuture::join);
         ready.ifPresent(checkpoint -> checkpointBytes = checkpoint.state().length);
-        long tick = state.layout().fixedThrough();
+        long tick = state.clusterState().fixedThrough();
         if (bytesLogged * CHECKPOINT_BYTES_PER_LOG_BYTE > checkpointBytes
                 || tick - checkpointTick >= MOST_TICKS_BETWEEN_CHECKPOINTS) {
             checkpointTick = tick;

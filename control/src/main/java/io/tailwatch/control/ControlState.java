@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
 record ControlState(
         boolean manual,
         long version,
-        ClusterState layout,
+        ClusterState clusterState,
         List<Long> recentlyFixed,
         RecentChanges changes,
         QueryTable queries) {
@@ -40,7 +40,7 @@ record ControlState(
         ByteWriter out = new ByteWriter(4096 + 32 * (int) queries.load().held() + 10 * changes.size())
                 .unsigned(FORMAT)
                 .unsigned(version)
-                .block(Json.write(layout));
+                .block(Json.write(clusterState));
         out.unsigned(recentlyFixed.size());
         recentlyFixed.forEach(out::signed);
         changes.write(out);
@@ -56,13 +56,13 @@ record ControlState(
                     .formatted(format, OLDEST_FORMAT, FORMAT));
         }
         long version = in.unsigned();
-        ClusterState layout = Json.read(in.block(), ClusterState.class);
+        ClusterState clusterState = Json.read(in.block(), ClusterState.class);
         List<Long> recentlyFixed =
                 LongStream.range(0, in.unsignedInt()).mapToObj(_ -> in.signed()).toList();
         RecentChanges changes = format > OLDEST_FORMAT ? RecentChanges.read(in) : RecentChanges.NONE;
         QueryTable queries = format > OLDEST_FORMAT
-                ? QueryTable.read(in, layout.fixedThrough())
-                : QueryTable.readFormat2(in, layout.fixedThrough());
-        return new ControlState(manual, version, layout, recentlyFixed, changes, queries);
+                ? QueryTable.read(in, clusterState.fixedThrough())
+                : QueryTable.readFormat2(in, clusterState.fixedThrough());
+        return new ControlState(manual, version, clusterState, recentlyFixed, changes, queries);
     }
 }

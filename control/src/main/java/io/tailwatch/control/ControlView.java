@@ -53,8 +53,8 @@ public final class ControlView {
         return shown;
     }
 
-    public ClusterState layout() {
-        return shown.layout();
+    public ClusterState clusterState() {
+        return shown.clusterState();
     }
 
     /** The queries that cover a tick, which must be fixed. Nothing is copied. */
@@ -85,14 +85,14 @@ public final class ControlView {
     }
 
     public long closed() {
-        return layout().fixedThrough();
+        return clusterState().fixedThrough();
     }
 
     public long published() {
-        return layout().published();
+        return clusterState().published();
     }
 
-    /** Called when the layout has changed, which a change of queries alone does not do. */
+    /** Called when the cluster state has changed, which a change of queries alone does not do. */
     public void onChange(Runnable listener) {
         listeners.add(listener);
     }
@@ -197,9 +197,9 @@ public final class ControlView {
     }
 
     private void show(ControlState newest) {
-        boolean newLayout = !newest.layout().equals(shown.layout()) || shown.version() == 0;
+        boolean clusterChanged = !newest.clusterState().equals(shown.clusterState()) || shown.version() == 0;
         shown = newest;
-        if (newLayout) {
+        if (clusterChanged) {
             listeners.forEach(Runnable::run);
         }
         fixedTicks.reach(closed());

@@ -162,7 +162,7 @@ public final class ReplicatedQueryBook implements QueryBook {
 
     @Override
     public long fixedThrough() {
-        return view.layout().fixedThrough();
+        return view.clusterState().fixedThrough();
     }
 
     @Override
@@ -177,14 +177,14 @@ public final class ReplicatedQueryBook implements QueryBook {
 
     @Override
     public OptionalLong currentTick() {
-        ClusterState layout = view.layout();
-        long current = layout.fixedThrough() >= 0 ? layout.fixedThrough() + 1 : layout.firstNamed();
+        ClusterState clusterState = view.clusterState();
+        long current = clusterState.fixedThrough() >= 0 ? clusterState.fixedThrough() + 1 : clusterState.firstNamed();
         return current < 0 ? OptionalLong.empty() : OptionalLong.of(current);
     }
 
     @Override
     public OptionalLong firstTick() {
-        long first = view.layout().firstNamed();
+        long first = view.clusterState().firstNamed();
         return first < 0 ? OptionalLong.empty() : OptionalLong.of(first);
     }
 

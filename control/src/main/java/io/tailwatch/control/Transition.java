@@ -33,14 +33,14 @@ final class Transition {
     private static final int MOST_FORGOTTEN = Query.MAX_PER_REQUEST + 1;
 
     private final long version;
-    private ClusterState layout;
+    private ClusterState clusterState;
     private List<Long> recentlyFixed;
     private RecentChanges changes;
     private QueryTable queries;
 
     private Transition(ControlState before) {
         version = before.version() + 1;
-        layout = before.layout();
+        clusterState = before.clusterState();
         recentlyFixed = before.recentlyFixed();
         changes = before.changes();
         queries = before.queries();
@@ -57,7 +57,12 @@ final class Transition {
         step.forget(before.manual());
         return new Outcome(
                 new ControlState(
-                        before.manual(), step.version, step.layout, step.recentlyFixed, step.changes, step.queries),
+                        before.manual(),
+                        step.version,
+                        step.clusterState,
+                        step.recentlyFixed,
+                        step.changes,
+                        step.queries),
                 reply);
     }
 
@@ -78,25 +83,25 @@ final class Transition {
                 return end(end);
             }
             case Command.Fix(long tick) -> fix(tick);
-            case Command.Name(long tick) -> layout = layout.naming(tick);
-            case Command.Publish publish -> layout = layout.publishing(publish);
-            case Command.Rewind(long tick) -> layout = layout.rewinding(tick);
-            case Command.Plan(MapPlan plan, boolean recovery) -> layout = layout.planning(plan, recovery);
+            case Command.Name(long tick) -> clusterState = clusterState.naming(tick);
+            case Command.Publish publish -> clusterState = clusterState.publishing(publish);
+            case Command.Rewind(long tick) -> clusterState = clusterState.rewinding(tick);
+            case Command.Plan(MapPlan plan, boolean recovery) -> clusterState = clusterState.planning(plan, recovery);
             case Command.SetBackfill _ -> {}
             case Command.AddMember(Member member) ->
-                layout = layout.with(layout.membership().adding(member));
+                clusterState = clusterState.with(clusterState.membership().adding(member));
             case Command.RetireMember(int id) ->
-                layout = layout.with(layout.membership().startingToRetire(id));
+                clusterState = clusterState.with(clusterState.membership().startingToRetire(id));
             case Command.SetZones(var zones) ->
-                layout = layout.with(layout.membership().inZones(zones));
+                clusterState = clusterState.with(clusterState.membership().inZones(zones));
             case Command.RemoveMember(int id) ->
-                layout = layout.with(layout.membership().removing(id));
+                clusterState = clusterState.with(clusterState.membership().removing(id));
         }
         return CommandReply.done(version);
     }
 
     private void fix(long tick) {
-        layout = layout.fixing(tick);
+        clusterState = clusterState.fixing(tick);
         queries = queries.fixing(tick);
     }
 
@@ -125,8 +130,8 @@ final class Transition {
         wanted.stream()
                 .filter(query -> query.fromTick() != Query.AT_ONCE)
                 .findFirst()
-                .ifPresent(query -> layout = layout.naming(query.fromTick()));
-        long currentTick = earliestTick > 0 ? earliestTick : Math.max(0, layout.firstNamed());
+                .ifPresent(query -> clusterState = clusterState.naming(query.fromTick()));
+        long currentTick = earliestTick > 0 ? earliestTick : Math.max(0, clusterState.firstNamed());
         for (Query query : fresh) {
             long firstTick = query.fromTick() == Query.AT_ONCE ? currentTick : Math.max(earliestTick, query.fromTick());
             queries = queries.adding(query, firstTick);
@@ -143,7 +148,7 @@ final class Transition {
     }
 
     private long earliestTick(Command.AddQueries command) {
-        return Math.max(layout.fixedThrough(), command.nowTick()) + 1;
+        return Math.max(clusterState.fixedThrough(), command.nowTick()) + 1;
     }
 
     private Collection<Query> notStanding(Command.AddQueries command, List<Query> wanted) {
@@ -224,14 +229,16 @@ final class Transition {
                 command.feed(),
                 command.afterId(),
                 command.most(),
-                query -> query.lastTick() > layout.fixedThrough() && !changedSince(query.id(), since));
+                query -> query.lastTick() > clusterState.fixedThrough() && !changedSince(query.id(), since));
         ending.forEach(query -> queries = queries.deleting(query));
         return ending.isEmpty()
                 ? CommandReply.done(version)
                 : CommandReply.ended(
                         version,
                         ending.size(),
-                        ending.getLast().deletedAfter(layout.fixedThrough()).standing());
+                        ending.getLast()
+                                .deletedAfter(clusterState.fixedThrough())
+                                .standing());
     }
 
     /** A version from the future would hold nothing back. */
@@ -248,7 +255,7 @@ final class Transition {
     /** A copy that comes after its own change, or a later one, notes nothing: it would turn away the next. */
     private void noteChange(long key, @Nullable Long since) {
         if (since != null && !changes.changedSince(key, since)) {
-            changes = changes.with(new RecentChanges.Change(key, version, layout.fixedThrough()));
+            changes = changes.with(new RecentChanges.Change(key, version, clusterState.fixedThrough()));
         }
     }
 
@@ -258,13 +265,13 @@ final class Transition {
 
     /** On the wall clock an outage counts as one tick, since subscribers are still owed the ticks before it. */
     private void forget(boolean manual) {
-        if (!manual && (recentlyFixed.isEmpty() || recentlyFixed.getLast() < layout.fixedThrough())) {
-            recentlyFixed = Stream.concat(recentlyFixed.stream(), Stream.of(layout.fixedThrough()))
+        if (!manual && (recentlyFixed.isEmpty() || recentlyFixed.getLast() < clusterState.fixedThrough())) {
+            recentlyFixed = Stream.concat(recentlyFixed.stream(), Stream.of(clusterState.fixedThrough()))
                     .skip(Math.max(0, recentlyFixed.size() - ENDED_KEPT_TICKS))
                     .toList();
         }
         long before = manual
-                ? layout.published() - ENDED_KEPT_TICKS
+                ? clusterState.published() - ENDED_KEPT_TICKS
                 : recentlyFixed.size() > ENDED_KEPT_TICKS ? recentlyFixed.getFirst() : Long.MIN_VALUE;
         queries = queries.forgettingEndedBefore(
                 before,

@@ -130,10 +130,13 @@ class ControlStateTest {
         log.apply(new Command.Plan(new MapPlan(0, RegionMap.even(1, new int[] {0, 1, 2})), true));
         log.apply(new Command.Plan(new MapPlan(50, RegionMap.even(2, new int[] {0, 1, 2, 3})), false));
         log.apply(new Command.Plan(new MapPlan(40, RegionMap.even(2, new int[] {0})), true));
-        assertThat(log.state.layout().planFor(49).orElseThrow().map().number()).isEqualTo(1);
-        assertThat(log.state.layout().planFor(50).orElseThrow().map().servers()).hasSize(4);
+        assertThat(log.state.clusterState().planFor(49).orElseThrow().map().number())
+                .isEqualTo(1);
+        assertThat(log.state.clusterState().planFor(50).orElseThrow().map().servers())
+                .hasSize(4);
         log.apply(new Command.Plan(new MapPlan(45, RegionMap.even(3, new int[] {0, 1})), true));
-        assertThat(log.state.layout().planFor(10).orElseThrow().map().number()).isEqualTo(3);
+        assertThat(log.state.clusterState().planFor(10).orElseThrow().map().number())
+                .isEqualTo(3);
     }
 
     @Test
@@ -147,7 +150,7 @@ class ControlStateTest {
         assertThat(log.apply(new Command.AddMember(joiner)).refusal()).isEqualTo(Kind.CONFLICT);
         log.apply(new Command.AddMember(joiner.inZone("b")));
         assertThat(ControlState.restore(log.state.snapshot(), false)
-                        .layout()
+                        .clusterState()
                         .membership()
                         .members())
                 .extracting(Member::zone)
@@ -160,7 +163,7 @@ class ControlStateTest {
         log.apply(new Command.RetireMember(3));
         assertThat(log.apply(new Command.RetireMember(2)).refusal()).isEqualTo(Kind.CONFLICT);
         log.apply(new Command.RemoveMember(3));
-        assertThat(log.state.layout().membership().members()).isEqualTo(AppliedLog.MEMBERS.subList(0, 3));
+        assertThat(log.state.clusterState().membership().members()).isEqualTo(AppliedLog.MEMBERS.subList(0, 3));
         assertThat(log.apply(new Command.AddMember(AppliedLog.MEMBERS.get(3))).refusal())
                 .isEqualTo(Kind.CONFLICT);
     }
@@ -204,23 +207,23 @@ class ControlStateTest {
         manual.apply(new Command.Fix(500));
         manual.apply(new Command.Publish(300, 1L));
         manual.apply(new Command.Rewind(300 - Schedule.RECOMPUTABLE_TICKS - 1));
-        assertThat(manual.state.layout().firstUnfinished())
+        assertThat(manual.state.clusterState().firstUnfinished())
                 .as("the log no longer has it")
                 .isEqualTo(301);
 
         manual.apply(new Command.Rewind(250));
         manual.apply(new Command.Rewind(250));
         manual.apply(new Command.Publish(400, 1L));
-        ClusterState rewound = manual.restored().state.layout();
+        ClusterState rewound = manual.restored().state.clusterState();
         assertThat(rewound.firstUnfinished()).isEqualTo(250);
         assertThat(rewound.published()).isEqualTo(300);
         assertThat(rewound.planFor(250).orElseThrow().map().number()).isEqualTo(2);
 
         manual.apply(new Command.Publish(270, 2L));
-        assertThat(manual.state.layout().firstUnfinished()).isEqualTo(271);
-        assertThat(manual.state.layout().published()).isEqualTo(300);
+        assertThat(manual.state.clusterState().firstUnfinished()).isEqualTo(271);
+        assertThat(manual.state.clusterState().published()).isEqualTo(300);
         manual.apply(new Command.Publish(302, 2L));
-        assertThat(manual.state.layout().firstUnfinished()).isEqualTo(303);
-        assertThat(manual.state.layout().published()).isEqualTo(302);
+        assertThat(manual.state.clusterState().firstUnfinished()).isEqualTo(303);
+        assertThat(manual.state.clusterState().published()).isEqualTo(302);
     }
 }

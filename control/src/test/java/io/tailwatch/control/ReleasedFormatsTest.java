@@ -48,10 +48,10 @@ class ReleasedFormatsTest {
         }
 
         ControlState released = ControlState.restore(read("checkpoint-2-after-160"), false);
-        long fixed = released.layout().fixedThrough();
+        long fixed = released.clusterState().fixedThrough();
         for (AppliedLog either : List.of(log, log.restored())) {
             assertThat(either.state.version()).isEqualTo(160);
-            assertThat(either.state.layout()).isEqualTo(released.layout());
+            assertThat(either.state.clusterState()).isEqualTo(released.clusterState());
             assertThat(either.state.queries().load())
                     .isEqualTo(released.queries().load());
             assertThat(LongStream.of(fixed - 30, fixed - 10, fixed + 1)
@@ -86,7 +86,7 @@ class ReleasedFormatsTest {
         }
 
         for (AppliedLog either : List.of(log, log.restored())) {
-            ClusterState state = either.state.layout();
+            ClusterState state = either.state.clusterState();
             long fixed = state.fixedThrough();
             assertThat(state.rewoundTo()).isNull();
             assertThat(List.of(

@@ -22,7 +22,7 @@ import java.util.concurrent.atomic.LongAdder;
 
 /**
  * A replica's side of reading paths. A read is <em>held</em> until its tick is sealed, is then
- * <em>ready</em> in the lane of its shard and priority, and is answered by that lane's one worker. A hundred regions'
+ * <em>ready</em> in the queue of its shard and priority, and is answered by that queue's one worker. A hundred regions'
  * reads therefore cost one wake-up, and no worker ever waits for another.
  */
 final class PathService {
@@ -58,14 +58,14 @@ final class PathService {
         }
     }
 
-    private record LaneKey(int shard, Priority priority) {}
+    private record QueueKey(int shard, Priority priority) {}
 
-    private static final class Lane {
+    private static final class ReadQueue {
         final Priority priority;
         final List<Read> ready = new ArrayList<>();
         boolean working;
 
-        Lane(Priority priority) {
+        ReadQueue(Priority priority) {
             this.priority = priority;
         }
     }
@@ -82,7 +82,7 @@ final class PathService {
     private final AtomicLong newestAsked = new AtomicLong();
     private final LongAdder cpuNanos = new LongAdder();
     private final List<Read> held = new ArrayList<>();
-    private final Map<LaneKey, Lane> lanes = new HashMap<>();
+    private final Map<QueueKey, ReadQueue> queues = new HashMap<>();
 
     PathService(LocalReplicas replicas, TickClock clock, Platform platform, Loop loop) {
         this.replicas = replicas;
@@ -148,15 +148,15 @@ final class PathService {
         }
         long now = platform.nanos();
         long closed = clock.closed();
-        var filled = new ArrayList<Lane>();
+        var filled = new ArrayList<ReadQueue>();
         held.removeIf(read -> {
             read.lastSeenOpenAt = read.question.tick() > closed ? now : read.lastSeenOpenAt;
             if (read.isSealed()) {
                 Priority priority = read.question.priority();
-                Lane lane =
-                        lanes.computeIfAbsent(new LaneKey(read.question.shard(), priority), _ -> new Lane(priority));
-                lane.ready.add(read);
-                filled.add(lane);
+                ReadQueue queue = queues.computeIfAbsent(
+                        new QueueKey(read.question.shard(), priority), _ -> new ReadQueue(priority));
+                queue.ready.add(read);
+                filled.add(queue);
             } else if (read.machine.isClosed() || now - read.lastSeenOpenAt > OVERDUE.toNanos()) {
                 read.refuse(PathAnswer.Kind.ELSEWHERE);
             } else if (now - read.arrivedAt > LONGEST_HOLD.toNanos()) {
@@ -174,16 +174,16 @@ final class PathService {
     }
 
     /** The newest tick goes first, so that a region that is behind never delays those that are not. */
-    private void work(Lane lane) {
-        if (lane.working || lane.ready.isEmpty()) {
+    private void work(ReadQueue queue) {
+        if (queue.working || queue.ready.isEmpty()) {
             return;
         }
-        List<Read> reads = lane.ready.stream()
+        List<Read> reads = queue.ready.stream()
                 .sorted(Comparator.comparingLong(read -> -read.question.tick()))
                 .toList();
-        lane.ready.clear();
-        lane.working = true;
-        platform.workers(lane.priority).execute(() -> {
+        queue.ready.clear();
+        queue.working = true;
+        platform.workers(queue.priority).execute(() -> {
             long before = platform.threadCpuNanos();
             PathQuestion.together(
                     reads.stream().map(read -> read.question).toList(),
@@ -192,8 +192,8 @@ final class PathService {
                             read.question.answerFrom(read.machine).write())));
             cpuNanos.add(platform.threadCpuNanos() - before);
             loop.execute(() -> {
-                lane.working = false;
-                work(lane);
+                queue.working = false;
+                work(queue);
             });
         });
     }

@@ -89,7 +89,7 @@ public final class Core implements Admin {
         absences = new Absences(peers.self(), config.shards(), liveness, groups, platform::nanos);
         TickClock clock = new TickClock(config.schedule(), liveness);
         view.onChange(() -> clock.advance(view.closed(), view.published()));
-        view.onChange(() -> clock.nameFirst(view.layout().firstNamed()));
+        view.onChange(() -> clock.nameFirst(view.clusterState().firstNamed()));
         var room = new VehicleRoom(memory::shardVehicles, view::isRider, memory::refusedAVehicle);
         log = new ShardedLog(config, roads, platform, peers, liveness, groups, clock, room, storage);
 
@@ -101,7 +101,7 @@ public final class Core implements Admin {
                 peers,
                 liveness,
                 groups,
-                view::layout,
+                view::clusterState,
                 control::submit));
         results = new ResultStore(platform, peers, liveness, resultSpace);
         ticks = new TickDriver(
@@ -126,7 +126,7 @@ public final class Core implements Admin {
                 liveness,
                 groups,
                 clock,
-                view::layout,
+                view::clusterState,
                 log::isShortOfDisk,
                 streams::moveClients));
     }
@@ -178,7 +178,7 @@ public final class Core implements Admin {
     /** Whether this server has caught up since it last gained a majority. From then on it lags only when others are in trouble. */
     public synchronized boolean ready() {
         caughtUp = liveness.hasMajority()
-                && (caughtUp || (groups.ready() && !view.layout().plans().isEmpty()));
+                && (caughtUp || (groups.ready() && !view.clusterState().plans().isEmpty()));
 
         if (caughtUp) {
             firstReady.complete(null);
@@ -228,15 +228,15 @@ public final class Core implements Admin {
     }
 
     private void applyMembership() {
-        Membership membership = view.layout().membership();
+        Membership membership = view.clusterState().membership();
         liveness.setMembers(membership.version(), membership.members());
     }
 
     private void review() {
-        ClusterState layout = view.layout();
-        Set<Integer> retiring = layout.membership().retiring();
+        ClusterState clusterState = view.clusterState();
+        Set<Integer> retiring = clusterState.membership().retiring();
         memory.update(log.fullestShard(), view.queryLoad(), retiring);
-        groups.place(retiring, layout.withoutRegion());
+        groups.place(retiring, clusterState.withoutRegion());
         absences.review(ready());
     }
 }

@@ -59,7 +59,7 @@ record ServerStatus(
 
     static ServerStatus of(
             Identity identity, Liveness liveness, Groups groups, Core core, Secrets secrets, String graph) {
-        ClusterState layout = core.control().view().layout();
+        ClusterState clusterState = core.control().view().clusterState();
         ClusterConfig config = identity.config();
         return new ServerStatus(
                 identity.self().id(),
@@ -78,20 +78,23 @@ record ServerStatus(
                                 member.zone(),
                                 liveness.isUp(member.id())
                                         || member.id() == identity.self().id(),
-                                layout.membership().retiring().contains(member.id()),
+                                clusterState.membership().retiring().contains(member.id()),
                                 draining(liveness, member.id())))
                         .toList(),
                 config.schedule().manual() ? "manual" : "wall",
                 config.schedule().tickMillis(),
                 config.schedule().closeDelayMillis(),
                 config.window(),
-                layout.fixedThrough(),
+                clusterState.fixedThrough(),
                 leader(groups, Groups.CONTROL),
                 groups.replicas(Groups.CONTROL),
                 IntStream.range(0, config.shards())
                         .mapToObj(shard -> new Shard(shard, leader(groups, shard + 1), groups.replicas(shard + 1)))
                         .toList(),
-                layout.planFor(layout.fixedThrough()).map(MapPlan::map).orElse(null),
+                clusterState
+                        .planFor(clusterState.fixedThrough())
+                        .map(MapPlan::map)
+                        .orElse(null),
                 Stream.of(
                                 core.problems().stream(),
                                 ZoneProblems.of(liveness.members(), groups, config.shards()).stream(),

@@ -30,7 +30,7 @@ final class ForcedMaps {
     }
 
     private static RegionMap latest(Control control) {
-        return control.view().layout().latestPlan().orElseThrow().map();
+        return control.view().clusterState().latestPlan().orElseThrow().map();
     }
 
     private static Optional<Long> order(Control control, long fromTick, RegionMap old, IntUnaryOperator newOwner) {
@@ -38,7 +38,7 @@ final class ForcedMaps {
         MapPlan plan = new MapPlan(
                 fromTick, new RegionMap(old.number() + 1, old.servers(), old.keys(), old.vehicles(), owners));
         control.submit(new Command.Plan(plan, false)).exceptionally(_ -> null).join();
-        return control.view().layout().plans().contains(plan)
+        return control.view().clusterState().plans().contains(plan)
                 ? Optional.of(plan.map().number())
                 : Optional.empty();
     }

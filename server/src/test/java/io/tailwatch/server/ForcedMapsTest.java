@@ -137,7 +137,7 @@ class ForcedMapsTest {
         // A server that has just started again may not have heard of any map yet.
         Control control = running.values().stream()
                 .map(server -> server.core().control())
-                .filter(each -> !each.view().layout().plans().isEmpty())
+                .filter(each -> !each.view().clusterState().plans().isEmpty())
                 .findFirst()
                 .orElseThrow();
         return ForcedMaps.rotate(control, fromTick);

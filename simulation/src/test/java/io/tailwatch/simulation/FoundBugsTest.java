@@ -33,13 +33,18 @@ class FoundBugsTest {
             crew.world.run(15_000);
             Control control = crew.cluster.server(0).running().core().control();
             long published = control.view().published();
-            long map = control.view().layout().latestPlan().orElseThrow().map().number();
+            long map = control.view()
+                    .clusterState()
+                    .latestPlan()
+                    .orElseThrow()
+                    .map()
+                    .number();
             var _ = control.submit(new Command.Rewind(Math.max(0, published - 10)));
             crew.world.run(20);
             crew.cluster.wires.lostShare = 0.05;
             crew.world.run(1000);
             crew.cluster.wires.lostShare = 0;
-            assertThat(control.view().layout().isSuperseded(map))
+            assertThat(control.view().clusterState().isSuperseded(map))
                     .as("the regions were sent back")
                     .isTrue();
             assertThat(crew.world.runUntil(() -> control.view().published() > published, 20_000))

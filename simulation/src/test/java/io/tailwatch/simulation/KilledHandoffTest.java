@@ -91,9 +91,9 @@ class KilledHandoffTest {
     }
 
     private static boolean ownsOtherRanges(SimulatedServer server, long tick) {
-        var layout = server.running().core().control().view().layout();
-        RegionMap before = layout.planFor(tick - 1).orElseThrow().map();
-        RegionMap after = layout.planFor(tick).orElseThrow().map();
+        var clusterState = server.running().core().control().view().clusterState();
+        RegionMap before = clusterState.planFor(tick - 1).orElseThrow().map();
+        RegionMap after = clusterState.planFor(tick).orElseThrow().map();
         return !before.boundsOf(server.host.id).equals(after.boundsOf(server.host.id));
     }
 }

@@ -59,7 +59,7 @@ final class SteeredCluster {
                 self,
                 self,
                 groups,
-                this::layout,
+                this::clusterState,
                 this::commit));
         groups.start(_ -> control.newMachine());
         control.start();
@@ -75,8 +75,8 @@ final class SteeredCluster {
         released.complete(null);
     }
 
-    ClusterState layout() {
-        return control.view().layout();
+    ClusterState clusterState() {
+        return control.view().clusterState();
     }
 
     long nowMillis() {
@@ -97,7 +97,7 @@ final class SteeredCluster {
 
     /** Each region reports its cost, in a hundred pieces at the start of its first range. */
     void reportCosts(IntUnaryOperator millisOfServer) {
-        RegionMap map = layout().latestPlan().orElseThrow().map();
+        RegionMap map = clusterState().latestPlan().orElseThrow().map();
         for (int server : map.servers()) {
             long first = map.boundsOf(server).getFirst().key() + 1;
             List<CostProfile.Piece> pieces = IntStream.range(0, 100)

@@ -23,7 +23,7 @@ class SteeringTest {
     private final SteeredCluster cluster = new SteeredCluster(4);
 
     private MapPlan latest() {
-        return cluster.layout().latestPlan().orElseThrow();
+        return cluster.clusterState().latestPlan().orElseThrow();
     }
 
     @Test
@@ -35,7 +35,7 @@ class SteeringTest {
         cluster.release();
         cluster.advance(50);
         assertThat(latest().map().servers()).containsExactly(0, 1, 2, 3);
-        assertThat(cluster.layout().fixedThrough()).isEqualTo(Schedule.WALL.tickAt(cluster.nowMillis()));
+        assertThat(cluster.clusterState().fixedThrough()).isEqualTo(Schedule.WALL.tickAt(cluster.nowMillis()));
     }
 
     @Test
@@ -50,7 +50,7 @@ class SteeringTest {
         cluster.advance(3000);
         cluster.network.down.add(2);
         cluster.advance(50);
-        assertThat(cluster.layout().plans()).hasSize(1);
+        assertThat(cluster.clusterState().plans()).hasSize(1);
         assertThat(latest().map().servers()).containsExactly(0, 1, 3);
         assertThat(latest().fromTick()).isEqualTo(cluster.closedTick());
     }
@@ -74,7 +74,7 @@ class SteeringTest {
         cluster.network.down.add(2);
         cluster.advance(3100);
         assertThat(cluster.proposed).filteredOn(cluster.stalls).hasSize(2);
-        assertThat(cluster.layout().fixedThrough()).isEqualTo(Schedule.WALL.tickAt(cluster.nowMillis() - 50));
+        assertThat(cluster.clusterState().fixedThrough()).isEqualTo(Schedule.WALL.tickAt(cluster.nowMillis() - 50));
     }
 
     @Test
@@ -128,7 +128,10 @@ class SteeringTest {
         cluster.advance(50);
         assertThat(latest().map().servers()).containsExactly(0, 1, 3);
         assertThat(latest().fromTick()).isBetween(cluster.closedTick() + 2, cluster.closedTick() + 6);
-        assertThat(cluster.layout().planFor(cluster.closedTick()).orElseThrow().includes(2))
+        assertThat(cluster.clusterState()
+                        .planFor(cluster.closedTick())
+                        .orElseThrow()
+                        .includes(2))
                 .isTrue();
     }
 

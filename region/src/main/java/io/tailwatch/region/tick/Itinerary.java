@@ -25,7 +25,7 @@ final class Itinerary {
 
     /** The tick after the task whose tick the region holds, if it holds any. There must be a map. */
     long tickAfter(@Nullable RegionView held) {
-        ClusterState state = parts.control().layout();
+        ClusterState state = parts.control().clusterState();
         boolean startsOver = held == null
                 || (parts.clock().manual() && state.isSuperseded(held.map().number()));
         return skipFrom(held == null || startsOver ? Long.MIN_VALUE : held.tick() + (isReplanned(held, state) ? 0 : 1));
@@ -37,13 +37,13 @@ final class Itinerary {
      */
     boolean mayBeOutdated(long tick, @Nullable RegionView held) {
         return !parts.clock().manual()
-                && parts.control().layout().fixedThrough() < tick - 1
+                && parts.control().clusterState().fixedThrough() < tick - 1
                 && (held == null || held.tick() < tick - AWAY_TICKS);
     }
 
     /** A server that the map leaves out follows the ticks with an empty region, so it joins by an ordinary handover. */
     RegionView taskAt(long tick) {
-        MapPlan plan = parts.control().layout().planFor(tick).orElseThrow();
+        MapPlan plan = parts.control().clusterState().planFor(tick).orElseThrow();
         return new RegionView(tick, parts.window().epochOf(tick), plan.map());
     }
 
@@ -68,7 +68,8 @@ final class Itinerary {
 
     private long skipFrom(long tick) {
         return parts.clock().manual()
-                ? silences.skipFrom(Math.max(tick, parts.control().layout().firstUnfinished()))
+                ? silences.skipFrom(
+                        Math.max(tick, parts.control().clusterState().firstUnfinished()))
                 : Math.max(tick, parts.clock().closed());
     }
 

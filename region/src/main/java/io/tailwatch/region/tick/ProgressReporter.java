@@ -22,7 +22,7 @@ final class ProgressReporter {
     /** The region has finished or skipped every tick before this one. */
     void reached(long next) {
         tick = next;
-        map = parts.control().layout().planFor(next).orElseThrow().map().number();
+        map = parts.control().clusterState().planFor(next).orElseThrow().map().number();
     }
 
     boolean hasPassed(RegionView task) {

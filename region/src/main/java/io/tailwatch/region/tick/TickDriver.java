@@ -173,7 +173,7 @@ public final class TickDriver {
     }
 
     private Phase begin() {
-        if (parts.control().layout().plans().isEmpty()
+        if (parts.control().clusterState().plans().isEmpty()
                 || !parts.liveness().hasMajority()
                 || !feed.shardsHaveStarted()) {
             return Phase.IDLE;

@@ -63,7 +63,7 @@ final class Departure {
     private boolean isNeeded() {
         return IntStream.rangeClosed(0, parts.shards()).anyMatch(this::isNeededBy)
                 || (!parts.clock().manual()
-                        && parts.layout()
+                        && parts.clusterState()
                                 .get()
                                 .usesRegionOf(parts.self(), parts.clock().published()));
     }

@@ -37,7 +37,7 @@ public final class Drainer {
             Liveness liveness,
             HostedGroups groups,
             TickClock clock,
-            Supplier<ClusterState> layout,
+            Supplier<ClusterState> clusterState,
             BooleanSupplier isShortOfDisk,
             Supplier<CompletableFuture<Void>> moveClients) {}
 
@@ -125,7 +125,7 @@ public final class Drainer {
             sickness.cutShort(millis());
         }
         Drain sick = sickness.review(seen, millis());
-        if (parts.layout.get().membership().retiring().contains(parts.self) && departure == null) {
+        if (parts.clusterState.get().membership().retiring().contains(parts.self) && departure == null) {
             return new Drain(Cause.RETIRING, EnumSet.allOf(Work.class));
         }
         // A server that was needed while it was slow gives up nothing more once it is well.

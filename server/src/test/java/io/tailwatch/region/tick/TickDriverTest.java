@@ -68,7 +68,7 @@ class TickDriverTest {
             return cores.gateway
                     .control()
                     .view()
-                    .layout()
+                    .clusterState()
                     .latestPlan()
                     .orElseThrow()
                     .map();
@@ -207,7 +207,8 @@ class TickDriverTest {
         for (long tick = 4; tick <= 31; tick++) {
             assertThat(certainSoon(cores, tick)).isEqualTo(QUERIES);
         }
-        assertThat(cores.gateway.control().view().layout().firstUnfinished()).isEqualTo(32);
+        assertThat(cores.gateway.control().view().clusterState().firstUnfinished())
+                .isEqualTo(32);
     }
 
     private static long certainSoon(SteppedCores cores, long tick) {

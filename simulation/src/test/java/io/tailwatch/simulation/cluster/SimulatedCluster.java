@@ -93,11 +93,11 @@ public final class SimulatedCluster {
         if (server == null || !server.core().ready()) {
             return Optional.of(" is not ready");
         }
-        ClusterState layout = server.core().control().view().layout();
+        ClusterState clusterState = server.core().control().view().clusterState();
         List<Integer> members =
-                layout.membership().members().stream().map(Member::id).toList();
-        return members.equals(ids) && layout.withoutRegion().isEmpty()
+                clusterState.membership().members().stream().map(Member::id).toList();
+        return members.equals(ids) && clusterState.withoutRegion().isEmpty()
                 ? Optional.empty()
-                : Optional.of(" has members %s, and no region on %s".formatted(members, layout.withoutRegion()));
+                : Optional.of(" has members %s, and no region on %s".formatted(members, clusterState.withoutRegion()));
     }
 }

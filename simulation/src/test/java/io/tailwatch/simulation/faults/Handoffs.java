@@ -54,7 +54,7 @@ public final class Handoffs {
         Control control = through.running().core().control();
         long closed =
                 Math.min(control.view().closed(), crew.cluster.config.schedule().lastClosedAt(crew.world.millis()));
-        MapPlan latest = control.view().layout().latestPlan().orElse(null);
+        MapPlan latest = control.view().clusterState().latestPlan().orElse(null);
         if (latest == null || latest.fromTick() > closed) {
             return OptionalLong.empty();
         }

@@ -59,7 +59,13 @@ final class Operator {
     private void stopWhenRemoved(int id) {
         SimulatedServer.Running asked = cluster.server(crew.anyServer()).running();
         if (asked != null
-                && asked.core().control().view().layout().membership().retired().contains(id)) {
+                && asked.core()
+                        .control()
+                        .view()
+                        .clusterState()
+                        .membership()
+                        .retired()
+                        .contains(id)) {
             crew.world.trace("server " + id + " has retired");
             cluster.remove(id);
             crew.record(new Event.Outage(List.of(id), crew.world.millis() - 1000, crew.world.millis()));
