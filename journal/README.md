@@ -95,8 +95,8 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [frames](frames.md) | What does a server send, and what does that cost? | Frames cost, and bytes hardly do | Yes |
 | [recovery](recovery.md) | What was slow after a fault? | A new leader's keys, and backfills | In part. Backfills are gone: see [the-present](the-present.md). |
 | [cold-start](cold-start.md) | Why were 50 ticks stale after a start at full load? | The client fed its own delay, and regions searched late ticks | In part. Drafts and backfills are gone: see [the-present](the-present.md). |
-| [warm-up](warm-up.md) | Which of six mechanisms make a start quick? | One warm-up, and no low priority for the compiler | Yes |
-| [power-cut](power-cut.md) | What limits the return from a power cut? | The compiler | Yes |
+| [warm-up](warm-up.md) | Which of six mechanisms make a start quick? | One warm-up, and no low priority for the compiler | In part. The ahead-of-time cache does win, and is now used: see [quick-start](quick-start.md). |
+| [power-cut](power-cut.md) | What limits the return from a power cut? | The compiler | In part. The ahead-of-time cache does win, and is now used: see [quick-start](quick-start.md). |
 | [memory-account](memory-account.md) | How is load refused before it kills a server? | One account divides the heap between vehicles and queries | In part. What queries keep is now bounded: see [query-memory](query-memory.md). |
 | [query-memory](query-memory.md) | Why did a crowd kill servers that showed room? | Queries kept more than they were charged, so all now share one budget | Yes |
 | [quick-start](quick-start.md) | Do a trained cache and compiler directives shorten a start? | Both do, but directives cost more for ever after | Yes |

@@ -1,5 +1,7 @@
 # A power cut of forty servers
 
+> **Partly overturned.** The ahead-of-time cache does win, and is now used: see [quick-start](quick-start.md).
+
 The goals are positions saved 10 s after the start, and results on time after 15 s. The everyday city ran on 40 separate machines of 2 cores, with 13
 shards and a full log. Each restart is one run, all under one continuing load, and the hosts took 3% to 6% of the cores.
 

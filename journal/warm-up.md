@@ -1,5 +1,7 @@
 # Starting and warming up
 
+> **Partly overturned.** The ahead-of-time cache does win, and is now used: see [quick-start](quick-start.md).
+
 After a power cut of all servers, positions were refused for up to 30 s, and results stayed stale for longer. Six mechanisms were meant
 to make a start quick. Traced by thread and second, several of them were what made it slow.
 

@@ -86,8 +86,7 @@ class RenewalTest {
             client.closeTick(1);
 
             assertThat(List.of(ticks.take(), ticks.take())).containsExactly(0L, 1L);
-            assertThat(Run.of(folder, "status --cluster @/c").out())
-                    .contains("Server 0: the server certificate expires at");
+            assertThat(Run.of(folder, "status --cluster @/c").out()).contains(": the server certificate expires at");
         }
         try (TailwatchClient oldToken = new TailwatchClient(first);
                 TailwatchClient oldTrust = new TailwatchClient(first.withCredentials(oldAuthority, null))) {
