@@ -57,7 +57,9 @@ final class QueryPlan {
         List<Ride> riders = costly.isEmpty() ? own : costly;
         for (int i = 0; i < workload.part().shareOf(workload.surge()); i++) {
             String feed = "surge-" + workload.part().index() + "-" + i / workload.feedSize();
-            add(riders.get(i % riders.size()).brief(workload.k(), from, until), feed, false);
+            // Queries with one rider and one k share a search, and would add no work.
+            int k = 1 + (workload.k() + i / riders.size()) % Query.MAX_K;
+            add(riders.get(i % riders.size()).brief(k, from, until), feed, false);
         }
     }
 
