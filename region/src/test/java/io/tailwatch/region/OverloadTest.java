@@ -71,12 +71,12 @@ class OverloadTest {
     }
 
     /**
-     * There is time for all costly queries while they are warm, but for few cold ones. The search after the close may take a share
-     * of the tick's time, and the pause has what it leaves.
+     * There is time for all costly queries while they are warm, but for few cold ones. The tick has half as much again as a warm
+     * one takes. The search after the close may take all of that, or only half as much again as a warm search.
      */
     @ParameterizedTest
-    @ValueSource(ints = {100, 33})
-    void costlyQueriesThatHaveGoneColdComeBack(int percentForSearch) {
+    @ValueSource(booleans = {false, true})
+    void costlyQueriesThatHaveGoneColdComeBack(boolean searchHasItsOwnLimit) {
         Traffic traffic = new Traffic(GRAPH, Scenario.FLICKER, 20_000, 4000, 5);
         QuerySet queries = new QuerySet(traffic.rides(100).stream()
                 .filter(ride -> ride.hardship() == Ride.Hardship.FLICKER)
@@ -84,6 +84,7 @@ class OverloadTest {
                 .toList());
         SteppedCluster cluster = new SteppedCluster(ROADS, WINDOW);
         RegionMap map = RegionMap.even(1, new int[] {0});
+        long warmSearch = 0;
         long warmTick = 0;
         long[] missed = new long[100];
         for (long tick = 0; tick < 100; tick++) {
@@ -91,10 +92,11 @@ class OverloadTest {
             cluster.load(new RegionView(tick, WINDOW.epochOf(tick), map));
             long before = cluster.lookups();
             long inAll = tick < 50 ? Long.MAX_VALUE : tick < 60 ? 0 : warmTick * 3 / 2;
-            long allowed = inAll / 100 * percentForSearch;
+            long allowed = searchHasItsOwnLimit && tick >= 60 ? warmSearch * 3 / 2 : inAll;
             missed[(int) tick] = cluster.search(queries, () -> cluster.lookups() - before < allowed).values().stream()
                     .filter(result -> result.status() == Status.INCOMPLETE)
                     .count();
+            warmSearch += tick >= 40 && tick < 50 ? (cluster.lookups() - before) / 10 : 0;
             cluster.load(new RegionView(tick, WINDOW.epochOf(tick + 1), map));
             cluster.prepare(queries, () -> cluster.lookups() - before >= inAll);
             warmTick += tick >= 40 && tick < 50 ? (cluster.lookups() - before) / 10 : 0;

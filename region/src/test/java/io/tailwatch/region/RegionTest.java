@@ -41,7 +41,7 @@ class RegionTest {
     private static final int RIDERS = 12;
 
     static Stream<Arguments> cases() {
-        int[] windows = {1, 2, 7, 14, 30, 60};
+        int[] windows = {1, 2, 7, 12, 14, 20, 30, 60, 60};
         int[] regions = {1, 2, 5, 9};
         return IntStream.range(0, 4 * Scenario.values().length)
                 .mapToObj(seed -> Arguments.of(

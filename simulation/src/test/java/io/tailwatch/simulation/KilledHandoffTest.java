@@ -20,21 +20,25 @@ class KilledHandoffTest {
     private static final int MOST_TRIES = 10;
 
     private Phase phase;
+    private boolean ordersLate;
     private Crew crew;
     private Injector injector;
     private Handoffs handoffs;
 
     @ParameterizedTest
     @CsvSource({
-        "1, 4, 60, 2000, HANDING_OVER",
-        "2, 3, 12, 100, HANDING_OVER",
-        "3, 5, 6, 100, HANDING_OVER",
-        "4, 12, 12, 200, HANDING_OVER",
-        "5, 4, 60, 200, PLANNING",
-        "6, 5, 12, 100, PLANNING"
+        "1, 4, 60, 2000, HANDING_OVER, true",
+        "2, 3, 12, 100, HANDING_OVER, true",
+        "3, 5, 6, 100, HANDING_OVER, true",
+        "4, 12, 12, 200, HANDING_OVER, true",
+        "5, 4, 60, 200, PLANNING, true",
+        "6, 5, 12, 100, PLANNING, true",
+        "5, 4, 60, 200, PLANNING, false",
+        "6, 5, 12, 100, PLANNING, false"
     })
-    void noPromiseIsBroken(long seed, int servers, int window, int vehicles, Phase phase) {
+    void noPromiseIsBroken(long seed, int servers, int window, int vehicles, Phase phase, boolean ordersLate) {
         this.phase = phase;
+        this.ordersLate = ordersLate;
         Simulation.Outcome outcome =
                 Simulation.pass(new Scenario(seed, servers, servers, window, false, vehicles, this::play));
         assertThat(outcome.report()).contains("answers of the oracle");
@@ -60,7 +64,7 @@ class KilledHandoffTest {
             assertThat(crew.world.runUntil(() -> crew.cluster.unsettled().isEmpty(), 120_000))
                     .isTrue();
             force(handoffs::rotate);
-            long first = force(() -> isLateInTick() ? order.get() : OptionalLong.empty());
+            long first = force(() -> !ordersLate || isLateInTick() ? order.get() : OptionalLong.empty());
             long until = Schedule.WALL.closeMillis(first);
             crew.world.at((double) Schedule.WALL.closeMillis(first - 1), () -> {
                 if (ownsOtherRanges(victim, first)) {

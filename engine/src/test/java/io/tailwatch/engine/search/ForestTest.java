@@ -130,7 +130,8 @@ class ForestTest {
             engine.watch(10, new long[] {riders[split]}).search(engine.slotOf(riders[split]), Watch.NO_LIMIT);
             most = Math.max(most, engine.lookups() - before);
         }
-        assertThat(most / 12).isLessThan(vehicles / 3);
+        // The aim is under a quarter, and it reads four paths more.
+        assertThat(most / 12).isLessThanOrEqualTo(vehicles / 4 + 4);
     }
 
     /** On one road a reading is the distance itself, and parked vehicles have no slack. So only rounding parts a floor from a score. */
@@ -221,12 +222,11 @@ class ForestTest {
                 boolean hurried = planned == 0;
                 engine.plan(Workers.INLINE, () -> hurried);
             }
-            // With a shortlist it reads each match's newest term. Without, it reads two for each path within a step of
-            // them.
-            assertThat(afterClose).isBetween(3L, planned == 1 ? 3L : 40L);
+            // With a shortlist it reads only each match's newest term.
+            assertThat(afterClose).isEqualTo(planned == 1 ? 3 : 11);
             costs[planned] = engine.predictedCosts()[engine.slotOf(0)];
         }
-        assertThat(costs[0] / costs[1]).isBetween(0.75f, 1.25f);
+        assertThat(costs[0] / costs[1]).isBetween(0.9f, 1.1f);
     }
 
     @Test

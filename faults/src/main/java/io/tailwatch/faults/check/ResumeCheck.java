@@ -66,7 +66,7 @@ final class ResumeCheck {
         absences.add(new Absence(server, fromMs, toMs + NOTICE_MS));
     }
 
-    /** A new process may take many seconds to follow control. Once it says that it is ready, it has no excuse. */
+    /** A new process may take many seconds to follow control. Once it says that it is ready or takes a query, it has no excuse. */
     private Absence untilReady(Absence absence) {
         long backMs = absence.toMs - NOTICE_MS;
         long readyMs = evidence.all(Event.Ready.class).stream()
@@ -74,8 +74,15 @@ final class ResumeCheck {
                 .mapToLong(Event.Ready::atMs)
                 .min()
                 .orElse(backMs);
+        long tookQueryMs = evidence.all(Event.Put.class).stream()
+                .map(Event.Put::exchange)
+                .filter(put -> put.server() == absence.server && put.sentMs() >= backMs && put.status() == 200)
+                .mapToLong(Event.Exchange::repliedMs)
+                .min()
+                .orElse(readyMs);
         long limitMs = backMs + Health.RECOVERY_LIMIT.toMillis();
-        return new Absence(absence.server, absence.fromMs, Math.clamp(readyMs, absence.toMs, limitMs));
+        return new Absence(
+                absence.server, absence.fromMs, Math.clamp(Math.min(readyMs, tookQueryMs), absence.toMs, limitMs));
     }
 
     /** It is so, too, if no voters were seen near the absence. */

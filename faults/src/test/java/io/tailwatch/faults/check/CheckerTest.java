@@ -326,6 +326,9 @@ class CheckerTest {
         assertThat(broken()).as("refusing queries is no excuse").containsExactly(Rule.HELD_UP);
         events.add(new Event.Ready(0, START_MS + 49_000));
         assertThat(broken()).as("until its server is ready").isEmpty();
+        events.add(new Event.Put(QUERY, false, reply(START_MS + 45_000, 200, "{\"first_tick\":100}")));
+        assertThat(broken()).as("it took a query before that").containsExactly(Rule.HELD_UP);
+        events.removeLast();
         events.add(new Event.Ready(0, START_MS + 45_000));
         assertThat(broken()).containsExactly(Rule.HELD_UP);
     }

@@ -440,6 +440,28 @@ class DeliveryTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, 700})
+    void aCrowdOfResumesMakesNoLiveStreamStale(long searchMillis) {
+        var small = new SteppedGateway(new ResultSpace(1 << 30, Scratch.NONE, _ -> 0));
+        small.add("b", 100, LongStream.range(0, 3000));
+        small.begin(40);
+        Client live = small.single(2, START + 1);
+        List<Client> crowd = LongStream.range(0, 3000)
+                .mapToObj(id -> small.single(id, START - 39))
+                .toList();
+        small.pass(0);
+        for (long tick = START + 1; tick <= START + 6; tick++) {
+            small.tick(tick, 0, 1);
+            small.pass(searchMillis);
+            small.publish(tick, 2);
+            crowd.forEach(client -> client.events.clear());
+        }
+        small.pass(705 - searchMillis);
+        assertThat(live.statuses()).isEqualTo("eeeeee");
+        assertThat(crowd).allMatch(client -> client.writes > 0);
+    }
+
     @Test
     void streamsThatAreFarBehindGetHalfACoreAtMost() {
         var worker = new PastWorker(gateway.platform, gateway.time.newLoop("streams"));

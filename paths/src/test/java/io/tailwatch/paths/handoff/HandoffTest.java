@@ -40,8 +40,8 @@ class HandoffTest {
 
     @Test
     void regionsHoldExactlyTheirPaths() {
-        int[] sizes = {1, 2, 3, 5, 11, 14, 30, 60};
-        for (int seed = 0; seed < 48; seed++) {
+        int[] sizes = {1, 2, 3, 5, 11, 12, 14, 17, 30, 60};
+        for (int seed = 0; seed < 60; seed++) {
             World world = new World(new Window(sizes[seed % sizes.length]), seed);
             List<Region> regions = IntStream.of(SERVERS)
                     .mapToObj(server -> new Region(world, server))
