@@ -4,6 +4,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tailwatch.consensus.DataStamp;
 import io.tailwatch.consensus.RatisGroups;
+import io.tailwatch.control.steering.Warmth;
 import io.tailwatch.gateway.http.Gateway;
 import io.tailwatch.log.ShardedLog;
 import io.tailwatch.paths.Window;
@@ -88,14 +89,21 @@ public final class Server implements AutoCloseable {
             coresAreFree.complete(null);
         }
         AtomicBoolean busy = new AtomicBoolean(config.schedule().manual());
-        CompletableFuture<?> warm = WarmUp.start(roads, new Window(config.window()), platform, coresAreFree, busy::get)
-                .completeOnTimeout(0L, coresAreFree.isDone() ? WARM_UP_SECONDS : 0, TimeUnit.SECONDS);
+        CompletableFuture<Long> warmUp =
+                WarmUp.start(roads, new Window(config.window()), platform, coresAreFree, busy::get);
+        CompletableFuture<?> warm =
+                warmUp.copy().completeOnTimeout(0L, coresAreFree.isDone() ? WARM_UP_SECONDS : 0, TimeUnit.SECONDS);
         Secrets secrets = Secrets.read(identity, options.configFile(), platform);
         Vertx vertx = Network.newVertx();
         started.push(() -> vertx.close().await());
         Network network = own(new Network(vertx, config, self, data, graph, identity.keys(), InstantSource.system()));
 
         Liveness liveness = network.liveness();
+        Warmth.COLD.announce(liveness);
+        var _ = warmUp.whenComplete((_, _) -> {
+            LOG.info("The warm-up has ended");
+            Warmth.WARM.announce(liveness);
+        });
 
         RatisGroups groups = own(new RatisGroups(config, self, data, network, liveness));
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);

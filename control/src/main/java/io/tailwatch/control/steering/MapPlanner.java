@@ -150,12 +150,13 @@ final class MapPlanner {
                 && hasSpareTime(latest.map());
     }
 
-    /** While results are at stake, it must show that it can work, by keeping its empty region up with the ticks. */
+    /** While results are at stake, it must have ended its warm-up, and keep its empty region up with the ticks. */
     private boolean canJoin(int server, MapPlan latest, long tick, long nowNanos) {
         return hasBeenUp(server, nowNanos)
                 && (clock.manual()
                         || MapMaker.isEmpty(latest.map(), reports)
-                        || Progress.of(liveness, server).tick() >= tick);
+                        || (Progress.of(liveness, server).tick() >= tick
+                                && Warmth.of(liveness, server) == Warmth.WARM));
     }
 
     private static Optional<Command.Plan> plan(ClusterState state, long fromTick, RegionMap map, boolean recovery) {

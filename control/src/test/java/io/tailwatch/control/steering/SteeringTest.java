@@ -120,6 +120,17 @@ class SteeringTest {
     }
 
     @Test
+    void aRestartedServerTakesNoRegionUntilItsWarmUpHasEnded() {
+        loseAndRegain(2);
+        Warmth.COLD.announce(cluster.network.ends.get(2));
+        cluster.advance(5000);
+        assertThat(latest().includes(2)).isFalse();
+        Warmth.WARM.announce(cluster.network.ends.get(2));
+        cluster.advance(1000);
+        assertThat(latest().includes(2)).isTrue();
+    }
+
+    @Test
     void aServerThatGivesUpItsRegionLosesItByAPlannedMoveEvenIfAnotherIsPlanned() {
         cluster.advance(3000);
         cluster.reportCosts(server -> server == 3 ? 900 : 100);
