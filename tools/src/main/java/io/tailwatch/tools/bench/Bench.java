@@ -103,8 +103,8 @@ public final class Bench {
         plan = new QueryPlan(workload, traffic, schedule.tickAt(startMillis) + 1);
         tallies = Stream.generate(Tally::new).limit(workload.allTicks()).toList();
         ledger = new ResultLedger(plan, faults);
-        // Positions that came before this run are in the cluster's windows, but not in the oracle's.
-        firstKnowableTick = plan.firstTick() + (costs.hasSeenPaths() ? window : 0);
+        // Positions from before this run are not in the oracle. One can fill a path for two windows.
+        firstKnowableTick = plan.firstTick() + (costs.hasSeenPaths() ? 2L * window : 0);
         samples = new Samples(plan, workload.samples(), workload.seed());
         surge = new Surge(plan);
         resender = new Resender(client::send, schedule, clock, sent);
