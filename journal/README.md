@@ -90,6 +90,8 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [heartbeats-and-clocks](heartbeats-and-clocks.md) | How is a death noticed within a tick, and a wrong clock outvoted? | Six neighbours, a lease, and bounds on every peer's clock | In part. The monotonic clock is checked too, and a zone is not waited for: see [slipping-clocks](slipping-clocks.md). |
 | [slipping-clocks](slipping-clocks.md) | What if the monotonic clock stops or leaps, or a whole zone falls silent? | Seals and events wait for a round trip. A zone is lost at once. | Yes |
 | [draining](draining.md) | How does a slow, full or stopping server cost no more than a dead one? | It compares its waits with the others', and announces what it gives up | Yes |
+| [zones](zones.md) | How does a cluster outlive a third of its servers? | A server with no zone is a zone by itself, so one rule places everything | Yes |
+| [cold-joiners](cold-joiners.md) | Why did a restart cost more than the stop? | One region with cold code made every costly rider late, so a joiner warms up first | Yes |
 | [stuck-replicas](stuck-replicas.md) | Why did some replicas never join, and what does consensus add to a restart? | A full queue dropped a step. Replaying is most of a restart. | Yes |
 | [detours](detours.md) | Why were single ticks slow on forty servers? | One link stalled, so overdue calls go through a third server | Yes |
 | [frames](frames.md) | What does a server send, and what does that cost? | Frames cost, and bytes hardly do | Yes |
@@ -145,3 +147,4 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [interfaces](interfaces.md) | What does each interface cost, and what does a flood do? | A flood exhausts memory, not a queue | A record |
 | [figures-of-c7d8627](figures-of-c7d8627.md) | What did the manual say of speed then? | Figures under easier traffic | A record |
 | [fault-matrix](fault-matrix.md) | What did 18 faults cost on forty servers in 0.2.0? | One of them met its goals in full | A record |
+| [scorecard-of-0.3.0](scorecard-of-0.3.0.md) | What did each row of the scorecard give in 0.3.0? | Latency fell by two fifths and slow disks cost nothing; most other goals were missed | A record |

@@ -101,4 +101,4 @@ The first run then lost another server at the peak of a wrong place. That cost 2
 Three servers of one core each, on a shared machine, with 300,000 everyday vehicles. Matching got about half of each core. With 30,000 queries, a little more than fits, ordinary riders were 99.997% on time and costly ones 95.8%.
 With 65,000 they were 88.3% and 41.3%, so the aim of 99% at twice the load is missed. We have not traced why. Positions were saved in both runs, but for 17,000 in the second one's start.
 
-`bench --surge 100000` no longer overloads five servers of four cores. Its queries repeat riders with the same k, and those share one search.
+`bench --surge 100000` did not overload five servers of four cores. Its queries repeated riders with the same k, and those share one search, so it now varies k.
