@@ -148,4 +148,4 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [interfaces](interfaces.md) | What does each interface cost, and what does a flood do? | A flood exhausts memory, not a queue | A record |
 | [figures-of-c7d8627](figures-of-c7d8627.md) | What did the manual say of speed then? | Figures under easier traffic | A record |
 | [fault-matrix](fault-matrix.md) | What did 18 faults cost on forty servers in 0.2.0? | One of them met its goals in full | A record |
-| [scorecard-of-0.3.0](scorecard-of-0.3.0.md) | What did each row of the scorecard give in 0.3.0? | Latency fell by two fifths and slow disks cost nothing; most other goals were missed | A record |
+| [scorecard-of-0.3.0](scorecard-of-0.3.0.md) | What did each row of the scorecard give in 0.3.0? | Everyday latency fell by two fifths, and a slow disk costs next to nothing. Most other goals were missed. | A record |

@@ -21,7 +21,10 @@ One run each, on the same 40 machines, half an hour apart.
 | | Before | After |
 | --- | --- | --- |
 | 13 servers return after a power loss, in ticks' worth lost | 2.6 | 0.25 |
-| All 40 are restarted in turn, on time | 97.8% | ROLL |
+| All 40 are restarted in turn, on time | 97.8% | 99.3% |
+| And positions saved | 99.99% | 99.96% |
+
+The second run shared its hosts with a cluster of 100. We did not trace what is left, or the refusals.
 
 ## What it costs
 

@@ -11,12 +11,15 @@ Three runs each, in turn. CPU is core-seconds a tick. *Dearest* is the matching 
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | Everyday | Old | 100 | 354, 319, 330 | 594, 469, 532 | 3.9, 3.9, 3.8 | 7.1, 7.0, 6.9 | 1.63 to 1.70 | 6 |
 | | a48aad2 | 100 | 197, 207, 184 | 346, 313, 319 | 3.6, 3.8, 3.5 | 6.3, 6.8, 6.1 | 1.11 to 1.20 | 6 |
-CLEANROWS
+| Clean | Old | 100 | 113, 113, 110 | 239, 148, 155 | 0.72, 0.75, 0.78 | 3.5, 3.3, 3.4 | 3.7 to 3.8 | 6 |
+| | a48aad2 | 100 | 95, 98, 90 | 223, 132, 117 | 0.85, 0.81, 0.77 | 3.4, 3.3, 3.1 | 1.31 to 1.40 | 6 |
 | Two everyday cities | Old | 98.35, 98.60, 98.74 | 807, 639, 709 | 926, 913, 922 | 6.9, 6.8, 7.1 | 12.7, 11.6, 12.2 | 1.39 to 1.48 | 3 |
 | | 819634f | 99.999, 100, 100 | 426, 426, 410 | 778, 725, 668 | 7.2, 7.1, 6.7 | 12.2, 11.8, 11.3 | 1.11 to 1.16 | 3 |
 
 The gain is in when the work is done, and hardly in how much there is. One new everyday run refused 2,675 timely positions, and no old one refused any; that run's cores waited longest for the host.
-With two cities the largest resident memory rose from 6.7 GB to 7.7. The runs are short: that one measured ticks 24 to 47, before the windows were full.
+Clean matching rose by 7%. The largest resident memory rose by 5% there, and from 6.7 GB to 7.7 with two cities.
+
+These runs are short, and measure ticks 20 to 61 of a new cluster. Everyday matching goes on rising until the windows are full, so they flatter both builds.
 
 ## Separate machines, without faults
 
@@ -31,7 +34,8 @@ One run each. Up to five clusters ran at once on shared hosts.
 | Two everyday cities | 5 × 4 | a48aad2 | 79.7% | 905 / 1,044 | 7.8 / 13.4 | 1.18 | 10 |
 | Ten clean cities | 20 × 4 | a48aad2 | 54%; 98.6% saved | 926 / 1,114 | 9.3 / 37.6 | | 0 |
 | | The same, 6 minutes later | Old | 35%; 95.5% saved | 926 / 1,180 | 8.3 / 36.6 | | 0 |
-HUNDREDROW
+| Everyday, from tick 20 | 100 × 2 | d2d4278 | 98.19% | 827 / 942 | 11.7 / 51.5 | 2.31 | 10 |
+| Everyday, with 12,000 costly queries more for 25 ticks | 5 × 4 | d2d4278 | Ordinary riders 98.6% in those ticks; 99.99% saved | 467 / 958 | 6.6 / 10.7 | | 10 |
 | Wrong place, seed 12 | 5 × 4 | 7fc11f4 | 99.58% | 453 / 901 | 6.7 / 10.2 | 1.41 | 40 |
 | Wrong place, seed 11 | 40 × 2 | a48aad2 | 97.48% | 561 / 963 | 12.8 / 26.6 | 2.12 | 30 |
 | | Another 40 | Old | 96.88% | 627 / not kept | 13.8 / 26.5 | 3.10 | not kept |
@@ -45,6 +49,14 @@ The hot spot's stale ticks run from 48 ticks after it starts, when the paths' ce
 In the move, 0.026% of timely positions were `unknown`: their batches came close to a tick's end, and we take it that only one cluster saved them. `archive` kept up beside it on one core, at 1.66 bytes a position.
 
 Three cities and ten on 12 × 4 were not run, since smaller loads already failed. A run with 50,000 single streams measured nothing: its generator was allowed only 20,000 open files.
+
+## A hundred servers
+
+Five new clusters of d2d4278 were started 40 s apart. Four were ready in 27 to 33 s with every replica. One was not within the 37 s that it had, and the next start deleted its logs.
+Five more, 52 s apart, were all ready in 26 to 33 s, and after a power cut it took 35 s. Twenty of the machines had 4 cores, of which the server had two.
+
+With no fault made, eight servers were seen down in 120 ticks, and four gave up work for a slow link or disk. We cannot say whether their hosts were really slow.
+On forty servers none did so wrongly, in 23 minutes that had faults and restarts.
 
 ## Faults on 40 × 2 in three zones
 
@@ -66,6 +78,8 @@ Ticks' worth of results lost, with the everyday city, through the Java client. E
 | It starts again | | 2.6 | 0.25 |
 | All lose power: seconds from the start until 99% are saved | 20 | about 20 | 21 |
 | Samples | not kept | 40 | 30 |
+
+When all 40 of d2d4278 were restarted in turn with SIGTERM, 99.31% of results were on time and 99.96% of positions saved, in 800 ticks with no sample. The last restart ended just after the run.
 
 The cut of 7fc11f4 took the zone with every leader, and that of d2d4278 one with about a third of them, so their difference is not the build's alone.
 
