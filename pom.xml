@@ -217,6 +217,13 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <!-- For @ExpectedToFail, which marks the tests of the README's known issues. -->
+      <groupId>org.junit-pioneer</groupId>
+      <artifactId>junit-pioneer</artifactId>
+      <version>2.3.0</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
       <scope>test</scope>
