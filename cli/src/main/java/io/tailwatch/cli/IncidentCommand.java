@@ -8,6 +8,7 @@ import io.tailwatch.tools.archive.ArchiveFolder;
 import io.tailwatch.tools.archive.Incident;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -57,6 +58,8 @@ final class IncidentCommand implements Callable<Integer> {
             lines.write(ResultJson.writeResult(result));
             lines.write('\n');
         }
+        // So that a failure cannot leave these results beside an earlier incident's paths.
+        Files.deleteIfExists(out.resolve("paths.geojson"));
         DurableFiles.replace(out.resolve("results.jsonl"), lines.toByteArray());
         DurableFiles.replace(out.resolve("paths.geojson"), paths);
         System.out.printf(

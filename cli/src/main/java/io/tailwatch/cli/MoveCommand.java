@@ -47,7 +47,8 @@ final class MoveCommand implements Callable<Integer> {
     @Option(
             names = "--graph",
             paramLabel = "DIR",
-            description = "The new cluster's graph, so that positions on roads that it lacks are not missed.")
+            description =
+                    "The new cluster's graph, to tell a vehicle on a road that it lacks from one that is not sent.")
     private @Nullable Path graph;
 
     @Option(
@@ -96,8 +97,15 @@ final class MoveCommand implements Callable<Integer> {
             }
             warnOfPhonesTokens();
             var limits = new Move.Limits(tolerance / 100, agreement / 100, Duration.ofSeconds(waitSeconds));
-            Optional<String> objection =
-                    new Move(new OldQueries(old, feeds, ids), next, newMap, limits, System.out::println).prepare();
+            Optional<String> objection = new Move(
+                            new OldQueries(old, feeds, ids),
+                            new ClusterFolder(from),
+                            next,
+                            new ClusterFolder(to),
+                            newMap,
+                            limits,
+                            System.out::println)
+                    .prepare();
             System.out.println(objection
                     .map(why -> "Not ready: " + why + ".")
                     .orElse("Ready: subscribers may move to the new cluster."));

@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
@@ -62,10 +63,14 @@ class MoveAndArchiveTest {
     }
 
     private ClientOptions startCluster(String name, int shards) throws IOException {
+        return startCluster(name, shards, 4);
+    }
+
+    private ClientOptions startCluster(String name, int shards, int window) throws IOException {
         Run.succeeding(
                 folder,
-                "init --hosts 127.0.0.1:%d --clock manual --window 4 --shards %d --out @/%s"
-                        .formatted(Ports.freeRun(2, 0, 0), shards, name));
+                "init --hosts 127.0.0.1:%d --clock manual --window %d --shards %d --out @/%s"
+                        .formatted(Ports.freeRun(2, 0, 0), window, shards, name));
         ClusterFolder cluster = new ClusterFolder(folder.resolve(name));
         started.add(Server.start(new ServerOptions(
                 cluster.configFile(), 0, folder.resolve("g"), folder.resolve(name + "-data"), 1, null)));
@@ -122,6 +127,39 @@ class MoveAndArchiveTest {
         assertThat(newOnly.request("GET", "/v1/queries", null).get("queries"))
                 .map(query -> query.get("query") + " of " + query.get("rider"))
                 .containsExactly("1 of 5", "2 of 6", "3 of 5", "5 of 5");
+    }
+
+    /** Plays ticks on both clusters until the move has ended. */
+    private Run moveWhilePlaying(TailwatchClient both, Callable<?> beforeEachTick) throws Exception {
+        CompletableFuture<Run> move = CompletableFuture.supplyAsync(
+                () -> Run.of(folder, "move --from @/a --to @/b"), Thread::startVirtualThread);
+        while (!move.isDone()) {
+            beforeEachTick.call();
+            play(both, both.status().path("fixed_through").asLong() + 1);
+            Thread.sleep(50);
+        }
+        return move.get();
+    }
+
+    @Test
+    void moveIsNotReadyOnceItHasSeenAChangeOfTheOldClusterAloneAndNeverUndoesAnEnd() throws Exception {
+        ClientOptions old = startCluster("a", 1);
+        ClientOptions next = startCluster("b", 1, 8);
+        TailwatchClient oldOnly = connect(old);
+        TailwatchClient newOnly = connect(next);
+        TailwatchClient both = connect(old);
+        both.beginMove(next);
+        play(both, 0);
+        oldOnly.addQuery(Query.of(1, 5, 19));
+
+        Run first = moveWhilePlaying(
+                both, () -> Files.exists(folder.resolve("b/move.json")) ? oldOnly.addQuery(Query.of(2, 6, 19)) : null);
+        assertThat(first.out()).contains("Not ready: a client still changes queries only on the old cluster");
+
+        newOnly.endQuery(2);
+        assertThat(moveWhilePlaying(both, () -> null).out()).contains("were not copied: 2.", "Not ready");
+        assertThat(newOnly.request("GET", "/v1/queries", null).findValuesAsText("query"))
+                .containsExactly("1");
     }
 
     @Test

@@ -70,6 +70,8 @@ public final class Archiver {
             }
             lastTick = folder.lastTick();
             nextTick = lastTick.orElse(-1) + 1;
+            // Before anything is written, since the disk may be full.
+            doChores();
             while (true) {
                 try (TailwatchClient client = connector.connect()) {
                     follow(client);

@@ -28,15 +28,20 @@ final class IncidentPaths {
         int timesListed;
         int bestRank = Integer.MAX_VALUE;
 
-        Track(long vehicle, long firstListed) {
+        /** For each result: the rank from 1, or 0 where it is not listed. */
+        final int[] ranks;
+
+        Track(long vehicle, long firstListed, int results) {
             this.vehicle = vehicle;
             this.firstListed = firstListed;
+            ranks = new int[results];
         }
     }
 
     private final RoadGraph graph;
     private final int window;
     private final Query query;
+    private final List<Result> results;
     private final Track rider;
     private final Long2ObjectMap<Track> tracks = new Long2ObjectOpenHashMap<>();
 
@@ -44,13 +49,16 @@ final class IncidentPaths {
         this.graph = graph;
         this.window = window;
         this.query = query;
-        rider = new Track(query.rider(), results.getFirst().tick());
+        this.results = results;
+        rider = new Track(query.rider(), results.getFirst().tick(), 0);
         rider.lastListed = results.getLast().tick();
         tracks.put(rider.vehicle, rider);
-        for (Result result : results) {
+        for (int i = 0; i < results.size(); i++) {
+            Result result = results.get(i);
             for (int rank = 1; rank <= result.vehicles().length; rank++) {
                 long vehicle = result.vehicles()[rank - 1];
-                Track track = tracks.computeIfAbsent(vehicle, _ -> new Track(vehicle, result.tick()));
+                Track track = tracks.computeIfAbsent(vehicle, _ -> new Track(vehicle, result.tick(), results.size()));
+                track.ranks[i] = rank;
                 track.lastListed = result.tick();
                 track.timesListed++;
                 track.bestRank = Math.min(track.bestRank, rank);
@@ -98,6 +106,12 @@ final class IncidentPaths {
         if (!track.equals(rider)) {
             properties.put("best_rank", track.bestRank).put("ticks_listed", track.timesListed);
             properties.put("first_listed", track.firstListed).put("last_listed", track.lastListed);
+            properties.putPOJO("ranks", track.ranks);
+        }
+        ArrayNode silences = properties.putArray("silent_ticks");
+        for (int i = 0; i < results.size(); i++) {
+            int silent = silentTicks(track, i);
+            silences.add(silent == Result.NOT_LIVE ? null : Integer.valueOf(silent));
         }
         properties.putPOJO("ticks", track.ticks.toLongArray());
         List<double[]> places = track.points
@@ -109,6 +123,14 @@ final class IncidentPaths {
             case 1 -> feature.putObject("geometry").put("type", "Point").putPOJO("coordinates", places.getFirst());
             default -> feature.putObject("geometry").put("type", "LineString").putPOJO("coordinates", places);
         }
+    }
+
+    private int silentTicks(Track track, int index) {
+        Result result = results.get(index);
+        if (track.equals(rider)) {
+            return result.riderSilentTicks();
+        }
+        return track.ranks[index] == 0 ? Result.NOT_LIVE : result.silentTicks()[track.ranks[index] - 1];
     }
 
     /** To about a centimetre. */

@@ -26,13 +26,24 @@ final class Agreement {
 
     /**
      * @param sameScores of the results that both have exactly
-     * @param sharedMatches the share of the old cluster's matches in those that the new one lists too
+     * @param matches the old cluster's, in those
+     * @param sharedMatches the share of them that the new one lists too
      */
     record Figures(
-            long results, long staleOnOld, long staleOnNew, long compared, long sameScores, double sharedMatches) {
+            long results,
+            long staleOnOld,
+            long staleOnNew,
+            long compared,
+            long sameScores,
+            long matches,
+            double sharedMatches) {
         Optional<String> objection(double leastShared) {
             if (staleOnNew > staleOnOld + MOST_WORSE * results || (results > 0 && compared == 0)) {
                 return Optional.of("too many results are stale or missing");
+            }
+            if (matches == 0 && leastShared > 0) {
+                return Optional.of("no matches could be compared: start a query for a live rider on both clusters,"
+                        + " or give --agreement 0");
             }
             return sharedMatches < leastShared ? Optional.of("the results differ too much") : Optional.empty();
         }
@@ -94,6 +105,12 @@ final class Agreement {
             }
         }
         return new Figures(
-                onOld.size(), staleOnOld, staleOnNew, compared, same, matches == 0 ? 1 : (double) shared / matches);
+                onOld.size(),
+                staleOnOld,
+                staleOnNew,
+                compared,
+                same,
+                matches,
+                matches == 0 ? 0 : (double) shared / matches);
     }
 }

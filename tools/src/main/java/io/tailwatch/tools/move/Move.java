@@ -6,6 +6,8 @@ import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Query;
 import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.tools.ClusterFolder;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,6 +21,8 @@ public final class Move {
     private static final int TICKS_BETWEEN_COPIES = 10;
     private static final int COMPARED_TICKS = 10;
     private static final int COMPARED_FEEDS = 20;
+
+    private static final String OLD_ONLY = "a client still changes queries only on the old cluster";
 
     /** Opening the streams takes a moment, and their first tick would otherwise be late. */
     private static final int LEAD_TICKS = 2;
@@ -39,39 +43,61 @@ public final class Move {
     private final Consumer<String> out;
     private final long startNanos = System.nanoTime();
 
-    public Move(OldQueries old, TailwatchClient next, @Nullable RoadGraph newMap, Limits limits, Consumer<String> out) {
+    public Move(
+            OldQueries old,
+            ClusterFolder oldFolder,
+            TailwatchClient next,
+            ClusterFolder newFolder,
+            @Nullable RoadGraph newMap,
+            Limits limits,
+            Consumer<String> out)
+            throws IOException {
         this.old = old.client();
         this.next = next;
         this.newMap = newMap;
         this.limits = limits;
         this.out = out;
-        copy = new QueryCopy(old, next);
+        copy = new QueryCopy(
+                old, oldFolder.config().clusterId(), next, newFolder.path().resolve("move.json"));
     }
 
     /** Returns why subscribers must not move yet, or nothing if they may. */
-    public Optional<String> prepare() throws InterruptedException {
+    public Optional<String> prepare() throws IOException, InterruptedException {
         JsonNode status = next.status();
         requireMovable(old.status(), status);
         QueryCopy.Pass first = copy.pass();
         out.accept("Queries: %,d stand on the old cluster, and %,d were copied"
                 .formatted(first.standing(), first.changed()));
         first.problem().ifPresent(problem -> out.accept("Queries: " + problem));
+        if (!first.onlyOnNew().isEmpty()) {
+            out.accept("Queries: %,d stand only on the new cluster, and were left alone: %s"
+                    .formatted(first.onlyOnNew().size(), QueryCopy.some(first.onlyOnNew())));
+        }
 
         WholeWindows windows = new WholeWindows(status.path("window").asInt(), limits.tolerance(), newMap);
-        QueryCopy.Pass last = awaitWholeWindows(windows, first);
+        Optional<QueryCopy.Pass> latest = awaitWholeWindows(windows);
+        if (latest.filter(pass -> pass.changed() > 0).isPresent()) {
+            return Optional.of(OLD_ONLY);
+        }
         out.accept("Windows: " + windows.describe());
         if (!windows.areWhole()) {
             return Optional.of("the new cluster's windows are not whole");
         }
 
         long from = currentTick() + LEAD_TICKS;
-        List<String> feeds = new ArrayList<>(last.feeds());
+        List<String> feeds = new ArrayList<>(latest.orElse(first).feeds());
         Collections.shuffle(feeds);
         Agreement.Figures figures = Agreement.measure(
                 old, next, feeds.subList(0, Math.min(feeds.size(), COMPARED_FEEDS)), from, from + COMPARED_TICKS - 1);
         out.accept("Results: " + figures.describe());
         Optional<String> objection = figures.objection(limits.leastShared());
-        return objection.isPresent() ? objection : finalCopy();
+        if (objection.isEmpty()) {
+            objection = finalCopy();
+        }
+        if (objection.isEmpty()) {
+            copy.noteReady();
+        }
+        return objection;
     }
 
     private static void requireMovable(JsonNode old, JsonNode next) {
@@ -86,8 +112,9 @@ public final class Move {
         }
     }
 
-    private QueryCopy.Pass awaitWholeWindows(WholeWindows windows, QueryCopy.Pass first) throws InterruptedException {
-        QueryCopy.Pass latest = first;
+    /** Returns its last pass over the queries, and stops at one that had to copy any. */
+    private Optional<QueryCopy.Pass> awaitWholeWindows(WholeWindows windows) throws IOException, InterruptedException {
+        Optional<QueryCopy.Pass> latest = Optional.empty();
         long from = Math.max(0, currentTick());
         try (PositionExport onOld = old.export(from, Query.FOREVER);
                 PositionExport onNew = next.export(from, Query.FOREVER)) {
@@ -95,14 +122,17 @@ public final class Move {
                 windows.add(onOld.next(), onNew.next());
                 if (ticks % TICKS_BETWEEN_COPIES == 0 && !windows.areWhole()) {
                     out.accept("Windows: " + windows.describe());
-                    latest = copyAgain();
+                    latest = Optional.of(copyAgain());
+                    if (latest.get().changed() > 0) {
+                        break;
+                    }
                 }
             }
         }
         return latest;
     }
 
-    private QueryCopy.Pass copyAgain() throws InterruptedException {
+    private QueryCopy.Pass copyAgain() throws IOException, InterruptedException {
         QueryCopy.Pass pass = copy.pass();
         if (pass.changed() > 0) {
             out.accept("Queries: %,d more changes had reached only the old cluster, and were copied"
@@ -112,15 +142,13 @@ public final class Move {
     }
 
     /** What one pass has had to copy, a client that writes only to the old cluster could start again after the last. */
-    private Optional<String> finalCopy() throws InterruptedException {
+    private Optional<String> finalCopy() throws IOException, InterruptedException {
         QueryCopy.Pass pass = copyAgain();
         if (pass.changed() == 0 && pass.problem().isPresent()) {
             // The two counts of an old release's queries are not of one moment.
             pass = copyAgain();
         }
-        return pass.changed() > 0
-                ? Optional.of("a client still changes queries only on the old cluster")
-                : pass.problem();
+        return pass.changed() > 0 ? Optional.of(OLD_ONLY) : pass.problem();
     }
 
     private long currentTick() throws InterruptedException {

@@ -5,12 +5,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tailwatch.client.ClientException;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.Query;
+import io.tailwatch.model.StandingQuery;
 import io.tailwatch.tools.ListedQuery;
 import java.net.URLEncoder;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
  * Lists the queries of the cluster that is being left. One of 0.2.0 or before has no list of them all, so it is asked
@@ -19,21 +26,24 @@ import java.util.Optional;
 public record OldQueries(TailwatchClient client, List<String> feeds, List<Long> ids) {
     static final String ALL = "/v1/queries?limit=" + Query.MAX_PER_REQUEST;
 
+    private static final int REQUESTS_AT_ONCE = 16;
+
     /** @param isWhole whether the cluster vouches that there are no others */
     record Listing(List<ListedQuery> queries, boolean isWhole) {}
 
-    Listing list() throws InterruptedException {
+    /** @param likely further ids to ask for, if it cannot list them all */
+    Listing list(Set<Long> likely) throws InterruptedException {
         try {
             return new Listing(ListedQuery.readAll(client, ALL, _ -> {}), true);
         } catch (ClientException e) {
             if (e.status() != 405) {
                 throw e;
             }
-            return new Listing(named(), false);
+            return new Listing(named(likely), false);
         }
     }
 
-    private List<ListedQuery> named() throws InterruptedException {
+    private List<ListedQuery> named(Set<Long> likely) throws InterruptedException {
         Map<Long, ListedQuery> found = new LinkedHashMap<>();
         for (String feed : feeds) {
             String path = "/v1/feeds/%s/queries?limit=%d"
@@ -44,7 +54,7 @@ public record OldQueries(TailwatchClient client, List<String> feeds, List<Long> 
                     .forEach(query -> found.put(query.query(), query));
         }
         long fixedThrough = client.status().path("fixed_through").asLong();
-        for (long id : ids) {
+        for (long id : Stream.concat(ids.stream(), likely.stream()).toList()) {
             if (!found.containsKey(id)) {
                 find(client, id)
                         .filter(query -> query.standing().lastTick() > fixedThrough)
@@ -54,8 +64,22 @@ public record OldQueries(TailwatchClient client, List<String> feeds, List<Long> 
         return found.values().stream().map(ListedQuery::stated).toList();
     }
 
+    /** The newest queries with these ids. A cluster is asked for one at a time, so many requests run at once. */
+    static Map<Long, StandingQuery> findAll(TailwatchClient client, Collection<Long> ids) {
+        return ids.stream()
+                .gather(Gatherers.mapConcurrent(REQUESTS_AT_ONCE, id -> {
+                    try {
+                        return find(client, id);
+                    } catch (InterruptedException e) {
+                        throw new CompletionException(e);
+                    }
+                }))
+                .flatMap(Optional::stream)
+                .collect(Collectors.toMap(ListedQuery::query, ListedQuery::standing));
+    }
+
     /** The newest query with the id, also if it has lately ended. */
-    static Optional<ListedQuery> find(TailwatchClient client, long id) throws InterruptedException {
+    private static Optional<ListedQuery> find(TailwatchClient client, long id) throws InterruptedException {
         try {
             return Optional.of(ListedQuery.of(client.request("GET", "/v1/queries/" + id, null)));
         } catch (ClientException e) {

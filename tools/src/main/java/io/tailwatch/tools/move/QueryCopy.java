@@ -3,8 +3,13 @@ package io.tailwatch.tools.move;
 import io.tailwatch.client.ClientException;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.Query;
+import io.tailwatch.model.StandingQuery;
 import io.tailwatch.tools.ListedQuery;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,17 +35,21 @@ final class QueryCopy {
     /** A query that ends within this many ticks is over before it could be copied. */
     private static final int ENDING_TICKS = 3;
 
+    private static final int IDS_NAMED = 20;
+
     /** Enough for a client's change to have gone from one cluster to the other. */
     private static final Duration CHANGE_UNDER_WAY = Duration.ofSeconds(1);
 
     /**
      * @param standing on the old cluster
      * @param changed how many queries this pass started or ended on the new one
+     * @param feeds those with a query that has begun
+     * @param onlyOnNew the ids of the queries that it left alone
      * @param problem why the new cluster may still lack a query
      */
-    record Pass(int standing, int changed, Set<String> feeds, Optional<String> problem) {
+    record Pass(int standing, int changed, Set<String> feeds, List<Long> onlyOnNew, Optional<String> problem) {
         Pass after(Pass earlier) {
-            return new Pass(standing, earlier.changed + changed, feeds, problem);
+            return new Pass(standing, earlier.changed + changed, feeds, onlyOnNew, problem);
         }
     }
 
@@ -52,6 +62,13 @@ final class QueryCopy {
                     .toList();
         }
 
+        Set<String> runningFeeds() {
+            return old.queries().stream()
+                    .filter(query -> Objects.requireNonNullElse(query.fromTick(), 0L) <= oldTick + 1)
+                    .map(ListedQuery::feed)
+                    .collect(Collectors.toCollection(TreeSet::new));
+        }
+
         List<ListedQuery> surplus() {
             Set<ListedQuery> wanted = new HashSet<>(old.queries());
             return onNew.values().stream()
@@ -62,90 +79,158 @@ final class QueryCopy {
 
     private final OldQueries old;
     private final TailwatchClient next;
+    private final Path recordFile;
+    private MoveRecord record;
 
-    QueryCopy(OldQueries old, TailwatchClient next) {
+    QueryCopy(OldQueries old, String oldId, TailwatchClient next, Path recordFile) throws IOException {
         this.old = old;
         this.next = next;
+        this.recordFile = recordFile;
+        record = MoveRecord.read(recordFile, oldId);
     }
 
-    /** Changes only what differs in two looks in a row, so that a change on its way to both clusters does not count. */
-    Pass pass() throws InterruptedException {
-        Difference first = look();
-        Set<ListedQuery> suspects = new HashSet<>(first.missing());
-        suspects.addAll(first.surplus());
-        if (suspects.isEmpty()) {
-            return summary(first, 0, 0, 0);
-        }
-        Thread.sleep(CHANGE_UNDER_WAY);
+    /** Must come before anybody is told that they may leave the old cluster. */
+    void noteReady() throws IOException {
+        keep(record.ready());
+    }
+
+    private void keep(MoveRecord changed) throws IOException {
+        changed.write(recordFile);
+        record = changed;
+    }
+
+    Pass pass() throws IOException, InterruptedException {
+        return pass(Set.of());
+    }
+
+    /**
+     * Changes only what differs in two looks in a row, so that a change on its way to both clusters does not count.
+     *
+     * @param freed ids whose queries have just been ended to make room for the old cluster's
+     */
+    private Pass pass(Set<Long> freed) throws IOException, InterruptedException {
         Difference now = look();
-        int ended = 0;
-        Set<Long> taken = new HashSet<>();
-        for (ListedQuery query : now.surplus()) {
-            if (suspects.contains(query) && hasEndedOnOld(query, now.oldTick())) {
-                ended += change("DELETE", "/v1/queries/" + query.query(), null, now.version()) ? 1 : 0;
-            }
-            taken.add(query.query());
+        Set<ListedQuery> suspects = new HashSet<>(now.missing());
+        suspects.addAll(now.surplus());
+        if (!suspects.isEmpty()) {
+            Thread.sleep(CHANGE_UNDER_WAY);
+            now = look();
         }
+        Set<Long> taken = now.onNew().keySet();
+        List<Long> surplus = idsOf(now.surplus().stream().filter(suspects::contains));
+        Set<Long> ended = endThoseOver(surplus, now);
         List<ListedQuery> missing =
                 now.missing().stream().filter(suspects::contains).toList();
-        List<ListedQuery> free =
-                missing.stream().filter(query -> !taken.contains(query.query())).toList();
-        int started = 0;
-        for (int from = 0; from < free.size(); from += BATCH) {
-            List<ListedQuery> batch = free.subList(from, Math.min(free.size(), from + BATCH));
-            started += change("POST", "/v1/queries", batch, now.version()) ? batch.size() : 0;
-        }
-        Pass done = summary(now, started, ended, missing.size() - started);
+        Set<Long> withheld = endedOnNew(
+                idsOf(missing.stream()
+                        .filter(query -> !taken.contains(query.query()) && !freed.contains(query.query()))),
+                now);
+        List<Long> started = start(
+                missing.stream()
+                        .filter(query -> !taken.contains(query.query()) && !withheld.contains(query.query()))
+                        .toList(),
+                now.version());
+        remember(now, started);
+        Pass done = new Pass(
+                now.old().queries().size(),
+                started.size() + ended.size(),
+                now.runningFeeds(),
+                surplus.stream().filter(id -> !ended.contains(id)).sorted().toList(),
+                problem(now, withheld, missing.size() - started.size()));
         // An id that has just been freed can be taken only under a version that is newer than its end.
-        return ended > 0 && free.size() < missing.size() ? pass().after(done) : done;
+        return missing.stream().anyMatch(query -> ended.contains(query.query()))
+                ? pass(ended).after(done)
+                : done;
     }
 
-    private Pass summary(Difference seen, int started, int ended, int uncopied) throws InterruptedException {
-        Optional<String> problem = Optional.empty();
-        if (uncopied > 0) {
-            problem = Optional.of("%,d queries are not copied yet: their ids are in use on the new cluster, or changing"
-                    .formatted(uncopied));
-        } else if (!seen.old().isWhole()) {
-            long unlisted = old.client().status().at("/headroom/queries").asLong()
-                    - (seen.onNew().size() + started - ended);
-            problem = Optional.of(("the old cluster has %,d more queries than the new one, and its release cannot list"
-                                    + " them: name their feeds with --feed, or their ids with --ids")
-                            .formatted(unlisted))
-                    .filter(_ -> unlisted > 0);
+    private static List<Long> idsOf(Stream<ListedQuery> queries) {
+        return queries.map(ListedQuery::query).toList();
+    }
+
+    private Set<Long> endThoseOver(List<Long> surplus, Difference seen) throws InterruptedException {
+        Precedence precedence = new Precedence(record, seen.oldTick());
+        Map<Long, StandingQuery> onOld = OldQueries.findAll(old.client(), surplus);
+        Set<Long> ended = new HashSet<>();
+        for (StandingQuery onNew : OldQueries.findAll(next, surplus).values()) {
+            long id = onNew.query().id();
+            if (precedence.isOver(onNew, Optional.ofNullable(onOld.get(id)))
+                    && change("DELETE", "/v1/queries/" + id, null, seen.version())) {
+                ended.add(id);
+            }
         }
-        return new Pass(
-                seen.old().queries().size(),
-                started + ended,
-                seen.old().queries().stream().map(ListedQuery::feed).collect(Collectors.toCollection(TreeSet::new)),
-                problem);
+        return ended;
+    }
+
+    /** Of these ids, which stand only on the old cluster, those that a copy might bring back from their end. */
+    private Set<Long> endedOnNew(List<Long> ids, Difference seen) throws InterruptedException {
+        if (ids.isEmpty()) {
+            return Set.of();
+        }
+        Map<Long, StandingQuery> onNew = OldQueries.findAll(next, ids);
+        long forgottenThrough = next.request("GET", "/v1/queries/history?limit=1", null)
+                .path("forgotten_through")
+                .asLong();
+        Precedence precedence = new Precedence(record, seen.oldTick());
+        return OldQueries.findAll(old.client(), record.readyTick() == null ? onNew.keySet() : ids).values().stream()
+                .filter(onOld -> precedence.mayHaveBeenEnded(
+                        onOld, Optional.ofNullable(onNew.get(onOld.query().id())), forgottenThrough))
+                .map(onOld -> onOld.query().id())
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private List<Long> start(List<ListedQuery> queries, long version) throws InterruptedException {
+        List<Long> started = new ArrayList<>();
+        for (int from = 0; from < queries.size(); from += BATCH) {
+            List<ListedQuery> batch = queries.subList(from, Math.min(queries.size(), from + BATCH));
+            if (change("POST", "/v1/queries", batch, version)) {
+                started.addAll(idsOf(batch.stream()));
+            }
+        }
+        return started;
+    }
+
+    private void remember(Difference seen, List<Long> started) throws IOException {
+        Set<Long> onBoth = new HashSet<>(started);
+        onBoth.addAll(idsOf(seen.old().queries().stream()
+                .filter(query -> query.equals(seen.onNew().get(query.query())))));
+        keep(record.seeing(onBoth, seen.oldTick()));
+    }
+
+    private Optional<String> problem(Difference seen, Set<Long> withheld, int uncopied) throws InterruptedException {
+        if (!withheld.isEmpty()) {
+            return Optional.of(("%,d queries stand on the old cluster but may have been ended on the new one, so they"
+                            + " were not copied: %s. End each on the old cluster, or start it on the new")
+                    .formatted(withheld.size(), some(withheld)));
+        }
+        if (uncopied > 0) {
+            return Optional.of("%,d queries are not copied yet: their ids are in use on the new cluster, or changing"
+                    .formatted(uncopied));
+        }
+        long unlisted = seen.old().isWhole()
+                ? 0
+                : old.client().status().at("/headroom/queries").asLong()
+                        - seen.old().queries().size();
+        return Optional.of(("the old cluster has %,d more queries than the new one, and its release cannot list"
+                                + " them: name their feeds with --feed, or their ids with --ids")
+                        .formatted(unlisted))
+                .filter(_ -> unlisted > 0);
+    }
+
+    static String some(Collection<Long> ids) {
+        return ids.stream().limit(IDS_NAMED).map(String::valueOf).collect(Collectors.joining(", "))
+                + (ids.size() > IDS_NAMED ? " and others" : "");
     }
 
     private Difference look() throws InterruptedException {
         long version =
                 next.request("GET", "/v1/queries/version", null).path("version").asLong();
-        OldQueries.Listing onOld = old.list();
         Map<Long, ListedQuery> onNew = ListedQuery.readAll(next, OldQueries.ALL, _ -> {}).stream()
                 .collect(Collectors.toMap(ListedQuery::query, query -> query));
         return new Difference(
                 version,
-                onOld,
+                old.list(onNew.keySet()),
                 onNew,
                 old.client().status().path("fixed_through").asLong());
-    }
-
-    /** A query that the old cluster never had is left alone: clients may have finished their move. */
-    private boolean hasEndedOnOld(ListedQuery copy, long oldTick) throws InterruptedException {
-        Optional<ListedQuery> there = OldQueries.find(old.client(), copy.query());
-        if (there.isEmpty()) {
-            return false;
-        }
-        if (there.get().stated().equals(copy)) {
-            return there.get().standing().lastTick() <= oldTick;
-        }
-        long began = there.get().standing().firstTick();
-        return OldQueries.find(next, copy.query())
-                .filter(here -> here.standing().firstTick() < began)
-                .isPresent();
     }
 
     /** False if a client's change came first, or the query has run out meanwhile. */

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -138,6 +139,44 @@ class ArchiveTest {
                         .toList());
         assertThat(features.get(0).at("/geometry/coordinates"))
                 .hasSameSizeAs(features.get(0).at("/properties/ticks"));
+    }
+
+    @Test
+    void thePathsSayWhoWasListedAtEachTickAndWhoWasSilent() throws IOException {
+        write(0, 299, query(11, 0, null));
+        Incident incident = incident(20, 299);
+        List<Result> results = incident.results();
+
+        List<JsonNode> vehicles =
+                Json.read(incident.paths(results), JsonNode.class).findValues("properties");
+
+        assertThat(results).anyMatch(result -> result.riderSilentTicks() == Result.NOT_LIVE);
+        for (int i = 0; i < results.size(); i++) {
+            Result result = results.get(i);
+            assertThat(vehicles.getFirst().get("silent_ticks").get(i).asInt(Result.NOT_LIVE))
+                    .isEqualTo(result.riderSilentTicks());
+            List<Long> listed = Arrays.stream(result.vehicles()).boxed().toList();
+            for (JsonNode match : vehicles.subList(1, vehicles.size())) {
+                int place = listed.indexOf(match.get("vehicle").asLong());
+                assertThat(match.get("ranks").get(i).asInt()).isEqualTo(place + 1);
+                assertThat(match.get("silent_ticks").get(i).toString())
+                        .isEqualTo(place < 0 ? "null" : Integer.toString(result.silentTicks()[place]));
+            }
+        }
+    }
+
+    @Test
+    void expiredFilesGoBeforeAnythingIsWritten() throws IOException {
+        write(0, 299, query(5, 10, null));
+        Files.setLastModifiedTime(archive.fileFrom(0), FileTime.from(Instant.EPOCH));
+        Archiver.Connector full = () -> {
+            throw new IOException("No space left on device");
+        };
+
+        assertThatThrownBy(new Archiver(full, archive, Duration.ofHours(1), _ -> {})::run)
+                .hasMessageContaining("No space");
+
+        assertThat(archive.files()).containsOnlyKeys(120L, 240L);
     }
 
     @Test

@@ -10,6 +10,8 @@ import io.tailwatch.roads.RoadGraph;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadinessTest {
     private static final int WINDOW = 3;
@@ -49,6 +51,38 @@ class ReadinessTest {
         assertThat(ticksUntilWhole(ONLY_EDGE_0, 1)).isEqualTo(2 * WINDOW - 1);
     }
 
+    @Test
+    void aVehicleThatOnceReachedTheNewClusterIsStillMissed() {
+        assertThat(ticksUntilWhole(null, 0, 1)).isEqualTo(50);
+        assertThat(ticksUntilWhole(null, 0, 1, 1, 0)).isEqualTo(2 * WINDOW - 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void soIsOneThatReportsOnlyOnceAWindow(int phase) {
+        WholeWindows windows = new WholeWindows(WINDOW, 0.01, null);
+        for (int tick = 0; tick < 50; tick++) {
+            windows.add(from(tick % WINDOW == phase ? 0 : 1, tick), from(1, tick));
+            assertThat(windows.areWhole()).isFalse();
+        }
+    }
+
+    @Test
+    void positionsOffTheNewMapCountAgainstTheTolerance() {
+        WholeWindows windows = new WholeWindows(1, 0.01, ONLY_EDGE_0);
+        windows.add(new PositionBatch(0, new long[] {0}, new int[] {1}, new int[] {5}), from(1000, 0));
+
+        assertThat(windows.areWhole()).isFalse();
+        assertThat(windows.describe()).contains("1 of them on roads that its map lacks");
+    }
+
+    @Test
+    void nothingComparedIsNoAgreement() {
+        Agreement agreement = new Agreement();
+        assertThat(agreement.figures().objection(0.9).orElseThrow()).contains("no matches could be compared");
+        assertThat(agreement.figures().objection(0)).isEmpty();
+    }
+
     private static Result listing(long query, long... vehicles) {
         return new Result(query, 9, Status.EXACT, 0, vehicles, new long[vehicles.length], new int[vehicles.length]);
     }
@@ -62,7 +96,7 @@ class ReadinessTest {
 
         agreement.addNew(new FeedEvent(9, 0, List.of(listing(2, 7, 5))));
 
-        assertThat(agreement.figures()).isEqualTo(new Agreement.Figures(2, 0, 0, 2, 1, 0.75));
+        assertThat(agreement.figures()).isEqualTo(new Agreement.Figures(2, 0, 0, 2, 1, 4, 0.75));
         assertThat(agreement.figures().objection(0.75)).isEmpty();
         assertThat(agreement.figures().objection(0.76).orElseThrow()).contains("differ");
     }

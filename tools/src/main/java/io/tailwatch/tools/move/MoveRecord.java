@@ -1,0 +1,52 @@
+package io.tailwatch.tools.move;
+
+import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.wire.Json;
+import io.tailwatch.runtime.disk.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one run of a move leaves for the next, since the clusters soon forget a query that has ended.
+ *
+ * @param from the old cluster's id
+ * @param onBoth the ids of the queries that stood on both clusters in {@code seenTick}
+ * @param readyTick when a run first said that subscribers may move. From then on, clients may have left the old cluster.
+ */
+record MoveRecord(
+        int format,
+        String from,
+        Set<Long> onBoth,
+        long seenTick,
+        @Nullable Long readyTick) {
+    private static final int FORMAT = 1;
+
+    static MoveRecord read(Path file, String from) throws IOException {
+        if (Files.exists(file)) {
+            MoveRecord stored = Json.MAPPER.readValue(file.toFile(), MoveRecord.class);
+            if (stored.format != FORMAT) {
+                throw new BadInputException(
+                        "%s has format %d, but this version reads format %d".formatted(file, stored.format, FORMAT));
+            }
+            if (stored.from.equals(from)) {
+                return stored;
+            }
+        }
+        return new MoveRecord(FORMAT, from, Set.of(), -1, null);
+    }
+
+    void write(Path file) throws IOException {
+        DurableFiles.replace(file, Json.write(this));
+    }
+
+    MoveRecord seeing(Set<Long> ids, long tick) {
+        return new MoveRecord(format, from, ids, tick, readyTick);
+    }
+
+    MoveRecord ready() {
+        return readyTick == null ? new MoveRecord(format, from, onBoth, seenTick, seenTick) : this;
+    }
+}

@@ -1,0 +1,51 @@
+package io.tailwatch.tools.move;
+
+import io.tailwatch.model.Query;
+import io.tailwatch.model.StandingQuery;
+import java.util.Optional;
+
+/**
+ * Tells which cluster has had the later change of an id. Until a move has been ready, clients change the old cluster
+ * first. After that some change only the new one, so it is changed only where the ticks prove it to be behind.
+ */
+record Precedence(MoveRecord record, long oldTick) {
+    /** One change takes effect on the two clusters within this many ticks. */
+    private static final int APART_TICKS = 3;
+
+    /** Whether the query that stands on the new cluster has been ended or replaced on the old one. */
+    boolean isOver(StandingQuery onNew, Optional<StandingQuery> newestOnOld) {
+        if (newestOnOld.isEmpty()) {
+            // The old cluster has forgotten it, or never had it.
+            return record.onBoth().contains(onNew.query().id())
+                    && (record.readyTick() == null || onNew.firstTick() <= record.seenTick());
+        }
+        StandingQuery onOld = newestOnOld.get();
+        if (!onOld.query().equals(onNew.query())) {
+            return onNew.firstTick() < onOld.firstTick() && (record.readyTick() == null || beganWhenAdded(onOld));
+        }
+        boolean ranTogether = onNew.firstTick() < onOld.lastTick();
+        boolean beganTogether = onNew.firstTick() <= Math.max(onOld.lastTick(), onOld.firstTick() + APART_TICKS);
+        return onOld.lastTick() <= oldTick && (record.readyTick() == null ? beganTogether : ranTogether);
+    }
+
+    /**
+     * Whether the query that stands on the old cluster may have been ended on the new one.
+     *
+     * @param forgottenThrough the new cluster has forgotten no query that ended after this tick
+     */
+    boolean mayHaveBeenEnded(StandingQuery onOld, Optional<StandingQuery> newestOnNew, long forgottenThrough) {
+        long added = beganWhenAdded(onOld) ? onOld.firstTick() : 0;
+        Long ready = record.readyTick();
+        if (ready == null) {
+            return newestOnNew
+                    .filter(ended -> ended.query().equals(onOld.query()) && ended.lastTick() >= added - APART_TICKS)
+                    .isPresent();
+        }
+        long lastEnd = newestOnNew.map(StandingQuery::lastTick).orElse(forgottenThrough);
+        return lastEnd >= Math.max(0, Math.max(added, ready) - APART_TICKS);
+    }
+
+    private static boolean beganWhenAdded(StandingQuery standing) {
+        return standing.query().fromTick() == Query.AT_ONCE;
+    }
+}

@@ -1,0 +1,78 @@
+package io.tailwatch.tools.move;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import io.tailwatch.client.ClientOptions;
+import io.tailwatch.client.TailwatchClient;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class QueryCopyTest {
+    @TempDir
+    Path folder;
+
+    private final List<Runnable> stops = new ArrayList<>();
+
+    @AfterEach
+    void stop() {
+        stops.forEach(Runnable::run);
+    }
+
+    /** A cluster with these replies, by path. Like release 0.2.0, it refuses the list of queries unless given one. */
+    private TailwatchClient answering(Map<String, String> replies) throws IOException {
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", exchange -> {
+            String path = exchange.getRequestURI().getPath();
+            byte[] body = replies.getOrDefault(path, "{}").getBytes(UTF_8);
+            exchange.sendResponseHeaders(
+                    replies.containsKey(path) ? 200 : path.equals("/v1/queries") ? 405 : 404, body.length);
+            exchange.getResponseBody().write(body);
+            exchange.close();
+        });
+        server.start();
+        TailwatchClient client = new TailwatchClient(ClientOptions.of(
+                List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort()))));
+        stops.add(client::close);
+        stops.add(() -> server.stop(0));
+        return client;
+    }
+
+    private static String query(int id, String more) {
+        return "{\"query\":%d,\"rider\":5,\"k\":3,\"feed\":\"app\",\"exclude\":[]%s}".formatted(id, more);
+    }
+
+    @Test
+    void aQueryOfTheNewClustersOwnDoesNotHideOneThatItLacks() throws Exception {
+        String started = ",\"first_tick\":4";
+        TailwatchClient old = answering(Map.of(
+                "/v1/status",
+                "{\"fixed_through\":9,\"headroom\":{\"queries\":2}}",
+                "/v1/feeds/app/queries",
+                "[" + query(1, started) + "]"));
+        TailwatchClient next = answering(Map.of(
+                "/v1/queries/version",
+                "{\"version\":1}",
+                "/v1/queries",
+                "{\"queries\":[" + query(1, "") + "," + query(999, "") + "]}",
+                "/v1/queries/999",
+                query(999, started)));
+
+        QueryCopy.Pass pass = new QueryCopy(
+                        new OldQueries(old, List.of("app"), List.of()), "old", next, folder.resolve("move.json"))
+                .pass();
+
+        assertThat(pass.problem().orElseThrow()).contains("1 more queries than the new one");
+        assertThat(pass.onlyOnNew()).containsExactly(999L);
+    }
+}
