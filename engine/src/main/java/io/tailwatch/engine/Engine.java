@@ -45,6 +45,11 @@ public interface Engine extends PathSink {
 
     int pathCount();
 
+    /** For how many paths it would hold memory after so many more had come. Removed paths may keep theirs for a while. */
+    default long slotsWith(long arrivals) {
+        return pathCount() + arrivals;
+    }
+
     /**
      * The CPU nanoseconds that each slot is predicted to cost in each coming tick; 0 for a free slot. A pair's cost
      * falls on the candidate's slot, and a query's own upkeep on its rider's.

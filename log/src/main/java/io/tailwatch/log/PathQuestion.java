@@ -15,7 +15,8 @@ record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
     enum Kind {
         PATHS,
         FIRST_NOT_SILENT,
-        POSITIONS
+        POSITIONS,
+        CENSUS
     }
 
     static PathQuestion firstNotSilent(int shard, long from, long closed) {
@@ -109,6 +110,7 @@ record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
     private byte[] body(ShardMachine machine) {
         return switch (kind) {
             case PATHS -> machine.paths().answer(request);
+            case CENSUS -> machine.paths().census(tick);
             case FIRST_NOT_SILENT ->
                 new ByteWriter(1)
                         .unsigned(1)

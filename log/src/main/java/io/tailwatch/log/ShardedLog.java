@@ -2,12 +2,14 @@ package io.tailwatch.log;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine;
+import io.tailwatch.paths.handoff.Census;
 import io.tailwatch.paths.store.Scratch;
 import io.tailwatch.roads.distance.Plane;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
+import io.tailwatch.runtime.Priority;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Peers;
@@ -177,6 +179,17 @@ public final class ShardedLog implements PositionLog {
     @Override
     public CompletableFuture<TickPositions> readTick(int shard, long tick) {
         return ask(PathQuestion.positions(shard, tick), PathQuestion::positionsIn);
+    }
+
+    /** Counts a closed tick's paths. It waits and fails like {@link #readPaths}. */
+    public CompletableFuture<Census> census(long tick) {
+        List<CompletableFuture<byte[]>> reads = IntStream.range(0, shards.count())
+                .mapToObj(shard -> reader.read(new PathQuestion(shard, tick, PathQuestion.Kind.CENSUS, new byte[0])))
+                .toList();
+        CompletableFuture<Census> census =
+                Futures.all(reads).thenApplyAsync(Census::of, parts.platform().workers(Priority.LIVE));
+        Futures.when(census, (_, _) -> reads.forEach(read -> read.cancel(false)));
+        return census;
     }
 
     /** Cancelling the decoded answer ends the read. */

@@ -94,6 +94,16 @@ public final class Region {
                 && held.map().number() == want.map().number();
     }
 
+    /** See {@link PathRoster#allowEachShard}. */
+    public void allowEachShard(int arrivals) {
+        roster.allowEachShard(arrivals);
+    }
+
+    /** See {@link Engine#slotsWith}. */
+    public long slotsWith(long arrivals) {
+        return engine.slotsWith(arrivals);
+    }
+
     /** What to ask a shard for, to get from what is held to what is wanted. */
     public byte[] request(int shard, RegionView want) {
         return roster.request(shard, want);

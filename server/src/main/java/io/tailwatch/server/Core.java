@@ -12,6 +12,7 @@ import io.tailwatch.control.Membership;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.control.ReplicatedQueryBook;
 import io.tailwatch.control.steering.Growth;
+import io.tailwatch.control.steering.RegionRoom;
 import io.tailwatch.control.steering.Steering;
 import io.tailwatch.engine.partition.CostProfile;
 import io.tailwatch.engine.partition.PathRent;
@@ -102,11 +103,22 @@ public final class Core implements Admin {
                 liveness,
                 groups,
                 view::clusterState,
+                log::census,
                 control::submit));
         results = new ResultStore(platform, peers, liveness, resultSpace);
         ticks = new TickDriver(
                 new TickParts(
-                        platform, config, roads, peers, liveness, clock, log, view, results, memory::regionQueryBytes),
+                        platform,
+                        config,
+                        roads,
+                        peers,
+                        liveness,
+                        clock,
+                        log,
+                        view,
+                        results,
+                        memory::regionQueryBytes,
+                        memory::mostRegionPaths),
                 this::report);
         queries = new ReplicatedQueryBook(platform, config.schedule(), liveness, control, memory::queryLimit);
         Gauge.builder("tailwatch.kept.results.bytes", results::heapBytes)
@@ -204,7 +216,8 @@ public final class Core implements Admin {
 
     /** The lines that every server shows. Each begins with the server or the group that it is about. */
     Stream<String> sharedProblems() {
-        return Stream.concat(drainer.problems().stream(), absences.problems().stream());
+        return Stream.of(drainer.problems().stream(), absences.problems().stream(), RegionRoom.problems(liveness))
+                .flatMap(lines -> lines);
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.tailwatch.paths.map.Cut;
 import io.tailwatch.paths.map.PathKeys;
 import io.tailwatch.paths.map.RegionMap;
 import io.tailwatch.roads.distance.RoadIndex;
+import io.tailwatch.transport.Liveness;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -19,13 +20,20 @@ import java.util.stream.LongStream;
 
 /** Draws region maps. For one worker at a time. */
 final class MapMaker {
+    /** The rest of a region's room is for paths in transit, and for what the reports got wrong. */
+    private static final double PLANNED_FULLNESS = 0.85;
+
     /** Until regions report, vehicles are taken to be where the roads are. */
     private final long[] roadKeys;
 
     private final Balancer balancer;
 
-    MapMaker(RoadIndex roads, Window window, Schedule schedule) {
-        balancer = schedule.manual() ? new Balancer() : new Balancer(Duration.ofMillis(schedule.tickMillis()));
+    MapMaker(RoadIndex roads, Window window, Schedule schedule, Liveness liveness) {
+        balancer = new Balancer(
+                schedule.manual() ? Balancer.ENDLESS_TICK : Duration.ofMillis(schedule.tickMillis()),
+                server -> RegionRoom.of(liveness, server)
+                        .map(room -> (long) (PLANNED_FULLNESS * (double) room.paths()))
+                        .orElse(Long.MAX_VALUE));
         roadKeys = new PathKeys(window, roads.plane()).ofRoads(roads.graph());
     }
 

@@ -22,7 +22,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** Decides when there is a new region map: at once when a server is lost, and a few ticks ahead for any other change. */
+/** Decides when there is a new region map: at once when a server is lost or a region is full, and a few ticks ahead for any other change. */
 final class MapPlanner {
     /** The drawing of a map that has been decided on, for a worker. It may find the present one good enough. */
     interface Making extends Supplier<Optional<Command.Plan>> {}
@@ -32,6 +32,7 @@ final class MapPlanner {
 
     private final Liveness liveness;
     private final MapMaker maker;
+    private final Overflow overflow;
     private final Window window;
     private final TickClock clock;
 
@@ -39,9 +40,10 @@ final class MapPlanner {
     private final Map<Integer, Long> upSinceNanos = new HashMap<>();
     private long balancedTick = Long.MIN_VALUE;
 
-    MapPlanner(Liveness liveness, MapMaker maker, Window window, TickClock clock) {
+    MapPlanner(Liveness liveness, MapMaker maker, Overflow overflow, Window window, TickClock clock) {
         this.liveness = liveness;
         this.maker = maker;
+        this.overflow = overflow;
         this.window = window;
         this.clock = clock;
     }
@@ -50,7 +52,7 @@ final class MapPlanner {
         reports.put(server, CostProfile.decode(report));
     }
 
-    /** The first of these that applies: the first map, a recovery, and a planned move. */
+    /** The first of these that applies: the first map, a recovery, a map for paths that did not fit, and a planned move. */
     Optional<Making> next(ClusterState state, long nowNanos) {
         int[] up = state.membership().members().stream()
                 .mapToInt(Member::id)
@@ -84,7 +86,19 @@ final class MapPlanner {
                     .toArray();
             return staying.length == 0 ? Optional.empty() : Optional.of(recovery(state, tick, staying));
         }
-        return Arrays.stream(inUse).allMatch(liveness::isUp) ? move(state, tick, up, nowNanos) : Optional.empty();
+        if (!Arrays.stream(inUse).allMatch(liveness::isUp)) {
+            return Optional.empty();
+        }
+        return overflow.relief(state, up, nowNanos)
+                .map(drawing -> afresh(state, tick, drawing))
+                .or(() -> move(state, tick, up, nowNanos));
+    }
+
+    /** The reports lack the paths that did not fit, so a move that went by them would undo this map. */
+    private Making afresh(ClusterState state, long tick, Supplier<RegionMap> drawing) {
+        reports.clear();
+        balancedTick = tick - 1;
+        return () -> plan(state, tick, drawing.get(), true);
     }
 
     /**
@@ -114,10 +128,25 @@ final class MapPlanner {
 
     private Optional<Making> move(ClusterState state, long tick, int[] up, long nowNanos) {
         MapPlan latest = state.latestPlan().orElseThrow();
-        int[] wanted = Arrays.stream(up)
-                .filter(server -> !Drain.of(liveness, server).givesUp(Drain.Work.REGION)
-                        && (latest.includes(server) || canJoin(server, latest, tick, nowNanos)))
+        int[] willing = Arrays.stream(up)
+                .filter(server -> !Drain.of(liveness, server).givesUp(Drain.Work.REGION))
                 .toArray();
+        int[] fit = Arrays.stream(willing)
+                .filter(server -> latest.includes(server) || canJoin(server, latest, tick, nowNanos))
+                .toArray();
+        // The memory account allows for one server without a region. A leaver's paths go to cold servers sooner than to
+        // fewer.
+        boolean leavesTooFew = Arrays.stream(willing).filter(latest::includes).count()
+                        < latest.map().servers().length
+                && fit.length
+                        < state.membership().members().size()
+                                - state.membership().retiring().size()
+                                - 1;
+        int[] wanted = leavesTooFew
+                ? Arrays.stream(willing)
+                        .filter(server -> latest.includes(server) || hasBeenUp(server, nowNanos))
+                        .toArray()
+                : fit;
         if (wanted.length == 0 || !isTimeToMove(state, tick, wanted)) {
             return Optional.empty();
         }

@@ -9,6 +9,7 @@ import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.engine.partition.CostProfile;
 import io.tailwatch.log.TickClock;
 import io.tailwatch.paths.Window;
+import io.tailwatch.paths.handoff.Census;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
@@ -26,6 +27,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +44,7 @@ public final class Steering {
             Liveness liveness,
             HostedGroups groups,
             Supplier<ClusterState> state,
+            LongFunction<CompletableFuture<Census>> countPaths,
             Function<Command, CompletableFuture<Void>> commit) {}
 
     /**
@@ -81,7 +84,8 @@ public final class Steering {
         loop = parts.platform.newLoop("steering");
         maps = new MapPlanner(
                 parts.liveness,
-                new MapMaker(parts.roads, parts.window, parts.clock.schedule()),
+                newMaker(),
+                new Overflow(parts.liveness, parts.clock, parts.countPaths),
                 parts.window,
                 parts.clock);
         parts.peers.serve(Topic.REGION_REPORT, (server, report) -> {
@@ -113,13 +117,15 @@ public final class Steering {
         }
     }
 
+    private MapMaker newMaker() {
+        return new MapMaker(parts.roads, parts.window, parts.clock.schedule(), parts.liveness);
+    }
+
     private void rehearseOnce() {
         if (!rehearsed) {
             maps.rehearsal(state()).ifPresent(drawing -> {
                 rehearsed = true;
-                parts.platform
-                        .workers(Priority.BACKGROUND)
-                        .execute(() -> drawing.accept(new MapMaker(parts.roads, parts.window, parts.clock.schedule())));
+                parts.platform.workers(Priority.BACKGROUND).execute(() -> drawing.accept(newMaker()));
             });
         }
     }

@@ -60,6 +60,7 @@ final class SteeredCluster {
                 self,
                 groups,
                 this::clusterState,
+                _ -> new CompletableFuture<>(),
                 this::commit));
         groups.start(_ -> control.newMachine());
         control.start();

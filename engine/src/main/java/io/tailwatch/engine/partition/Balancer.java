@@ -4,10 +4,14 @@ import io.tailwatch.paths.map.RegionMap;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /** Decides the next region map from the regions' profiles. A new one soon learns each server's speed again. One thread at a time. */
 public final class Balancer {
+    /** For regions that have all the time they need, as on the manual clock. */
+    public static final Duration ENDLESS_TICK = Duration.ofDays(1);
+
     /** Nothing moves until a server is expected to be this far above the mean, so noise causes no moves. */
     static final double TOLERATED_STRAIN = 1.03;
 
@@ -21,15 +25,21 @@ public final class Balancer {
 
     private final Calibration calibration = new Calibration();
     private final double tickNanos;
+    private final IntToLongFunction pathRoom;
 
-    /** For regions that have all the time they need, as on the manual clock. */
     public Balancer() {
-        this(Duration.ofDays(1));
+        this(ENDLESS_TICK);
     }
 
     /** No server is given more in one map than it can load in the pauses between ticks of this length. */
     public Balancer(Duration tick) {
+        this(tick, _ -> Long.MAX_VALUE);
+    }
+
+    /** Nor is a server given more paths than its room, as far as the profiles tell and another has any. */
+    public Balancer(Duration tick, IntToLongFunction pathRoom) {
         tickNanos = (double) tick.toNanos();
+        this.pathRoom = pathRoom;
     }
 
     /**
@@ -49,7 +59,7 @@ public final class Balancer {
         int lost = current.servers().length + joiners.length - servers.length;
         Map<Integer, CostProfile> corrected = calibration.corrected(profiles);
         MapBuilder builder = new MapBuilder(
-                corrected, current, servers, calibration, new Loading(corrected, calibration, tickNanos));
+                corrected, current, servers, calibration, new Loading(corrected, calibration, tickNanos), pathRoom);
         if (lost > 0) {
             Inheritance.share(builder, lost);
         }
@@ -57,6 +67,7 @@ public final class Balancer {
             new Leveller(builder).level();
         }
         boolean changed = lost > 0 || joiners.length > 0 || rebalance(builder, toleratedStrain);
+        builder.spill();
         return changed ? Optional.of(builder.toMap(current.number() + 1)) : Optional.empty();
     }
 

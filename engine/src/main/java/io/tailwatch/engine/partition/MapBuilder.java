@@ -5,10 +5,12 @@ import io.tailwatch.paths.map.Cut;
 import io.tailwatch.paths.map.RegionMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -38,7 +40,9 @@ final class MapBuilder {
     private final Cut[] starts;
     private final double[] costs;
     private final double[] loadingCosts;
+    private final double[] paths;
     private final int[] holders;
+    private final int[] formerOwners;
     private final int[] owners;
 
     // By server.
@@ -46,13 +50,15 @@ final class MapBuilder {
     private final double[] targets;
     private final double[] ceilings;
     private final double[] allowances;
+    private final double[] sparePaths;
 
     MapBuilder(
             Map<Integer, CostProfile> profiles,
             RegionMap map,
             int[] servers,
             Calibration calibration,
-            Loading loading) {
+            Loading loading,
+            IntToLongFunction pathRoom) {
         this.servers = servers;
         Map<Integer, Integer> indexes = new HashMap<>();
         IntStream.range(0, servers.length).forEach(index -> indexes.put(servers[index], index));
@@ -70,12 +76,17 @@ final class MapBuilder {
         loadingCosts =
                 row.stream().mapToDouble(held -> Loading.of(held.piece) / unit).toArray();
         holders = row.stream().mapToInt(Held::holder).toArray();
+        paths = row.stream().mapToDouble(held -> held.piece.paths()).toArray();
+        sparePaths = IntStream.of(servers)
+                .mapToDouble(server -> (double) pathRoom.applyAsLong(server))
+                .toArray();
         owners = new int[starts.length];
         loads = new double[servers.length];
         for (int piece = 0; piece < owners.length; piece++) {
             owners[piece] = indexes.getOrDefault(map.owner(starts[piece].key(), starts[piece].vehicle()), NOBODY);
-            addLoad(owners[piece], costs[piece]);
+            count(piece, 1);
         }
+        formerOwners = owners.clone();
         double[] speeds = IntStream.of(servers)
                 .mapToDouble(server -> 1 / calibration.slowness(server))
                 .toArray();
@@ -124,15 +135,16 @@ final class MapBuilder {
         return runs;
     }
 
-    /** The pieces at one end of a run whose cost is nearest to the amount, or as many as the taker has time to load; perhaps none. */
+    /** The pieces at one end of a run whose cost is nearest to the amount, or as many as the taker has time and room to load; perhaps none. */
     Run end(Run run, boolean atStart, double amount, int taker) {
         int length = run.to - run.from;
         int taken = 0;
         double cost = 0;
-        for (double loading = 0; taken < length; taken++) {
+        for (double loading = 0, gained = 0; taken < length; taken++) {
             int piece = atStart ? run.from + taken : run.to - 1 - taken;
             loading += loading(piece, taker);
-            if (cost + costs[piece] / 2 > amount || loading > allowances[taker]) {
+            gained += paths[piece];
+            if (cost + costs[piece] / 2 > amount || loading > allowances[taker] || gained > sparePaths[taker]) {
                 break;
             }
             cost += costs[piece];
@@ -147,12 +159,17 @@ final class MapBuilder {
         double bestWorth = 0;
         double cost = 0;
         double loading = 0;
+        double gained = 0;
         for (int from = run.from, to = from; from < run.to; from++) {
             for (;
-                    to < run.to && cost + costs[to] / 2 <= amount && loading + loading(to, taker) <= allowances[taker];
+                    to < run.to
+                            && cost + costs[to] / 2 <= amount
+                            && loading + loading(to, taker) <= allowances[taker]
+                            && gained + paths[to] <= sparePaths[taker];
                     to++) {
                 cost += costs[to];
                 loading += loading(to, taker);
+                gained += paths[to];
             }
             // The amount in the divisor keeps a tiny part that is free from beating a whole one that is cheap.
             double worth = cost / (loading + Loading.WARMING_TICKS * amount);
@@ -163,6 +180,7 @@ final class MapBuilder {
             }
             cost -= to > from ? costs[from] : 0;
             loading -= to > from ? loading(from, taker) : 0;
+            gained -= to > from ? paths[from] : 0;
             to = Math.max(to, from + 1);
         }
         return best;
@@ -192,9 +210,28 @@ final class MapBuilder {
     void give(Run run, int server) {
         allowances[server] = Math.max(0, allowances[server] - loading(run, server));
         for (int piece = run.from; piece < run.to; piece++) {
-            addLoad(owners[piece], -costs[piece]);
-            addLoad(server, costs[piece]);
+            count(piece, -1);
             owners[piece] = server;
+            count(piece, 1);
+        }
+    }
+
+    /** Passes on what servers have gained beyond their room for paths, as an heir may. Nothing else moves. */
+    void spill() {
+        int taker = 0;
+        for (int piece = 0; piece < owners.length; piece++) {
+            if (owners[piece] != formerOwners[piece] && sparePaths[owners[piece]] < 0) {
+                // One taker is filled before the next, which keeps the ranges few.
+                if (sparePaths[taker] < paths[piece]) {
+                    taker = IntStream.range(0, servers.length)
+                            .boxed()
+                            .max(Comparator.comparingDouble(server -> sparePaths[server]))
+                            .orElseThrow();
+                }
+                if (sparePaths[taker] >= paths[piece]) {
+                    give(new Run(piece, piece + 1, owners[piece], costs[piece]), taker);
+                }
+            }
         }
     }
 
@@ -204,9 +241,11 @@ final class MapBuilder {
         return RegionMap.of(number, servers, ownerFrom);
     }
 
-    private void addLoad(int server, double cost) {
-        if (server != NOBODY) {
-            loads[server] += cost;
+    /** Adds a piece to its owner's totals, or takes it off. */
+    private void count(int piece, int sign) {
+        if (owners[piece] != NOBODY) {
+            loads[owners[piece]] += sign * costs[piece];
+            sparePaths[owners[piece]] -= sign * paths[piece];
         }
     }
 }

@@ -183,6 +183,11 @@ public final class PredictingEngine implements Engine {
     }
 
     @Override
+    public long slotsWith(long arrivals) {
+        return paths.slotsWith(arrivals);
+    }
+
+    @Override
     public float[] predictedCosts() {
         return Costs.predict(paths, indexes.horizon, trackers.values().toArray(new Tracker[0]), forest);
     }

@@ -338,6 +338,11 @@ public final class PathStore implements PathSink {
         return slotByVehicle.size();
     }
 
+    /** What {@link #slotCount} would be with so many more paths. */
+    public long slotsWith(long arrivals) {
+        return slotCount + Math.max(0, arrivals - free.size());
+    }
+
     /** One more than the highest slot ever used. */
     public int slotCount() {
         return slotCount;

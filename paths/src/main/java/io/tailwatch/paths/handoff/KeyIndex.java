@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,8 +57,31 @@ final class KeyIndex {
         if (entries.length == 0) {
             return Cut.FIRST;
         }
-        long entry = entries[Math.min(paths, entries.length / 16)];
-        return new Cut(entry >>> RANK_BITS, ticks.vehicle(slotsByVehicle[(int) (entry & ((1 << RANK_BITS) - 1))]));
+        return cutAt(ticks, Math.min(paths, entries.length / 16));
+    }
+
+    Census census(SealedTicks ticks) {
+        int step = Math.max(1, Math.ceilDiv(entries.length, Census.STRETCHES_PER_SHARD));
+        return new Census(IntStream.iterate(0, at -> at < entries.length, at -> at + step)
+                .mapToObj(at -> new Census.Stretch(cutAt(ticks, at), Math.min(step, entries.length - at)))
+                .toList());
+    }
+
+    int[] keyBySlot(SealedTicks ticks) {
+        int[] keys = new int[ticks.slotLimit()];
+        for (long entry : entries) {
+            keys[slotOf(entry)] = (int) (entry >>> RANK_BITS);
+        }
+        return keys;
+    }
+
+    private int slotOf(long entry) {
+        return slotsByVehicle[(int) (entry & ((1 << RANK_BITS) - 1))];
+    }
+
+    private Cut cutAt(SealedTicks ticks, int place) {
+        long entry = entries[place];
+        return new Cut(entry >>> RANK_BITS, ticks.vehicle(slotOf(entry)));
     }
 
     private int countBefore(SealedTicks ticks, Cut cut) {

@@ -113,6 +113,19 @@ final class Ownership {
         keyed(ticks, tick, epoch);
     }
 
+    /** The epoch's index lacks the trips that have started since its last key tick. */
+    Census census(SealedTicks ticks, long tick) {
+        Keyed keyed = keyed(ticks, tick, keys.window().epochOf(tick));
+        int[] keyBySlot = keyed.index.keyBySlot(ticks);
+        for (long since = keyed.tick + 1; since <= tick; since++) {
+            Turnover turnover = turnover(ticks, since);
+            for (int i = 0; i < turnover.slots.length; i++) {
+                keyBySlot[turnover.slots[i]] = (int) turnover.keys[i];
+            }
+        }
+        return new KeyIndex(ticks, live(ticks, tick), keyBySlot, keyed.index).census(ticks);
+    }
+
     /** Ranges of at most so many paths, which stay few even if a fleet is only just arriving. */
     Ranges first(SealedTicks ticks, long tick, long epoch, int paths) {
         return new Ranges(

@@ -31,9 +31,6 @@ record PathReply(
         List<Steps> steps,
         byte[] windows) {
 
-    /** The first byte of every reply, which leaves 0 for a refusal. */
-    private static final int MARK = 1;
-
     static long digestOf(long vehicle) {
         return HashCommon.murmurHash3(vehicle + 1);
     }
@@ -44,7 +41,8 @@ record PathReply(
 
     byte[] encode() {
         ByteWriter out = new ByteWriter(80 + 3 * departures.length + 9 * arrivals.length);
-        out.unsigned(MARK)
+        new PathCount(arrivals.length, false)
+                .write(out)
                 .signed(tick)
                 .signed(epoch - tick)
                 .signed(mapNumber)
@@ -54,7 +52,7 @@ record PathReply(
         for (int i = 0; i < departures.length; i++) {
             out.unsigned(departures[i] - (i == 0 ? 0 : departures[i - 1]));
         }
-        out.unsigned(arrivals.length);
+
         for (int i = 0; i < arrivals.length; i++) {
             out.unsigned(arrivals[i] - (i == 0 ? 0 : arrivals[i - 1]));
         }
@@ -69,7 +67,8 @@ record PathReply(
     }
 
     static PathReply decode(byte[] bytes) {
-        ByteReader in = new ByteReader(bytes, 1);
+        ByteReader in = new ByteReader(bytes);
+        long[] arrivals = new long[Math.toIntExact(PathCount.read(in).arrivals())];
         long tick = in.signed();
         long epoch = tick + in.signed();
         long mapNumber = in.signed();
@@ -79,7 +78,7 @@ record PathReply(
         for (int i = 0; i < departures.length; i++) {
             departures[i] = in.unsignedInt() + (i == 0 ? 0 : departures[i - 1]);
         }
-        long[] arrivals = new long[in.unsignedInt()];
+
         for (int i = 0; i < arrivals.length; i++) {
             arrivals[i] = in.unsigned() + (i == 0 ? 0 : arrivals[i - 1]);
         }

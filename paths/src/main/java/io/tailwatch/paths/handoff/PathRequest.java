@@ -9,10 +9,11 @@ import org.jspecify.annotations.Nullable;
  * "I hold this share of your paths; give me that one."
  *
  * @param held nothing for a reader's first request
+ * @param mostArrivals if the reply would bring more paths, it gives only its {@link PathCount}
  */
-record PathRequest(int server, long mapNumber, @Nullable Share held, Share want) {
+record PathRequest(int server, long mapNumber, @Nullable Share held, Share want, int mostArrivals) {
     byte[] encode() {
-        ByteWriter out = new ByteWriter(64).signed(server).signed(mapNumber);
+        ByteWriter out = new ByteWriter(64).signed(server).signed(mapNumber).unsigned(mostArrivals);
         want.write(out);
         if (held != null) {
             held.write(out);
@@ -24,8 +25,9 @@ record PathRequest(int server, long mapNumber, @Nullable Share held, Share want)
         ByteReader in = new ByteReader(bytes);
         int server = Math.toIntExact(in.signed());
         long mapNumber = in.signed();
+        int mostArrivals = in.unsignedInt();
         Share want = Share.read(in);
-        return new PathRequest(server, mapNumber, in.hasMore() ? Share.read(in) : null, want);
+        return new PathRequest(server, mapNumber, in.hasMore() ? Share.read(in) : null, want, mostArrivals);
     }
 
     /** Throws unless one load can lead from the held share to the wanted one. */

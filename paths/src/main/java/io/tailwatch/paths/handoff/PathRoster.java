@@ -47,6 +47,7 @@ public final class PathRoster {
     private final long[] fetchedFor;
 
     private long migrated;
+    private volatile int mostArrivals = Integer.MAX_VALUE;
 
     public PathRoster(Window window, int shards, int server) {
         this.window = window;
@@ -55,6 +56,11 @@ public final class PathRoster {
         Arrays.setAll(this.shards, _ -> new ShardRoster(window.size()));
         held = new Share[shards];
         fetchedFor = new long[shards];
+    }
+
+    /** Later requests allow each shard to send so many paths. Replies whose {@link PathCount} is withheld cannot be applied. */
+    public void allowEachShard(int arrivals) {
+        mostArrivals = arrivals;
     }
 
     /** The request for a shard. The wanted tick is the held one or one {@link #MOST_STEPS} later at most; any tick, for a new roster. */
@@ -203,7 +209,7 @@ public final class PathRoster {
     }
 
     private PathRequest checked(RegionView view, @Nullable Share share, Share want) {
-        PathRequest request = new PathRequest(server, view.map().number(), share, want);
+        PathRequest request = new PathRequest(server, view.map().number(), share, want, mostArrivals);
         request.check(window);
         return request;
     }

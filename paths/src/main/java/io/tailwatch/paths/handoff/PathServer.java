@@ -1,5 +1,6 @@
 package io.tailwatch.paths.handoff;
 
+import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.paths.handoff.Share.Ranges;
@@ -32,7 +33,11 @@ public final class PathServer {
     }
 
     /** What a request comes to, before any point is read. */
-    private record Change(PathRequest asked, Members now, int[] departures, int[] staying, int[] arrivals) {}
+    private record Change(PathRequest asked, Members now, int[] departures, int[] staying, int[] arrivals) {
+        boolean isAllowed() {
+            return arrivals.length <= asked.mostArrivals();
+        }
+    }
 
     /** A reader that has not asked for this long has gone. If it comes back, its share is worked out again. */
     private static final int REMEMBERED_TICKS = PathRoster.MOST_STEPS;
@@ -76,6 +81,17 @@ public final class PathServer {
     }
 
     /**
+     * This shard's part of a sealed tick's {@link Census}.
+     *
+     * @throws PositionTable.ExpiredException as {@link #answer} does
+     */
+    public synchronized byte[] census(long tick) {
+        try (SealedTicks ticks = table.read(tick, tick)) {
+            return ownership.census(ticks, tick).encode();
+        }
+    }
+
+    /**
      * Serves a sealed tick to a small region that does not exist. Done at every tick, that keeps the epoch's keys and
      * compiled code ready for the day when real regions come here.
      *
@@ -93,7 +109,7 @@ public final class PathServer {
             standbyShare = new Share(
                     tick, held != null ? held.own() : ownership.first(ticks, tick, epoch, STANDBY_PATHS), null);
         }
-        answer(new PathRequest(-1, 0, held, standbyShare));
+        answer(new PathRequest(-1, 0, held, standbyShare, Integer.MAX_VALUE));
     }
 
     /**
@@ -116,7 +132,10 @@ public final class PathServer {
         try (SealedTicks ticks = table.read(
                 newest.stream().mapToLong(PathRequest::heldTick).min().orElseThrow(), tick)) {
             BitSet arrivals = new BitSet();
-            newest.forEach(asked -> Arrays.stream(change(ticks, asked).arrivals).forEach(arrivals::set));
+            newest.stream()
+                    .map(asked -> change(ticks, asked))
+                    .filter(Change::isAllowed)
+                    .forEach(change -> Arrays.stream(change.arrivals).forEach(arrivals::set));
             expected = new EncodedWindows(ticks, arrivals, tick, window.size(), workers);
         }
     }
@@ -152,7 +171,12 @@ public final class PathServer {
 
     private synchronized byte[] answer(PathRequest asked) {
         try (SealedTicks ticks = table.read(asked.heldTick(), asked.want().tick())) {
-            return reply(ticks, change(ticks, asked)).encode();
+            Change change = change(ticks, asked);
+            return change.isAllowed()
+                    ? reply(ticks, change).encode()
+                    : new PathCount(change.arrivals.length, true)
+                            .write(new ByteWriter(8))
+                            .toArray();
         }
     }
 

@@ -1,6 +1,7 @@
 package io.tailwatch.region.tick;
 
 import io.tailwatch.paths.Workers;
+import io.tailwatch.paths.handoff.PathCount;
 import io.tailwatch.paths.handoff.PathRoster;
 import io.tailwatch.paths.map.RegionView;
 import io.tailwatch.region.Region;
@@ -20,12 +21,25 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A server's region and the reads that feed it. All shards' replies are applied together or not at all, so the region always
- * holds one whole tick. It is for the loop, while no job is changing the region.
+ * holds one whole tick, and only if there is room for them. It is for the loop, while no job is changing the region.
  */
 final class RegionFeed {
     private static final Logger LOG = LoggerFactory.getLogger(RegionFeed.class);
 
     private record Read(CompletableFuture<List<byte[]>> replies, BiConsumer<List<byte[]>, Workers> loader) {}
+
+    /** What the replies come to, beside the region's room. */
+    enum Fit {
+        FITS,
+        /** There is room, but a shard has more paths than it was allowed to send. */
+        WITHHELD,
+        /** A region never gives back the memory of paths that have left, so a new one may have room. */
+        TOO_MANY_FOR_THIS_REGION,
+        TOO_MANY
+    }
+
+    /** Each shard may send this many times its even part of the room, so replies are bounded before they are counted. */
+    private static final int UNEVEN_SHARDS = 2;
 
     private final TickParts parts;
     private final Loop loop;
@@ -33,6 +47,9 @@ final class RegionFeed {
     private @Nullable Region region;
     private @Nullable Read read;
     private volatile boolean misfit;
+    /** Whether the last replies were too many. The next are then only counted at first. */
+    private boolean crowded;
+
     private @Nullable CompletableFuture<?> rollCall;
 
     RegionFeed(TickParts parts, Loop loop, Runnable onReplies) {
@@ -76,7 +93,22 @@ final class RegionFeed {
 
     /** Asks for what the region lacks of that view, if anything. */
     void read(RegionView want) {
+        read(want, crowded ? 0 : usualArrivals());
+    }
+
+    /** Asks again, after {@link Fit#WITHHELD}. */
+    void readCounted(RegionView want) {
+        read(want, Integer.MAX_VALUE);
+    }
+
+    private int usualArrivals() {
+        return Math.clamp(
+                UNEVEN_SHARDS * parts.pathRoom().getAsLong() / parts.config().shards(), 0, Integer.MAX_VALUE);
+    }
+
+    private void read(RegionView want, int arrivalsPerShard) {
         Region holder = region();
+        holder.allowEachShard(arrivalsPerShard);
         if (holder.holds(want)) {
             start(CompletableFuture.completedFuture(List.of()), (_, _) -> {});
         } else {
@@ -89,6 +121,7 @@ final class RegionFeed {
     /** Asks for those paths of a later view that are due to be fetched, if any. */
     void fetch(RegionView later, long heldTick) {
         Region holder = region();
+        holder.allowEachShard(usualArrivals());
         List<Map.Entry<Integer, byte[]>> requests =
                 List.copyOf(holder.fetchRequests(later).entrySet());
         start(
@@ -119,6 +152,16 @@ final class RegionFeed {
 
     boolean hasReplies() {
         return read != null && read.replies.state() == Future.State.SUCCESS;
+    }
+
+    /** Call it once there are replies. Only those that fit may be loaded. */
+    Fit weigh() {
+        PathCount count = PathCount.of(Objects.requireNonNull(read).replies.resultNow());
+        crowded = region().slotsWith(count.arrivals()) > parts.pathRoom().getAsLong();
+        if (crowded) {
+            return region().slotsWith(0) == 0 ? Fit.TOO_MANY : Fit.TOO_MANY_FOR_THIS_REGION;
+        }
+        return count.withheld() ? Fit.WITHHELD : Fit.FITS;
     }
 
     /** Whether the region cannot go on from what it holds. A read fails only if the held or the wanted tick has left the log. */

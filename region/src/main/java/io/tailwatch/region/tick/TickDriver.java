@@ -153,7 +153,7 @@ public final class TickDriver {
         }
         return switch (phase) {
             case IDLE -> throw new IllegalStateException("an idle region has a task");
-            case READING -> feed.hasReplies() ? load(now) : phase;
+            case READING -> feed.hasReplies() ? reserve(now) : phase;
             case LOADING -> beginSearch(now);
             case SEARCHING -> search(now);
             case FINISHED -> released.isDone() || hasCome(stopMillis(now)) ? leaveTick(now) : phase;
@@ -194,7 +194,33 @@ public final class TickDriver {
         return Phase.READING;
     }
 
+    private Phase reserve(RegionView now) {
+        return switch (feed.weigh()) {
+            case FITS -> load(now);
+            case WITHHELD -> {
+                feed.readCounted(now);
+                yield phase;
+            }
+            case TOO_MANY_FOR_THIS_REGION -> startOver();
+            case TOO_MANY -> refuse(now);
+        };
+    }
+
+    /** The control leader answers with a new map. The manual clock waits for that, and the wall clock gives the tick up. */
+    private Phase refuse(RegionView now) {
+        progress.refuse(now);
+        if (parts.clock().manual()) {
+            return startOver();
+        }
+        feed.dropRegion();
+        loaded = now;
+        progress.finished(now, false);
+        probes.closeUntil(RegionVersion.of(now).next());
+        return Phase.IDLE;
+    }
+
     private Phase load(RegionView now) {
+        progress.refuse(null);
         Consumer<Workers> load = feed.takeLoad();
         loaded = now;
         jobs.startAlone(_ -> load.accept(jobs.workers()));
@@ -278,12 +304,12 @@ public final class TickDriver {
         return parts.clock().afterClose(now.tick(), parts.timing().latestHandoverMillis());
     }
 
-    /** The next tick does not wait for a fetch. What is missing comes in a later pause, or with the tick that needs it. */
+    /** The next tick does not wait for a fetch, and one that has no room is dropped. What is missing comes in a later pause, or with the tick that needs it. */
     private Phase awaitFetch(RegionView now) {
-        if (feed.hasReplies()) {
+        if (feed.hasReplies() && feed.weigh() == RegionFeed.Fit.FITS) {
             return plan(now, feed.takeLoad());
         }
-        if (isNextWaiting(now)) {
+        if (feed.hasReplies() || isNextWaiting(now)) {
             feed.cancel();
             return plan(now, _ -> {});
         }

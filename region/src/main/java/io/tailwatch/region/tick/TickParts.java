@@ -28,7 +28,8 @@ public record TickParts(
         PositionLog log,
         ControlView control,
         ResultStore results,
-        LongSupplier queryBytes) {
+        LongSupplier queryBytes,
+        LongSupplier pathRoom) {
 
     Window window() {
         return new Window(config.window());

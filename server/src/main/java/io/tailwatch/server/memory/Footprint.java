@@ -12,7 +12,7 @@ import java.util.List;
  * The heap that a load takes on the fullest server, after a server or a zone has been lost. The figures are measured, and journal/memory-account.md has the method.
  */
 record Footprint(List<Integer> servers, Zones zones, int shards, int window, int edges) {
-    /** A region may hold this many times its even share of the paths. {@code PathRent} keeps it to that. */
+    /** A region is sure of room for this many times its even share of the paths. */
     private static final double UNEVEN = 1.25;
 
     private static final int REPLICAS = 3;
@@ -45,8 +45,12 @@ record Footprint(List<Integer> servers, Zones zones, int shards, int window, int
     }
 
     long bytesPerVehicle() {
-        return (long) Math.ceil(REPLICA_BYTES * inWholeShards(replicaShare()) + SERVING_BYTES * inWholeShards(share(1)))
-                + inRegions(PredictingEngine.mostBytesPerPath(window));
+        return logBytesPerVehicle() + inRegions(PredictingEngine.mostBytesPerPath(window));
+    }
+
+    long logBytesPerVehicle() {
+        return (long)
+                Math.ceil(REPLICA_BYTES * inWholeShards(replicaShare()) + SERVING_BYTES * inWholeShards(share(1)));
     }
 
     /** Any query may probe every region, and leaves a watch there. */

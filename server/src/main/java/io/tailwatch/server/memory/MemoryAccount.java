@@ -22,6 +22,7 @@ public final class MemoryAccount {
     private record Limits(
             long shardVehicles,
             long regionPaths,
+            long mostRegionPaths,
             long regionQueryBytes,
             QueryLimit queries,
             Headroom headroom,
@@ -122,8 +123,7 @@ public final class MemoryAccount {
             }
         }
         Footprint footprint = Footprint.of(counted.isEmpty() ? config.members().subList(0, 1) : counted, config, edges);
-        // A heap that is too small even for the buffers' bounds can still serve a small fleet, which never fills them.
-        double pool = Math.max(USABLE_SHARE * (double) heap - (double) footprint.fixedBytes(), (double) heap / 4);
+        double pool = pool(heap, footprint);
         long vehicles = fullestShard * config.shards();
         double forQueries =
                 pool - Math.max(KEPT_FOR_VEHICLES * pool, (double) (vehicles * footprint.bytesPerVehicle()));
@@ -132,9 +132,14 @@ public final class MemoryAccount {
         double forVehicles = pool - Math.max(KEPT_FOR_QUERIES * pool, (double) queryLimit.bytesOf(queries));
         double withReserve = Math.max(0, forVehicles) / (double) footprint.bytesPerVehicle();
         long vehicleLimit = (long) (withReserve / (1 + VehicleRoom.RESERVE)) / config.shards() * config.shards();
+        long regionPaths = (long) (withReserve * footprint.regionShare());
+        double leftHere = pool(heapBytes, footprint)
+                - (double) queryLimit.bytesOf(queries)
+                - (double) (vehicles * footprint.logBytesPerVehicle());
         return new Limits(
                 vehicleLimit / config.shards(),
-                (long) (withReserve * footprint.regionShare()),
+                regionPaths,
+                Math.max(regionPaths, (long) (leftHere / PredictingEngine.mostBytesPerPath(config.window()))),
                 (long) (PredictingEngine.HEAP_SHARE * (double) heapBytes)
                         + Math.min(footprint.keptBytes(queries), queryLimit.maxBytes()),
                 queryLimit,
@@ -147,14 +152,24 @@ public final class MemoryAccount {
                 refusing);
     }
 
+    /** A heap that is too small even for the buffers' bounds can still serve a small fleet, which never fills them. */
+    private static double pool(long heap, Footprint footprint) {
+        return Math.max(USABLE_SHARE * (double) heap - (double) footprint.fixedBytes(), (double) heap / 4);
+    }
+
     /** The vehicles that one shard may hold. */
     public long shardVehicles() {
         return limits.shardVehicles();
     }
 
-    /** The paths that one region has room for. */
+    /** The paths that every region has room for, however much more is admitted. */
     public long regionPaths() {
         return limits.regionPaths();
+    }
+
+    /** The paths that this server's heap has room for, beside the log and the queries as they are now. Its region takes no more. */
+    public long mostRegionPaths() {
+        return limits.mostRegionPaths();
     }
 
     /** What all the watches of this server's region may keep between ticks, however the queries are spread. */
