@@ -10,8 +10,8 @@ import java.util.function.Supplier;
  * on the heap until a client closes it. At the shard's leader, on its loop only.
  */
 final class OpenTickLimit {
-    /** For each vehicle that the shard has room for. That is about five ticks of a full shard, and more of a smaller fleet. */
-    private static final int BYTES_PER_VEHICLE = 100;
+    /** Any of them may be the first to close, so they go on for a tick or two after later ticks have filled the room. */
+    private static final double MORE_BEFORE_THE_FIRST = 1.5;
 
     private final VehicleRoom room;
     private final TickClock clock;
@@ -25,12 +25,15 @@ final class OpenTickLimit {
     /** The next few ticks always pass, so closing ticks always makes progress. The future must complete on the loop. */
     CompletableFuture<Outcomes> admit(
             PackedPositions batch, PositionTable table, Supplier<CompletableFuture<Outcomes>> save) {
-        if (!clock.isFarAhead(batch.tick())) {
+        boolean beforeTheFirst = clock.isBeforeFirstNamed(batch.tick());
+        if (!beforeTheFirst && !clock.isFarAhead(batch.tick())) {
             return save.get();
         }
         long bytes = table.mostBytesToOpen(batch.count());
-        if ((table.openBytes() + bytesInFlight + bytes) / BYTES_PER_VEHICLE
-                > room.perShard().getAsLong()) {
+        double most = (beforeTheFirst ? MORE_BEFORE_THE_FIRST : 1)
+                * VehicleRoom.OPEN_TICK_BYTES
+                * (double) room.perShard().getAsLong();
+        if (table.openBytes() + bytesInFlight + bytes > most) {
             return CompletableFuture.completedFuture(Outcomes.all(Overload.TOO_MANY_OPEN_TICKS.code()));
         }
         bytesInFlight += bytes;

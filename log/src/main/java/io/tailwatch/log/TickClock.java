@@ -93,6 +93,11 @@ public final class TickClock {
         return manual() && tick - MAX_TICKS_AHEAD - 2 > (closed < 0 ? firstNamed - 1 : closed);
     }
 
+    /** Until the manual clock's first close, any number of ticks before its current one are open too. */
+    boolean isBeforeFirstNamed(long tick) {
+        return manual() && closedByClient.get() < 0 && tick < firstNamed;
+    }
+
     boolean isEarly(long tick) {
         return !manual() && tick > schedule.tickAt(liveness.nowMillis()) + MAX_TICKS_AHEAD;
     }

@@ -7,12 +7,15 @@ import java.util.function.LongSupplier;
  * Which new vehicles the log may take. All are called often, from any thread.
  *
  * @param perShard how many vehicles one shard may hold, beside its reserve
- * @param isRider a query's rider gets in whatever the room. The queries' own limit bounds their number.
+ * @param isRider a query's rider gets in whatever the room. Each standing query is charged for one.
  * @param onRefusal is told of each new vehicle that is refused
  */
 public record VehicleRoom(LongSupplier perShard, LongPredicate isRider, Runnable onRefusal) {
     /** A full shard has this much more, which it gives out too slowly for any flood to use up. */
     public static final double RESERVE = 0.25;
+
+    /** What the manual clock's open ticks may take for each vehicle that there is room for: about five ticks of a full shard. */
+    public static final int OPEN_TICK_BYTES = 100;
 
     public static final VehicleRoom UNLIMITED = new VehicleRoom(() -> Long.MAX_VALUE / 2, _ -> false, () -> {});
 }

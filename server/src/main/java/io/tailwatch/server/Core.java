@@ -57,6 +57,7 @@ public final class Core implements Admin {
     private final MemoryAccount memory;
     private final Loop accounting;
     private final Absences absences;
+    private final Homecoming homecoming;
     private final Drainer drainer;
     private final PathRent rent = new PathRent();
     private final ShardedLog log;
@@ -89,6 +90,7 @@ public final class Core implements Admin {
         accounting = platform.newLoop("memory");
         absences = new Absences(peers.self(), config.shards(), liveness, groups, platform::nanos);
         TickClock clock = new TickClock(config.schedule(), liveness);
+        homecoming = new Homecoming(peers.self(), clock, platform::nanos);
         view.onChange(() -> clock.advance(view.closed(), view.published()));
         view.onChange(() -> clock.nameFirst(view.clusterState().firstNamed()));
         var room = new VehicleRoom(memory::shardVehicles, view::isRider, memory::refusedAVehicle);
@@ -198,6 +200,11 @@ public final class Core implements Admin {
         return caughtUp;
     }
 
+    /** Whether this server has had a region since it started, or has waited for one long enough. */
+    public boolean isHome() {
+        return homecoming.isOver();
+    }
+
     public CompletableFuture<Void> whenFirstReady() {
         return firstReady;
     }
@@ -251,5 +258,8 @@ public final class Core implements Admin {
         memory.update(log.fullestShard(), view.queryLoad(), retiring);
         groups.place(retiring, clusterState.withoutRegion());
         absences.review(ready());
+        if (ready()) {
+            homecoming.review(clusterState);
+        }
     }
 }

@@ -131,6 +131,16 @@ class SteeringTest {
     }
 
     @Test
+    void aLeaversRegionGoesToAColdServerSoonerThanToTooFew() {
+        loseAndRegain(2);
+        Warmth.COLD.announce(cluster.network.ends.get(2));
+        cluster.advance(5000);
+        new Drain(Drain.Cause.STOPPING, Set.of(Drain.Work.REGION)).announce(cluster.network.ends.get(3));
+        cluster.advance(50);
+        assertThat(latest().map().servers()).containsExactly(0, 1, 2);
+    }
+
+    @Test
     void aServerThatGivesUpItsRegionLosesItByAPlannedMoveEvenIfAnotherIsPlanned() {
         cluster.advance(3000);
         cluster.reportCosts(server -> server == 3 ? 900 : 100);

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -57,6 +58,21 @@ class BalancerTest {
         }
         // Equal counts would give over 3.
         assertThat(city.busiest()).isLessThan(2);
+    }
+
+    @Test
+    void noServerIsGivenMorePathsThanItsRoomByAMoveOrALoss() {
+        City city = new City(6, 12);
+        long room = PATHS / 4;
+        TreeMap<Cut, Integer> byCount = new TreeMap<>();
+        IntStream.range(0, 6)
+                .forEach(server -> byCount.put(server == 0 ? Cut.FIRST : city.places[server * PATHS / 6], server));
+        city.map = RegionMap.of(1, city.map.servers(), byCount);
+        city.balancer = new Balancer(Balancer.ENDLESS_TICK, _ -> room);
+        // The profiles' counts are estimates.
+        assertThat(city.settled().mostPaths()).isLessThan(room * 11 / 10);
+        city.adopt(city.balance(city.profiles(city.map), new int[] {1, 2, 3, 4, 5}));
+        assertThat(city.mostPaths()).isLessThan(room * 11 / 10);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.tailwatch.region.tick;
 
 import io.tailwatch.control.QuerySet;
+import io.tailwatch.engine.search.PredictingEngine;
 import io.tailwatch.model.Query;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
@@ -14,6 +15,7 @@ import io.tailwatch.region.Region;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.Priority;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +36,18 @@ public final class WarmUp {
     private static final int MOST_VEHICLES = 20_000;
     private static final int VEHICLES_PER_QUERY = 40;
     private static final int SERVERS = 3;
+
+    /** A longer window runs the same code, and would only take more memory and time. */
+    private static final int LONGEST_WINDOW = 60;
+
+    /** It runs beside the replicas, and perhaps a region's first load, so it takes only this part of the heap. */
+    private static final int HEAP_DIVISOR = 8;
+
+    /** A vehicle is in the table, and its path stays in each region that it has passed through. */
+    private static final int PATHS_PER_VEHICLE = SERVERS + 1;
+
+    /** The server has no region meanwhile, and the others carry its share. */
+    static final Duration LONGEST = Duration.ofSeconds(25);
 
     /** The first round is short and this much smaller, so that the vector loops meet the compiler before its queue has grown long. */
     private static final int FIRST_ROUND_DIVISOR = 10;
@@ -69,33 +83,47 @@ public final class WarmUp {
     }
 
     /**
-     * Gives how many results it computed. It ends early once there is real work, which warms the code better.
+     * Gives how many results it computed. It ends early once there is real work, which warms the code better, or its time is up.
      *
      * @param coresAreFree it waits for this
      */
     public static CompletableFuture<Long> start(
             RoadIndex roads,
-            Window window,
+            Window realWindow,
             Platform platform,
             CompletableFuture<?> coresAreFree,
             BooleanSupplier realWork) {
-        int vehicles = Math.min(MOST_VEHICLES, roads.graph().nodeCount() / NODES_PER_VEHICLE);
-        IntToLongFunction round = number -> {
-            int count = number == 0 ? vehicles / FIRST_ROUND_DIVISOR : vehicles;
-            int ticks = 2 * window.period() + (number == 0 ? 0 : window.size());
-            return count < VEHICLES_PER_QUERY || realWork.getAsBoolean()
-                    ? 0
-                    : new WarmUp(roads, window, count, number).play(ticks, realWork);
-        };
+        Window window = new Window(Math.min(LONGEST_WINDOW, realWindow.size()));
+        long room = platform.heapBytes()
+                / HEAP_DIVISOR
+                / PATHS_PER_VEHICLE
+                / PredictingEngine.mostBytesPerPath(window.size());
+        int vehicles =
+                (int) Math.min(room, Math.min(MOST_VEHICLES, roads.graph().nodeCount() / NODES_PER_VEHICLE));
         return coresAreFree.thenApplyAsync(
-                _ -> IntStream.rangeClosed(0, FULL_ROUNDS).mapToLong(round).sum(),
+                _ -> {
+                    long endNanos = platform.nanos() + LONGEST.toNanos();
+                    return playRounds(
+                            roads, window, vehicles, () -> realWork.getAsBoolean() || platform.nanos() - endNanos >= 0);
+                },
                 platform.workers(Priority.BACKGROUND));
     }
 
-    private long play(int ticks, BooleanSupplier realWork) {
+    private static long playRounds(RoadIndex roads, Window window, int vehicles, BooleanSupplier isOver) {
+        IntToLongFunction round = number -> {
+            int count = number == 0 ? vehicles / FIRST_ROUND_DIVISOR : vehicles;
+            int ticks = 2 * window.period() + (number == 0 ? 0 : window.size());
+            return count < VEHICLES_PER_QUERY || isOver.getAsBoolean()
+                    ? 0
+                    : new WarmUp(roads, window, count, number).play(ticks, isOver);
+        };
+        return IntStream.rangeClosed(0, FULL_ROUNDS).mapToLong(round).sum();
+    }
+
+    private long play(int ticks, BooleanSupplier isOver) {
         long results = 0;
         RegionMap map = dividing(1, SERVERS);
-        for (long tick = 0; tick < ticks && !realWork.getAsBoolean(); tick++) {
+        for (long tick = 0; tick < ticks && !isOver.getAsBoolean(); tick++) {
             traffic.report(tick, table);
             table.seal(tick);
             results += search(tick, map);

@@ -2,6 +2,7 @@ package io.tailwatch.server.memory;
 
 import io.tailwatch.control.QueryLoad;
 import io.tailwatch.engine.search.PredictingEngine;
+import io.tailwatch.log.VehicleRoom;
 import io.tailwatch.region.results.ResultSpace;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
@@ -11,7 +12,7 @@ import java.util.List;
 /**
  * The heap that a load takes on the fullest server, after a server or a zone has been lost. The figures are measured, and journal/memory-account.md has the method.
  */
-record Footprint(List<Integer> servers, Zones zones, int shards, int window, int edges) {
+record Footprint(List<Integer> servers, Zones zones, int shards, int window, boolean manual, int edges) {
     /** A region is sure of room for this many times its even share of the paths. */
     private static final double UNEVEN = 1.25;
 
@@ -29,14 +30,19 @@ record Footprint(List<Integer> servers, Zones zones, int shards, int window, int
     /** A packed match, in each of the parts that a store keeps on the heap whatever their size. Half are copies. */
     private static final int RESULT_BYTES_PER_K = 16 * ResultSpace.ALWAYS_KEPT;
 
-    private static final int EDGE_BYTES = 100;
+    static final int EDGE_BYTES = 100;
 
     /** Raft's buffers, recent results, request bodies and streams, each of which has a bound of its own. */
     private static final long BUFFER_BYTES = 160L << 20;
 
     static Footprint of(List<Member> members, ClusterConfig config, int edges) {
         return new Footprint(
-                members.stream().map(Member::id).toList(), Zones.of(members), config.shards(), config.window(), edges);
+                members.stream().map(Member::id).toList(),
+                Zones.of(members),
+                config.shards(),
+                config.window(),
+                config.schedule().manual(),
+                edges);
     }
 
     /** What a server holds whatever the load. */
@@ -49,13 +55,13 @@ record Footprint(List<Integer> servers, Zones zones, int shards, int window, int
     }
 
     long logBytesPerVehicle() {
-        return (long)
-                Math.ceil(REPLICA_BYTES * inWholeShards(replicaShare()) + SERVING_BYTES * inWholeShards(share(1)));
+        int onReplica = REPLICA_BYTES + (manual ? VehicleRoom.OPEN_TICK_BYTES : 0);
+        return (long) Math.ceil(onReplica * inWholeShards(replicaShare()) + SERVING_BYTES * inWholeShards(share(1)));
     }
 
-    /** Any query may probe every region, and leaves a watch there. */
+    /** Any query may probe every region, and leaves a watch there. Its rider gets in however full the log is. */
     long bytesPerQuery() {
-        return PredictingEngine.EMPTY_WATCH_BYTES + inRegions(WATCH_BYTES);
+        return PredictingEngine.EMPTY_WATCH_BYTES + inRegions(WATCH_BYTES) + bytesPerVehicle();
     }
 
     /** The part of the queries' charge that a region's watches may keep between ticks. */

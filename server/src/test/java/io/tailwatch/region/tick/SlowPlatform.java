@@ -17,6 +17,7 @@ final class SlowPlatform implements Platform {
 
     private final SimulatedTime time;
     private final Loop delays;
+    long heapBytes = 4L << 30;
     private long stepNanos;
     private long spentNanos;
 
@@ -47,6 +48,11 @@ final class SlowPlatform implements Platform {
     @Override
     public Loop newLoop(String name) {
         return time.newLoop(name);
+    }
+
+    @Override
+    public long heapBytes() {
+        return heapBytes;
     }
 
     @Override

@@ -46,6 +46,7 @@ final class SteppedCores {
     final SteppedNetwork network;
     final List<SlowPlatform> platforms = new ArrayList<>();
     final SoleVoter voter = new SoleVoter(0, 1 + SHARDS);
+    final List<Core> cores = new ArrayList<>();
     final Core gateway;
     final ResultCollector collector;
 
@@ -54,15 +55,23 @@ final class SteppedCores {
     private final List<Query> queries;
     private long reported;
 
+    /** Whether all vehicles report from one street. */
+    boolean crowded;
+
     SteppedCores(int servers, Schedule schedule, long seed) {
+        this(servers, schedule, seed, 4L << 30);
+    }
+
+    SteppedCores(int servers, Schedule schedule, long seed, long heapBytes) {
         time = new SimulatedTime(seed, Instant.ofEpochSecond(1000));
         network = new SteppedNetwork(time, servers);
         ClusterConfig config = new ClusterConfig(1, "test", network.members, SHARDS, WINDOW, schedule, "cost");
         ShardedLog.Storage storage =
                 new ShardedLog.Storage(() -> new DiskWatch.Disk(1L << 40, 1L << 40), _ -> Scratch.NONE);
-        List<Core> cores = new ArrayList<>();
+
         for (SteppedNetwork.End end : network.ends) {
             platforms.add(new SlowPlatform(time));
+            platforms.getLast().heapBytes = heapBytes;
             cores.add(new Core(
                     platforms.getLast(),
                     end,
@@ -102,6 +111,10 @@ final class SteppedCores {
     /** The traffic's next positions, for this tick. The oracle counts them all, so the test must save them all. */
     PositionBatch positions(long tick) {
         PositionBatch next = traffic.next(reported++);
+        if (crowded) {
+            Arrays.fill(next.edgeIds(), ROADS.graph().edgeId(0));
+            Arrays.setAll(next.offsetsDm(), i -> i % ROADS.graph().lengthDm(0));
+        }
         PositionBatch batch = new PositionBatch(tick, next.vehicles(), next.edgeIds(), next.offsetsDm());
         oracle.add(batch);
         return batch;

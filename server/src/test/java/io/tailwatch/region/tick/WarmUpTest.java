@@ -6,6 +6,7 @@ import io.tailwatch.paths.Window;
 import io.tailwatch.roads.city.CityGenerator;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.roads.distance.RoadIndexes;
+import io.tailwatch.runtime.Priority;
 import io.tailwatch.testkit.OddGraphs;
 import io.tailwatch.testkit.SimulatedTime;
 import java.time.Duration;
@@ -55,6 +56,28 @@ class WarmUpTest {
         coresAreFree.complete(null);
         time.advance(Duration.ZERO);
         assertThat(results.resultNow()).isPositive();
+    }
+
+    @Test
+    void itsSizeFollowsTheHeapAndNotALongWindow() {
+        RoadIndex roads = RoadIndexes.build(CityGenerator.generate(3000, 1));
+        long usual = warmUp(roads, 60);
+        assertThat(warmUp(roads, 600)).isEqualTo(usual);
+        SlowPlatform small = new SlowPlatform(time);
+        small.heapBytes = 2 << 20;
+        var results = WarmUp.start(roads, new Window(60), small, CompletableFuture.completedFuture(null), () -> false);
+        time.advance(Duration.ZERO);
+        assertThat(results.resultNow()).isBetween(1L, usual / 2);
+    }
+
+    @Test
+    void itEndsInTimeOnSlowCores() {
+        RoadIndex roads = RoadIndexes.build(CityGenerator.generate(3000, 1));
+        SlowPlatform slow = new SlowPlatform(time);
+        slow.jobTimes.put(Priority.BACKGROUND, Duration.ofSeconds(1));
+        var results = WarmUp.start(roads, new Window(60), slow, CompletableFuture.completedFuture(null), () -> false);
+        time.advance(Duration.ofSeconds(1));
+        assertThat(results.resultNow()).isBetween(1L, warmUp(roads, 60) / 2);
     }
 
     @Test
