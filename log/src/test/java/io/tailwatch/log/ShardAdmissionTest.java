@@ -143,6 +143,20 @@ class ShardAdmissionTest {
         assertThat(accepted(manual, send.apply(999))).isEqualTo(perTick);
     }
 
+    @Test
+    void soAreTheTicksBeforeTheFirstThatWasNamed() {
+        var manual = new SimulatedLog(1, 1, 1, Schedule.MANUAL);
+        manual.shardVehicles = 10_000;
+        manual.servers.getFirst().clock.nameFirst(3600);
+        long[] vehicles = LongStream.range(0, 1000).toArray();
+        LongFunction<CompletableFuture<byte[]>> send = tick -> manual.log(0).save(tick, vehicles, new long[1000]);
+        assertThat(accepted(manual, send.apply(0))).isEqualTo(1000);
+        var flood = LongStream.range(1, 1000).mapToObj(send).toList();
+        manual.advance(200);
+        assertThatThrownBy(flood.getLast()::join).hasMessageContaining("close earlier ticks");
+        assertThat(accepted(manual, send.apply(3600))).as("the current tick").isEqualTo(1000);
+    }
+
     private static int accepted(SimulatedLog log, CompletableFuture<byte[]> request) {
         log.await(request);
         return accepted(request);
