@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * @param refusedMap the map under which {@code refusedTick} did not fit; 0 if the last tick did
  */
 public record RegionRoom(long paths, long refusedMap, long refusedTick) {
-    private static final String SUBJECT = "room";
+    private static final String SUBJECT = "paths";
 
     /** From any thread. A refusal costs results until it is heard, so it goes out at once. */
     public void announce(Liveness liveness) {
