@@ -12,19 +12,21 @@ import java.util.Objects;
 final class Callers implements Connection.Listener {
     private final Context thread;
     private final Hello hello;
+    private final Founding founding;
     private final FailureDetector detector;
     private final Handlers handlers;
     private final Map<Connection, Hello> open = new HashMap<>();
 
-    Callers(Context thread, Hello hello, Handlers handlers, FailureDetector detector) {
+    Callers(Context thread, Hello hello, Founding founding, Handlers handlers, FailureDetector detector) {
         this.handlers = handlers;
         this.thread = thread;
         this.hello = hello;
+        this.founding = founding;
         this.detector = detector;
     }
 
     void accept(NetSocket socket) {
-        var _ = new Connection(thread.owner(), socket, hello, this);
+        var _ = new Connection(thread.owner(), socket, hello, founding, this);
     }
 
     void closeAll() {
@@ -34,15 +36,16 @@ final class Callers implements Connection.Listener {
     /** A caller that is refused stays connected for a moment, so that it can log the reason. */
     @Override
     public boolean greeted(Connection connection, Hello theirs) {
-        if (hello.objectionTo(theirs).isPresent()) {
+        if (hello.objectionTo(theirs).or(() -> founding.objectionTo(theirs)).isPresent()) {
             return false;
         }
+        Hello caller = theirs.from(null);
         // A connection abandoned during a partition is never seen to close from this side.
         open.keySet().stream()
-                .filter(old -> theirs.equals(open.get(old)))
+                .filter(old -> caller.equals(open.get(old)))
                 .findAny()
                 .ifPresent(Connection::close);
-        open.put(connection, theirs);
+        open.put(connection, caller);
         return true;
     }
 

@@ -38,13 +38,18 @@ final class Connection {
             Unpooled.wrappedBuffer(new byte[Frame.HEADER_BYTES]).clear();
     private final Listener listener;
     private final Timer greeting;
+    private final Hello own;
+    private final Founding founding;
+    private @Nullable String toldFounding;
     private @Nullable Frame partial;
     private int filled;
     private boolean trusted;
     private boolean closed;
 
     /** Greets the other side, and closes unless its greeting is accepted in time. */
-    Connection(Vertx timers, NetSocket netSocket, Hello own, Listener listener) {
+    Connection(Vertx timers, NetSocket netSocket, Hello own, Founding founding, Listener listener) {
+        this.own = own;
+        this.founding = founding;
         this.listener = listener;
         socket = (NetSocketInternal) netSocket;
         socket.setWriteQueueMaxSize(MAX_UNSENT_BYTES);
@@ -56,7 +61,12 @@ final class Connection {
         socket.closeHandler(_ -> close());
         greeting = timers.timer(Hello.TIMEOUT_MILLIS);
         greeting.onSuccess(_ -> close());
-        send(Frame.note(Frame.Kind.HELLO, Json.write(own)));
+        greet();
+    }
+
+    private void greet() {
+        toldFounding = founding.id();
+        write(Frame.note(Frame.Kind.HELLO, Json.write(own.from(toldFounding))));
     }
 
     boolean congested() {
@@ -71,8 +81,15 @@ final class Connection {
         }
     }
 
-    @SuppressWarnings("EnumOrdinal")
     void send(Frame frame) {
+        if (toldFounding == null && founding.id() != null) {
+            greet();
+        }
+        write(frame);
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    private void write(Frame frame) {
         if (!closed) {
             socket.writeMessage(socket.channelHandlerContext()
                     .alloc()
@@ -134,10 +151,12 @@ final class Connection {
             return;
         }
         partial = null;
-        if (trusted) {
-            listener.receive(this, frame);
-        } else {
+        if (!trusted) {
             trusted = listener.greeted(this, Json.read(frame.body(), Hello.class)) && greeting.cancel();
+        } else if (frame.kind() != Frame.Kind.HELLO) {
+            listener.receive(this, frame);
+        } else if (founding.objectionTo(Json.read(frame.body(), Hello.class)).isPresent()) {
+            close();
         }
     }
 }

@@ -176,6 +176,11 @@ public final class FailureDetector implements Liveness {
         Optional.ofNullable(byId.get(server)).ifPresent(PeerWatch::doubt);
     }
 
+    /** A new connection may lead to a new run of the server, which has lost its list of members. */
+    void connected(int server) {
+        Optional.ofNullable(byId.get(server)).ifPresent(PeerWatch::forgetMembers);
+    }
+
     /** The server has replied to a call. */
     public void answered(int server) {
         Optional.ofNullable(byId.get(server)).ifPresent(peer -> peer.answered(stalls.awake()));

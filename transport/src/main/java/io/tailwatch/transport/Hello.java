@@ -1,24 +1,37 @@
 package io.tailwatch.transport;
 
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first message each way on a connection. Both sides compare it with their own.
  *
  * @param settings the parts of the configuration that would give different answers if they differed
+ * @param founding see {@link Founding}; a server that had none greets again before it sends anything more
  */
-record Hello(int protocol, String clusterId, String graph, String settings, int server, boolean bulk) {
-    static final int PROTOCOL = 5;
+record Hello(
+        int protocol,
+        String clusterId,
+        String graph,
+        String settings,
+        int server,
+        boolean bulk,
+        @Nullable String founding) {
+    static final int PROTOCOL = 6;
     /** Short, because a network that heals while a greeting is lost is found only by the next attempt. */
     static final long TIMEOUT_MILLIS = 1000;
 
     static Hello of(ClusterConfig config, String graph, int server) {
         String settings = config.shards() + " shards, window " + config.window() + ", " + config.schedule();
-        return new Hello(PROTOCOL, config.clusterId(), graph, settings, server, false);
+        return new Hello(PROTOCOL, config.clusterId(), graph, settings, server, false, null);
     }
 
     Hello onLink(boolean isBulk) {
-        return new Hello(protocol, clusterId, graph, settings, server, isBulk);
+        return new Hello(protocol, clusterId, graph, settings, server, isBulk, founding);
+    }
+
+    Hello from(@Nullable String foundingId) {
+        return new Hello(protocol, clusterId, graph, settings, server, bulk, foundingId);
     }
 
     /** Why this server must not work with the other. */

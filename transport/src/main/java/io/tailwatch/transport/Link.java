@@ -153,13 +153,15 @@ final class Link implements Connection.Listener {
     public boolean greeted(Connection fresh, Hello theirs) {
         Optional<String> objection = hello.objectionTo(theirs)
                 .or(() -> Optional.of("server " + theirs.server() + " answers at its address")
-                        .filter(_ -> theirs.server() != peer.id()));
+                        .filter(_ -> theirs.server() != peer.id()))
+                .or(() -> links.founding.objectionTo(theirs));
         objection.ifPresent(this::complain);
         refused = objection.isPresent();
         if (refused || retired) {
             fresh.close();
             return false;
         }
+        links.detector.connected(peer.id());
         connection = fresh;
         dialling = false;
         lastObjection = "";

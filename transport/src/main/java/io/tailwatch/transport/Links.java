@@ -16,6 +16,7 @@ import java.util.function.Function;
 /** This server's way to every other member. Network thread only. */
 final class Links implements NoteLinks {
     final FailureDetector detector;
+    final Founding founding;
 
     private final Vertx vertx;
     private final NetClient client;
@@ -24,10 +25,16 @@ final class Links implements NoteLinks {
     private final Set<Integer> overdue = ConcurrentHashMap.newKeySet();
     private List<Member> members = List.of();
 
-    Links(Vertx vertx, NetClient client, Hello hello, Function<NoteLinks, FailureDetector> newDetector) {
+    Links(
+            Vertx vertx,
+            NetClient client,
+            Hello hello,
+            Founding founding,
+            Function<NoteLinks, FailureDetector> newDetector) {
         this.vertx = vertx;
         this.client = client;
         this.hello = hello;
+        this.founding = founding;
         detector = newDetector.apply(this);
     }
 
@@ -68,7 +75,7 @@ final class Links implements NoteLinks {
     }
 
     Future<Connection> dial(SocketAddress target, Hello own, Link link) {
-        return client.connect(target).map(socket -> new Connection(vertx, socket, own, link));
+        return client.connect(target).map(socket -> new Connection(vertx, socket, own, founding, link));
     }
 
     Optional<Route> anyResponsive() {

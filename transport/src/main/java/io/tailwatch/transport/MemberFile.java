@@ -11,35 +11,49 @@ import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps the newest member list across restarts. Peers repeat it, so a lost file is no worse than an old one. */
+/** Keeps the newest member list with the replicas, which are all that a backup needs. Peers repeat it if it is lost. */
 final class MemberFile {
     private record Stored(int format, String clusterId, MemberList list, long checksum) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(MemberFile.class);
     private static final int FORMAT = 1;
 
-    private final Path dataDir;
+    private final Path folder;
     private final Path file;
+
+    /** Where releases up to 0.3.0 kept it. */
+    private final Path formerFile;
+
     private final ClusterConfig config;
     private long savedVersion;
 
     MemberFile(Path dataDir, ClusterConfig config) {
-        this.file = dataDir.resolve("members.json");
-        this.dataDir = dataDir;
+        folder = dataDir.resolve("raft");
+        file = folder.resolve("members.json");
+        formerFile = dataDir.resolve("members.json");
         this.config = config;
     }
 
     MemberList load() {
+        if (Files.exists(file)) {
+            return read(file);
+        }
+        MemberList former = read(formerFile);
+        save(former);
+        return former;
+    }
+
+    private MemberList read(Path from) {
         try {
-            Stored stored = Json.read(Files.readAllBytes(file), Stored.class);
+            Stored stored = Json.read(Files.readAllBytes(from), Stored.class);
             if (stored.list() != null && stored.equals(stored(stored.list()))) {
                 return stored.list();
             }
-            LOG.warn("Ignoring {}: it is damaged or belongs to another cluster", file);
+            LOG.warn("Ignoring {}: it is damaged or belongs to another cluster", from);
         } catch (NoSuchFileException _) {
-            LOG.debug("No {} yet: the founding members stand", file);
+            LOG.debug("No {} yet: the founding members stand", from);
         } catch (IOException | UncheckedIOException e) {
-            LOG.warn("Ignoring {}: {}", file, e.getMessage());
+            LOG.warn("Ignoring {}: {}", from, e.getMessage());
         }
         return new MemberList(0, config.members());
     }
@@ -49,9 +63,10 @@ final class MemberFile {
             return;
         }
         try {
-            DurableFiles.createFolder(dataDir);
+            DurableFiles.createFolder(folder);
             DurableFiles.replace(file, Json.write(stored(list)));
             savedVersion = list.version();
+            Files.deleteIfExists(formerFile);
         } catch (IOException e) {
             LOG.warn("Could not write {}: {}", file, e.toString());
         }

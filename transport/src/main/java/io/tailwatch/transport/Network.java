@@ -61,6 +61,19 @@ public final class Network implements Peers, AutoCloseable {
             String graphFingerprint,
             @Nullable Keys keys,
             InstantSource wall) {
+        this(vertx, config, member, dataDir, graphFingerprint, keys, wall, new Founding(null));
+    }
+
+    /** The same for a server whose disk may hold a history. */
+    public Network(
+            Vertx vertx,
+            ClusterConfig config,
+            Member member,
+            Path dataDir,
+            String graphFingerprint,
+            @Nullable Keys keys,
+            InstantSource wall,
+            Founding founding) {
         Context loop = ((VertxInternal) vertx).createEventLoopContext();
         thread = loop;
         self = member.id();
@@ -81,6 +94,7 @@ public final class Network implements Peers, AutoCloseable {
                 vertx,
                 client,
                 hello,
+                founding,
                 notes -> new FailureDetector(
                         new FailureDetector.Setup(
                                 member.id(), !config.schedule().manual(), memberFile.load(), save, notes),
@@ -89,7 +103,7 @@ public final class Network implements Peers, AutoCloseable {
                         ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE)));
         detector = links.detector;
         handlers = new Handlers(self);
-        callers = new Callers(loop, hello, handlers, detector);
+        callers = new Callers(loop, hello, founding, handlers, detector);
         Route.serveDetours(this);
         try {
             await(this::listen);
@@ -113,6 +127,10 @@ public final class Network implements Peers, AutoCloseable {
     public void useKeys(KeyFiles.Loaded keys) {
         await(() -> server.updateSSLOptions(SocketOptions.listeningWith(keys), true)
                 .compose(_ -> client.updateSSLOptions(SocketOptions.diallingWith(keys), true)));
+    }
+
+    public Founding founding() {
+        return links.founding;
     }
 
     public Liveness liveness() {

@@ -33,6 +33,7 @@ final class PeerWatch {
     private PeerClock clock = new PeerClock(0);
     private long received;
     private long newsCount;
+    private long membersVersion;
     private boolean echoed;
     private long roundTripStart;
     private long relayedAt;
@@ -71,6 +72,7 @@ final class PeerWatch {
             return false;
         }
         latest = beat;
+        membersVersion = beat.membersVersion();
         received = now;
         heardAwake = awake;
         // A restart at either end can leave a gap, which the sender fills if it is not confirmed.
@@ -189,7 +191,13 @@ final class PeerWatch {
 
     /** One that is not up may be back with an empty disk, and then answers nobody that it does not know. */
     boolean hasMembers(long version) {
-        return version == 0 || (verdict == Verdict.UP && latest != null && latest.membersVersion() >= version);
+        return version == 0 || (verdict == Verdict.UP && membersVersion >= version);
+    }
+
+    /** Until its next beat. */
+    void forgetMembers() {
+        membersVersion = 0;
+        doubt();
     }
 
     /** The peer's wall clock minus our monotonic clock. */

@@ -182,7 +182,7 @@ class LivenessTest {
         await("the newer list", () -> {
             assertThat(liveness(1).hasMajority()).isFalse();
             return liveness(1).members().equals(grown)
-                    && Files.exists(networks.dataDir(1).resolve("members.json"));
+                    && Files.exists(networks.dataDir(1).resolve("raft/members.json"));
         });
 
         networks.start(config, grown.get(5));
@@ -202,7 +202,7 @@ class LivenessTest {
         liveness(0).setMembers(4, config.members().subList(0, 1));
         await("a majority of one", () -> liveness(0).hasMajority());
         networks.stop(0);
-        Path file = networks.dataDir(0).resolve("members.json");
+        Path file = networks.dataDir(0).resolve("raft/members.json");
         Files.writeString(file, Files.readString(file).replace("\"version\":4", "\"version\":5"));
         start(0);
         assertThat(liveness(0).members()).isEqualTo(config.members());

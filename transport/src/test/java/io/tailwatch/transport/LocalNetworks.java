@@ -62,8 +62,16 @@ public final class LocalNetworks implements AutoCloseable {
     }
 
     public Network start(ClusterConfig config, Member self, String graph, @Nullable Keys keys, InstantSource wall) {
-        Network network = new Network(vertx(self.id()), config, self, dataDir(self.id()), graph, keys, wall);
-        running.put(self.id(), network);
+        return run(new Network(vertx(self.id()), config, self, dataDir(self.id()), graph, keys, wall));
+    }
+
+    public Network start(ClusterConfig config, Member self, Founding founding) {
+        return run(new Network(
+                vertx(self.id()), config, self, dataDir(self.id()), "graph", null, InstantSource.system(), founding));
+    }
+
+    private Network run(Network network) {
+        running.put(network.self(), network);
         return network;
     }
 

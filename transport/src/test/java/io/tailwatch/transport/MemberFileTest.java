@@ -23,6 +23,8 @@ class MemberFileTest {
                 "{\"format\":1,\"cluster_id\":\"c\",\"list\":" + list + ",\"checksum\":" + checksum.getValue() + "}");
         var file = new MemberFile(folder, new ClusterConfig(1, "c", List.of(), 1, 60, Schedule.WALL, "cost"));
         assertThat(file.load()).isEqualTo(new MemberList(3, List.of(new Member(7, "a", 1, 2))));
+        assertThat(folder.resolve("raft/members.json")).exists();
+        assertThat(folder.resolve("members.json")).doesNotExist();
 
         var zoned = new MemberList(4, List.of(new Member(7, "a", 1, 2, "east")));
         file.save(zoned);

@@ -17,6 +17,15 @@ import java.util.zip.CRC32C;
 
 /** Small private files that are written whole and survive a power cut. A sealed one is CRC32C, format, contents. */
 public final class DurableFiles {
+    /** The file was read, and is not what was written. Any other failure to read may pass. */
+    public static final class DamagedException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        DamagedException(Path file) {
+            super(file + " is damaged");
+        }
+    }
+
     private static final int FORMAT = 1;
     private static final int HEADER = 8;
 
@@ -33,7 +42,7 @@ public final class DurableFiles {
         byte[] bytes = Files.readAllBytes(file);
         ByteBuffer header = ByteBuffer.wrap(bytes);
         if (bytes.length < HEADER || header.getInt() != checksum(bytes)) {
-            throw new IOException(file + " is damaged");
+            throw new DamagedException(file);
         }
         int format = header.getInt();
         if (format != FORMAT) {
