@@ -11,7 +11,8 @@ import java.util.concurrent.CompletableFuture;
 public interface Groups {
     int CONTROL = 0;
 
-    int MAX_ENTRY_BYTES = 4 << 20;
+    /** The largest request to add queries is just over 4 MiB. */
+    int MAX_ENTRY_BYTES = (4 << 20) + (128 << 10);
 
     /** How logs and problems call the group. */
     static String name(int group) {

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * A step of the control log, stored as JSON. Applying one twice does no harm, so proposers may retry. A change of a
  * query has no effect if its id has been changed after version {@code unchangedSince}. That and the limit are null only
  * in entries that the first release wrote.
+ *
+ * <p>Such a change takes effect after the newest fixed tick, or after {@code afterTick} if that is later. It is null only
+ * in the entries of releases before 0.4.0, which know no added versions and must apply as they did.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "v1")
 @JsonSubTypes({
@@ -41,13 +44,26 @@ public sealed interface Command {
             byte[] queries,
             @Nullable Long unchangedSince,
             @Nullable QueryLimit limit,
-            boolean freesRunOut)
+            boolean freesRunOut,
+            @Nullable Long afterTick)
             implements Command {}
 
-    record EndQuery(long nowTick, long id, @Nullable Long unchangedSince) implements Command {}
+    /** Ends the query with that added version, or without one the newest with the id. */
+    record EndQuery(
+            long nowTick,
+            long id,
+            @Nullable Long addedVersion,
+            @Nullable Long unchangedSince,
+            @Nullable Long afterTick) implements Command {}
 
-    /** Ends the first so many of a feed's standing queries after that id. It leaves those that changed since. */
-    record EndFeed(long nowTick, String feed, long afterId, int most, long unchangedSince) implements Command {}
+    /** Ends the first so many of a feed's standing queries after that id. It leaves those that were added since. */
+    record EndFeed(
+            long nowTick,
+            String feed,
+            long afterId,
+            int most,
+            long unchangedSince,
+            @Nullable Long afterTick) implements Command {}
 
     /** Fixes the queries of every tick up to this one. On the manual clock, that closes them. */
     record Fix(long tick) implements Command {}

@@ -21,7 +21,9 @@ record ControlState(
         List<Long> recentlyFixed,
         RecentChanges changes,
         QueryTable queries) {
-    private static final int FORMAT = 5;
+    private static final int FORMAT = 6;
+
+    private static final int FIRST_WITH_ADDED_VERSIONS = 6;
 
     /** It has no recent changes. */
     private static final int OLDEST_FORMAT = 2;
@@ -61,7 +63,7 @@ record ControlState(
                 LongStream.range(0, in.unsignedInt()).mapToObj(_ -> in.signed()).toList();
         RecentChanges changes = format > OLDEST_FORMAT ? RecentChanges.read(in) : RecentChanges.NONE;
         QueryTable queries = format > OLDEST_FORMAT
-                ? QueryTable.read(in, clusterState.fixedThrough())
+                ? QueryTable.read(in, clusterState.fixedThrough(), format >= FIRST_WITH_ADDED_VERSIONS)
                 : QueryTable.readFormat2(in, clusterState.fixedThrough());
         return new ControlState(manual, version, clusterState, recentlyFixed, changes, queries);
     }

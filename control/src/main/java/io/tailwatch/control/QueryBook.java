@@ -17,6 +17,8 @@ public interface QueryBook {
             NOT_FOUND,
             /** The query has been changed since the version that this change names. */
             OVERTAKEN,
+            /** The same, and that change was an addition of this very query, which has ended. */
+            REPEATED,
             TOO_MANY,
             UNAVAILABLE,
             UNKNOWN
@@ -32,6 +34,17 @@ public interface QueryBook {
         public Kind kind() {
             return kind;
         }
+    }
+
+    /** In place of a tick after which a change is to take effect. */
+    long AT_ONCE = -1;
+
+    static String noSuchQuery(long id, OptionalLong addedVersion) {
+        return "there is no query " + id
+                + (addedVersion.isEmpty()
+                        ? ""
+                        : " with added_version %d: it ended long ago, or is another cluster's"
+                                .formatted(addedVersion.getAsLong()));
     }
 
     /** How many of a feed's queries were ended, and a tick after which none of them has a result. */
@@ -54,36 +67,32 @@ public interface QueryBook {
     /** Present just after this process has stood still: the version that it knew before. */
     OptionalLong versionBeforePause();
 
-    /** Adds all of the queries or none. One that already stands with the same body is returned as it is. */
-    CompletableFuture<List<StandingQuery>> add(List<Query> queries, long unchangedSince);
+    /**
+     * Adds all of the queries or none. One that already stands with the same body is returned as it is.
+     *
+     * @param afterTick the change takes effect after this tick if it is just ahead, so that two clusters can agree on one
+     */
+    CompletableFuture<List<StandingQuery>> add(List<Query> queries, long unchangedSince, long afterTick);
 
-    /** Ends a query. It stays known while its results can be resumed. */
-    CompletableFuture<StandingQuery> end(long id, long unchangedSince);
+    default CompletableFuture<List<StandingQuery>> add(List<Query> queries, long unchangedSince) {
+        return add(queries, unchangedSince, AT_ONCE);
+    }
+
+    /** Ends the query with that added version, or else the newest. It stays known while its results can be resumed. */
+    CompletableFuture<StandingQuery> end(long id, OptionalLong addedVersion, long unchangedSince, long afterTick);
 
     /** Ends a feed's queries, but for those that have been added since that version. */
-    CompletableFuture<EndedFeed> endFeed(String feed, long unchangedSince);
+    CompletableFuture<EndedFeed> endFeed(String feed, long unchangedSince, long afterTick);
 
     /** Completes when local reads reflect every change acknowledged before the call. */
     CompletableFuture<Void> sync();
 
-    /**
-     * The queries that have had this id and are still known, oldest first. No two cover one tick. One that ended before
-     * its first tick is listed only while it is the newest.
-     */
+    /** The queries that have had this id and are still known, oldest first. No two cover one tick, and some cover none. */
     List<StandingQuery> lives(long id);
 
     /** The newest query with this id. */
     default Optional<StandingQuery> find(long id) {
         return lives(id).reversed().stream().findFirst();
-    }
-
-    /** The query that a stream from this tick is about: the oldest that has not ended by then, or else the newest. */
-    default Optional<StandingQuery> find(long id, long tick) {
-        List<StandingQuery> lives = lives(id);
-        return lives.stream()
-                .filter(life -> life.lastTick() >= tick)
-                .findFirst()
-                .or(() -> lives.reversed().stream().findFirst());
     }
 
     /** The feed's queries that cover the tick, in order of id. Final once the tick is {@link #fixedThrough fixed}. */

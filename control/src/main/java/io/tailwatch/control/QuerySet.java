@@ -20,7 +20,7 @@ public final class QuerySet {
     public QuerySet(List<Query> queries) {
         this(
                 new QueryTable(queries.stream()
-                        .map(query -> StoredQuery.of(query, 0, NO_TICK, Query.FOREVER, false))
+                        .map(query -> StoredQuery.of(query, 0, 0, NO_TICK, Query.FOREVER, false))
                         .toList()),
                 NO_TICK);
     }
@@ -28,7 +28,7 @@ public final class QuerySet {
     /** For a benchmark: by tick, those of the queries that cover it. One set then follows another as cheaply as in a cluster. */
     public static LongFunction<QuerySet> byTick(List<Query> queries) {
         QueryTable table = new QueryTable(queries.stream()
-                .map(query -> StoredQuery.of(query, 0, query.fromTick(), query.untilTick(), false))
+                .map(query -> StoredQuery.of(query, 0, 0, query.fromTick(), query.untilTick(), false))
                 .toList());
         return tick -> new QuerySet(table, tick);
     }

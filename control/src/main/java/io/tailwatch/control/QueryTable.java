@@ -11,7 +11,6 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,10 +116,11 @@ final class QueryTable {
         return byId.lastIn(query -> Long.compare(query.id(), id));
     }
 
-    /** Oldest first. One that never had a tick is left out, unless it is the newest. */
-    List<StandingQuery> lives(long id) {
-        StoredQuery newest = newest(id);
-        return select(byId, query -> Long.compare(query.id(), id), query -> query.hasTicks() || query.equals(newest));
+    /** Oldest first. */
+    List<StoredQuery> lives(long id) {
+        List<StoredQuery> found = new ArrayList<>(1);
+        byId.forEachIn(query -> Long.compare(query.id(), id), found::add);
+        return found;
     }
 
     List<StandingQuery> ofFeed(String feed, long tick, int limit) {
@@ -129,7 +129,7 @@ final class QueryTable {
                 .toList();
     }
 
-    /** The first so many of a feed's queries after that id that pass the test. */
+    /** The first so many of a feed's queries after that id that pass the test, and any more with the last one's id. */
     List<StoredQuery> inFeed(String feed, long afterId, int limit, Predicate<StoredQuery> test) {
         List<StoredQuery> found = new ArrayList<>();
         byFeed.scan(
@@ -137,16 +137,17 @@ final class QueryTable {
                         ? (query.id() > afterId ? 0 : -1)
                         : query.feed().compareTo(feed),
                 query -> {
-                    if (test.test(query)) {
+                    boolean wanted = found.size() < limit || found.getLast().id() == query.id();
+                    if (wanted && test.test(query)) {
                         found.add(query);
                     }
-                    return found.size() < limit;
+                    return wanted;
                 });
         return found;
     }
 
     QueryBook.Page standing(long afterId, int limit) {
-        return page(afterId, limit, query -> query.lastTick() > fixedThrough);
+        return page(afterId, limit, query -> query.lastTick() > fixedThrough && !query.deleted());
     }
 
     QueryBook.Page begunOrEndedSince(long tick, long afterId, int limit) {
@@ -211,17 +212,6 @@ final class QueryTable {
         return true;
     }
 
-    private static List<StandingQuery> select(
-            SortedTree<StoredQuery> index, ToIntFunction<StoredQuery> range, Predicate<StoredQuery> test) {
-        List<StandingQuery> found = new ArrayList<>();
-        index.forEachIn(range, query -> {
-            if (test.test(query)) {
-                found.add(query.standing());
-            }
-        });
-        return found;
-    }
-
     /** Queries whose last tick is fixed no longer count as standing. */
     QueryTable fixing(long tick) {
         if (tick <= fixedThrough) {
@@ -236,21 +226,26 @@ final class QueryTable {
     }
 
     /** Begins a new life of the query's id. */
-    QueryTable adding(Query query, long firstTick) {
+    QueryTable adding(Query query, long addedVersion, long firstTick) {
         StoredQuery earlier = newest(query.id());
         QueryTable next = new QueryTable(this);
         next.ids += earlier == null ? 1 : 0;
         next.put(StoredQuery.of(
-                query, earlier == null ? 0 : earlier.generation() + 1, firstTick, query.untilTick(), false));
+                query,
+                earlier == null ? 0 : earlier.generation() + 1,
+                addedVersion,
+                firstTick,
+                query.untilTick(),
+                false));
         return next;
     }
 
-    /** Ends a query after the newest fixed tick, unless it has ended sooner. */
-    QueryTable deleting(StoredQuery query) {
+    /** Ends a query after this tick, which is no earlier than the newest fixed, unless it ends sooner. */
+    QueryTable deleting(StoredQuery query, long tick) {
         QueryTable next = new QueryTable(this);
         next.byEnd = query.hasAnEnd() ? byEnd.without(query) : byEnd;
         next.count(query, -1);
-        next.put(query.deletedAfter(fixedThrough));
+        next.put(query.deletedAfter(tick));
         return next;
     }
 
@@ -307,29 +302,31 @@ final class QueryTable {
         QueryCodec codec = new QueryCodec();
         byId.forEachIn(_ -> 0, query -> {
             codec.write(query.query(), out);
+            out.unsigned(query.addedVersion());
             out.unsigned(query.firstTick()).signed(query.lastTick()).unsigned(query.deleted() ? 1 : 0);
         });
     }
 
-    static QueryTable read(ByteReader in, long fixedThrough) {
+    static QueryTable read(ByteReader in, long fixedThrough, boolean hasAddedVersions) {
         long forgetting = in.signed();
         long forgottenThrough = in.signed();
-        return new QueryTable(readLives(in), fixedThrough, forgetting, forgottenThrough);
+        return new QueryTable(readLives(in, hasAddedVersions), fixedThrough, forgetting, forgottenThrough);
     }
 
     /** That format does not say what was forgotten, so any query that has ended may have been. */
     static QueryTable readFormat2(ByteReader in, long fixedThrough) {
-        return new QueryTable(readLives(in), fixedThrough, NO_TICK, fixedThrough);
+        return new QueryTable(readLives(in, false), fixedThrough, NO_TICK, fixedThrough);
     }
 
-    private static List<StoredQuery> readLives(ByteReader in) {
+    private static List<StoredQuery> readLives(ByteReader in, boolean hasAddedVersions) {
         List<StoredQuery> all = new ArrayList<>();
         QueryCodec codec = new QueryCodec();
         while (in.hasMore()) {
             Query query = codec.read(in);
             boolean sameId = !all.isEmpty() && all.getLast().id() == query.id();
             int generation = sameId ? all.getLast().generation() + 1 : 0;
-            all.add(StoredQuery.of(query, generation, in.unsigned(), in.signed(), in.unsigned() == 1));
+            long addedVersion = hasAddedVersions ? in.unsigned() : StandingQuery.NO_VERSION;
+            all.add(StoredQuery.of(query, generation, addedVersion, in.unsigned(), in.signed(), in.unsigned() == 1));
         }
         return all;
     }

@@ -65,59 +65,68 @@ public final class ReplicatedQueryBook implements QueryBook {
     }
 
     @Override
-    public CompletableFuture<List<StandingQuery>> add(List<Query> queries, long unchangedSince) {
+    public CompletableFuture<List<StandingQuery>> add(List<Query> queries, long unchangedSince, long afterTick) {
         CompletableFuture<Command> command = queries.size() <= FEW
-                ? whenSureOfTime().thenApply(_ -> adding(queries, unchangedSince))
+                ? whenSureOfTime().thenApply(_ -> adding(queries, unchangedSince, afterTick))
                 : version()
                         .thenCompose(_ -> whenSureOfTime())
-                        .thenApplyAsync(_ -> checked(queries, unchangedSince), checker);
+                        .thenApplyAsync(_ -> checked(queries, unchangedSince, afterTick), checker);
         return command.thenCompose(control::commit)
                 .thenApply(reply -> IntStream.range(0, queries.size())
-                        .mapToObj(
-                                i -> new StandingQuery(queries.get(i), reply.ticks()[2 * i], reply.ticks()[2 * i + 1]))
+                        .mapToObj(i -> new StandingQuery(
+                                queries.get(i),
+                                reply.ticks()[2 * i],
+                                reply.ticks()[2 * i + 1],
+                                reply.addedVersions()[i]))
                         .toList());
     }
 
-    private Command.AddQueries adding(List<Query> queries, long unchangedSince) {
-        return new Command.AddQueries(nowTick(), QueryCodec.encode(queries), unchangedSince, limit.get(), true);
+    private Command.AddQueries adding(List<Query> queries, long unchangedSince, long afterTick) {
+        return new Command.AddQueries(
+                nowTick(), QueryCodec.encode(queries), unchangedSince, limit.get(), true, afterTick);
     }
 
     /** A refusal changes nothing, so a view that has every acknowledged change may give it in the log's place. */
-    private Command checked(List<Query> queries, long unchangedSince) {
-        Command.AddQueries command = adding(queries, unchangedSince);
+    private Command checked(List<Query> queries, long unchangedSince, long afterTick) {
+        Command.AddQueries command = adding(queries, unchangedSince, afterTick);
         Transition.check(view.state(), command, queries);
         return command;
     }
 
     @Override
-    public CompletableFuture<StandingQuery> end(long id, long unchangedSince) {
+    public CompletableFuture<StandingQuery> end(
+            long id, OptionalLong addedVersion, long unchangedSince, long afterTick) {
+        Long named = addedVersion.isPresent() ? addedVersion.getAsLong() : null;
         return whenSureOfTime()
-                .thenCompose(_ -> control.commit(new Command.EndQuery(nowTick(), id, unchangedSince)))
+                .thenCompose(_ -> control.commit(new Command.EndQuery(nowTick(), id, named, unchangedSince, afterTick)))
                 .thenApply(reply -> Objects.requireNonNull(reply.lastEnded()));
     }
 
     @Override
-    public CompletableFuture<EndedFeed> endFeed(String feed, long unchangedSince) {
-        return endFeed(feed, unchangedSince, -1, 0);
+    public CompletableFuture<EndedFeed> endFeed(String feed, long unchangedSince, long afterTick) {
+        return endFeed(feed, unchangedSince, afterTick, -1, new EndedFeed(0, -1));
     }
 
     /** A few at a time, so that a large feed holds up no other entry. */
-    private CompletableFuture<EndedFeed> endFeed(String feed, long unchangedSince, long afterId, long endedBefore) {
+    private CompletableFuture<EndedFeed> endFeed(
+            String feed, long unchangedSince, long afterTick, long afterId, EndedFeed before) {
         return whenSureOfTime()
-                .thenCompose(_ ->
-                        control.commit(new Command.EndFeed(nowTick(), feed, afterId, ENDED_AT_ONCE, unchangedSince)))
+                .thenCompose(_ -> control.commit(
+                        new Command.EndFeed(nowTick(), feed, afterId, ENDED_AT_ONCE, unchangedSince, afterTick)))
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                        endedBefore == 0
+                        before.ended() == 0
                                 ? failure
                                 : new ChangeException(
                                         ChangeException.Kind.UNKNOWN,
                                         "only some of the feed's queries were ended; repeat the request")))
                 .thenCompose(reply -> {
-                    long ended = endedBefore + reply.ended();
-                    StandingQuery last = reply.lastEnded();
-                    return last == null || reply.ended() < ENDED_AT_ONCE
-                            ? CompletableFuture.completedFuture(new EndedFeed(ended, fixedThrough()))
-                            : endFeed(feed, unchangedSince, last.query().id(), ended);
+                    CommandReply.FeedPart part = Objects.requireNonNull(reply.feedPart());
+                    var soFar =
+                            new EndedFeed(before.ended() + reply.ended(), Math.max(before.lastTick(), part.lastTick()));
+                    Long nextAfter = part.nextAfter();
+                    return nextAfter == null
+                            ? CompletableFuture.completedFuture(soFar)
+                            : endFeed(feed, unchangedSince, afterTick, nextAfter, soFar);
                 });
     }
 
@@ -142,7 +151,9 @@ public final class ReplicatedQueryBook implements QueryBook {
 
     @Override
     public List<StandingQuery> lives(long id) {
-        return view.state().queries().lives(id);
+        return view.state().queries().lives(id).stream()
+                .map(StoredQuery::standing)
+                .toList();
     }
 
     @Override

@@ -9,11 +9,12 @@ import java.util.List;
  * One life of a query id, flattened into a single object because every server holds every one.
  *
  * @param generation orders the lives of one id
- * @param deleted its id is free again, though its own ticks are still served
+ * @param deleted its id is free again, though its own ticks are still served and the last may be yet to come
  */
 record StoredQuery(
         long id,
         int generation,
+        long addedVersion,
         long rider,
         byte k,
         String feed,
@@ -25,10 +26,12 @@ record StoredQuery(
         boolean deleted) {
     private static final long[] NOBODY = {};
 
-    static StoredQuery of(Query query, int generation, long firstTick, long lastTick, boolean deleted) {
+    static StoredQuery of(
+            Query query, int generation, long addedVersion, long firstTick, long lastTick, boolean deleted) {
         return new StoredQuery(
                 query.id(),
                 generation,
+                addedVersion,
                 query.rider(),
                 (byte) query.k(),
                 query.feed(),
@@ -46,6 +49,7 @@ record StoredQuery(
         return new StoredQuery(
                 id,
                 generation,
+                addedVersion,
                 rider,
                 k,
                 feed,
@@ -64,7 +68,7 @@ record StoredQuery(
     }
 
     StandingQuery standing() {
-        return new StandingQuery(query(), firstTick, lastTick);
+        return new StandingQuery(query(), firstTick, lastTick, addedVersion);
     }
 
     boolean covers(long tick) {

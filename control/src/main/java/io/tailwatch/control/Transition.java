@@ -3,6 +3,7 @@ package io.tailwatch.control;
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.control.QueryBook.ChangeException.Kind;
 import io.tailwatch.model.Query;
+import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.transport.Member;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -10,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,9 @@ final class Transition {
 
     /** More than one command can add, so that forgetting keeps up. */
     private static final int MOST_FORGOTTEN = Query.MAX_PER_REQUEST + 1;
+
+    /** A change can be put off by this many ticks: one, and one more for another cluster's clock. Part of the log's format. */
+    private static final int MOST_TICKS_PUT_OFF = 2;
 
     private final long version;
     private ClusterState clusterState;
@@ -112,7 +117,12 @@ final class Transition {
         Collection<Query> fresh = notStanding(command, wanted);
         for (Query query : fresh) {
             if (changedSince(query.id(), since) || changedSince(RecentChanges.keyOf(query.feed()), since)) {
-                throw overtaken("query " + query.id(), since);
+                throw fresh.stream().anyMatch(each -> wasAddedSince(each, since))
+                        ? new ChangeException(
+                                Kind.REPEATED,
+                                "a copy of this request has taken effect since version %d, and its query has ended"
+                                        .formatted(since))
+                        : overtaken("query " + query.id(), since);
             }
         }
         if (!fresh.isEmpty()) {
@@ -121,12 +131,27 @@ final class Transition {
         return fresh;
     }
 
+    private boolean wasAddedSince(Query query, @Nullable Long since) {
+        return since != null
+                && queries.lives(query.id()).stream()
+                        .anyMatch(life ->
+                                life.addedVersion() > since && life.query().equals(query));
+    }
+
+    /** The last tick that a change leaves as it was. */
+    private long tickBefore(@Nullable Long afterTick) {
+        long fixed = clusterState.fixedThrough();
+        return afterTick == null ? fixed : Math.min(Math.max(fixed, afterTick), fixed + MOST_TICKS_PUT_OFF);
+    }
+
     /** Adds all or none. */
     private CommandReply add(Command.AddQueries command) {
         List<Query> wanted = QueryCodec.decode(command.queries());
         Collection<Query> fresh = admit(command, wanted);
-        long earliestTick = earliestTick(command);
         fix(command.nowTick());
+        long earliestTick = tickBefore(command.afterTick()) + 1;
+        // A replica may have an earlier release's query from a checkpoint, where another has it from the log.
+        long addedVersion = command.afterTick() == null ? StandingQuery.NO_VERSION : version;
         wanted.stream()
                 .filter(query -> query.fromTick() != Query.AT_ONCE)
                 .findFirst()
@@ -134,17 +159,28 @@ final class Transition {
         long currentTick = earliestTick > 0 ? earliestTick : Math.max(0, clusterState.firstNamed());
         for (Query query : fresh) {
             long firstTick = query.fromTick() == Query.AT_ONCE ? currentTick : Math.max(earliestTick, query.fromTick());
-            queries = queries.adding(query, firstTick);
+            queries = queries.adding(query, addedVersion, Math.max(firstTick, firstFreeTick(query.id())));
         }
         long[] ticks = new long[2 * wanted.size()];
+        long[] addedVersions = new long[wanted.size()];
         for (int i = 0; i < wanted.size(); i++) {
             StoredQuery stored =
                     Objects.requireNonNull(queries.newest(wanted.get(i).id()));
             ticks[2 * i] = stored.firstTick();
             ticks[2 * i + 1] = stored.lastTick();
+            addedVersions[i] = stored.addedVersion();
             noteChange(stored.id(), command.unchangedSince());
         }
-        return CommandReply.added(version, ticks);
+        return CommandReply.added(version, ticks, addedVersions);
+    }
+
+    /** An end that was put off leaves its query a tick that is not fixed yet. */
+    private long firstFreeTick(long id) {
+        return queries.lives(id).stream()
+                .filter(StoredQuery::hasTicks)
+                .mapToLong(life -> life.lastTick() + 1)
+                .max()
+                .orElse(0);
     }
 
     private long earliestTick(Command.AddQueries command) {
@@ -202,43 +238,63 @@ final class Transition {
         requireReached(since);
         fix(command.nowTick());
         StoredQuery query = queries.newest(id);
+        Long addedVersion = command.addedVersion();
+        if (addedVersion != null && (query == null || query.addedVersion() != addedVersion)) {
+            return CommandReply.ended(version, earlier(id, addedVersion).standing());
+        }
         if (query != null && !query.deleted()) {
             if (changedSince(id, since)) {
                 throw overtaken("query " + id, since);
             }
-            queries = queries.deleting(query);
+            queries = queries.deleting(query, tickBefore(command.afterTick()));
         }
         // Also if there is no such query, since the request that adds it may still be on its way.
         noteChange(id, since);
         if (query == null) {
-            throw new ChangeException(Kind.NOT_FOUND, "there is no query " + id);
+            throw new ChangeException(Kind.NOT_FOUND, QueryBook.noSuchQuery(id, OptionalLong.empty()));
         }
         return CommandReply.ended(
-                version, 1, Objects.requireNonNull(queries.newest(id)).standing());
+                version, Objects.requireNonNull(queries.newest(id)).standing());
     }
 
+    /** It has ended, since a later query has its id. */
+    private StoredQuery earlier(long id, long addedVersion) {
+        return queries.lives(id).reversed().stream()
+                .filter(life -> life.addedVersion() == addedVersion)
+                .findFirst()
+                .orElseThrow(() ->
+                        new ChangeException(Kind.NOT_FOUND, QueryBook.noSuchQuery(id, OptionalLong.of(addedVersion))));
+    }
+
+    /** One that has been asked for again since the version can be neither ended nor left, so nothing is done. */
     private CommandReply end(Command.EndFeed command) {
         long since = command.unchangedSince();
+        boolean byAddedVersion = command.afterTick() != null;
         requireReached(since);
-        if (changes.forgotten() > since) {
+        if (!byAddedVersion && changes.forgotten() > since) {
             throw overtaken("the feed", since);
         }
         fix(command.nowTick());
-        noteChange(RecentChanges.keyOf(command.feed()), since);
-        List<StoredQuery> ending = queries.inFeed(
+        List<StoredQuery> part = queries.inFeed(
                 command.feed(),
                 command.afterId(),
                 command.most(),
-                query -> query.lastTick() > clusterState.fixedThrough() && !changedSince(query.id(), since));
-        ending.forEach(query -> queries = queries.deleting(query));
-        return ending.isEmpty()
-                ? CommandReply.done(version)
-                : CommandReply.ended(
-                        version,
-                        ending.size(),
-                        ending.getLast()
-                                .deletedAfter(clusterState.fixedThrough())
-                                .standing());
+                query -> query.lastTick() > clusterState.fixedThrough()
+                        && (byAddedVersion ? query.addedVersion() <= since : !changedSince(query.id(), since)));
+        List<StoredQuery> ending =
+                part.stream().filter(query -> !query.deleted()).toList();
+        if (ending.stream().anyMatch(query -> changedSince(query.id(), since))) {
+            throw overtaken("a query of the feed", since);
+        }
+        noteChange(RecentChanges.keyOf(command.feed()), since);
+        long tick = tickBefore(command.afterTick());
+        ending.forEach(query -> queries = queries.deleting(query, tick));
+        long lastTick = part.stream()
+                .filter(StoredQuery::deleted)
+                .mapToLong(StoredQuery::lastTick)
+                .reduce(tick, Math::max);
+        Long nextAfter = part.size() < command.most() ? null : part.getLast().id();
+        return CommandReply.ended(version, ending.size(), new CommandReply.FeedPart(lastTick, nextAfter));
     }
 
     /** A version from the future would hold nothing back. */

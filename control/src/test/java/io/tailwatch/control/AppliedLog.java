@@ -2,6 +2,7 @@ package io.tailwatch.control;
 
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
@@ -38,15 +39,16 @@ final class AppliedLog {
 
     /** A change that is made now, and may be applied later. */
     Command adding(long nowTick, Query... queries) {
-        return new Command.AddQueries(nowTick, QueryCodec.encode(List.of(queries)), state.version(), limit, true);
+        return new Command.AddQueries(
+                nowTick, QueryCodec.encode(List.of(queries)), state.version(), limit, true, QueryBook.AT_ONCE);
     }
 
     Command ending(long nowTick, long id) {
-        return new Command.EndQuery(nowTick, id, state.version());
+        return new Command.EndQuery(nowTick, id, null, state.version(), QueryBook.AT_ONCE);
     }
 
     Command endingFeed(long nowTick, String feed) {
-        return new Command.EndFeed(nowTick, feed, -1, 100, state.version());
+        return new Command.EndFeed(nowTick, feed, -1, 100, state.version(), QueryBook.AT_ONCE);
     }
 
     CommandReply add(long nowTick, Query... queries) {
@@ -64,6 +66,10 @@ final class AppliedLog {
                         tick,
                         rider -> state.queries().ofRider(rider, tick).forEach(query -> all.put(query.id(), query)));
         return List.copyOf(all.values());
+    }
+
+    List<StandingQuery> lives(long id) {
+        return state.queries().lives(id).stream().map(StoredQuery::standing).toList();
     }
 
     AppliedLog restored() {

@@ -72,12 +72,16 @@ class ControlStateTest {
     void theLargestRequestFitsOneEntry() {
         long huge = Long.MAX_VALUE - 1;
         List<Long> exclude = LongStream.range(0, 16).mapToObj(i -> huge - i).toList();
+        // Each is written as its difference from the one before, and a feed's name only once.
         List<Query> queries = LongStream.range(0, Query.MAX_PER_REQUEST)
-                .mapToObj(i ->
-                        new Query(huge - i, huge, Query.MAX_K, "f".repeat(Query.MAX_FEED_BYTES), exclude, huge, huge))
+                .mapToObj(i -> {
+                    long far = i % 2 == 0 ? huge - i : i;
+                    String feed = ("%0" + Query.MAX_FEED_BYTES + "d").formatted(i);
+                    return new Query(far, huge, Query.MAX_K, feed, exclude, far, far);
+                })
                 .toList();
         assertThat(Json.write(new Command.AddQueries(
-                                huge, QueryCodec.encode(queries), huge, new QueryLimit(huge, huge, huge), true))
+                                huge, QueryCodec.encode(queries), huge, new QueryLimit(huge, huge, huge), true, huge))
                         .length)
                 .isLessThan(Groups.MAX_ENTRY_BYTES - 1024);
     }
@@ -97,8 +101,8 @@ class ControlStateTest {
     void aDeletedIdCanBeUsedAgainWhileItsOldTicksStay() {
         AppliedLog log = new AppliedLog(Schedule.WALL);
         log.add(100, Query.of(1, 5, 10));
-        assertThat(log.end(105, 1).lastEnded()).isEqualTo(new StandingQuery(Query.of(1, 5, 10), 101, 105));
-        assertThat(log.end(107, 1).lastEnded()).isEqualTo(new StandingQuery(Query.of(1, 5, 10), 101, 105));
+        assertThat(log.end(105, 1).lastEnded()).isEqualTo(new StandingQuery(Query.of(1, 5, 10), 101, 105, 1));
+        assertThat(log.end(107, 1).lastEnded()).isEqualTo(new StandingQuery(Query.of(1, 5, 10), 101, 105, 1));
         log.add(107, Query.of(1, 6, 10));
         fillTheSpareRoom(log, 500);
         AppliedLog copy = log.restored();
@@ -181,8 +185,9 @@ class ControlStateTest {
 
         assertThat(log.add(106, next).ticks()).containsExactly(107, Query.FOREVER);
         assertThat(log.apply(delayedRepeat).refusal()).isEqualTo(Kind.CONFLICT);
-        assertThat(log.restored().state.queries().lives(1))
-                .containsExactly(new StandingQuery(ranOut, 101, 105), new StandingQuery(next, 107, Query.FOREVER));
+        assertThat(log.restored().lives(1))
+                .containsExactly(
+                        new StandingQuery(ranOut, 101, 105, 1), new StandingQuery(next, 107, Query.FOREVER, 5));
     }
 
     @Test

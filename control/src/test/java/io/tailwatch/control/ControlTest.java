@@ -10,6 +10,7 @@ import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -20,11 +21,13 @@ class ControlTest {
     private final SimulatedControl.Server follower = cluster.servers.get(3);
 
     private CompletableFuture<List<StandingQuery>> add(SimulatedControl.Server server, Query... queries) {
-        return server.book.version().thenCompose(since -> server.book.add(List.of(queries), since));
+        return server.book.version().thenCompose(since -> server.book.add(List.of(queries), since, QueryBook.AT_ONCE));
     }
 
     private CompletableFuture<StandingQuery> end(SimulatedControl.Server server, long id) {
-        return server.book.version().thenCompose(since -> server.book.end(id, since));
+        return server.book
+                .version()
+                .thenCompose(since -> server.book.end(id, OptionalLong.empty(), since, QueryBook.AT_ONCE));
     }
 
     private static Query[] feed(String name, long from, int count) {
@@ -75,12 +78,12 @@ class ControlTest {
     void aChangeThatWasNeverSentIsUnavailableAndOneThatWasIsUnknown() {
         long since = cluster.await(follower.book.version());
         follower.heldProposals = new ArrayList<>();
-        CompletableFuture<?> sent = follower.book.add(List.of(Query.of(1, 5, 10)), since);
+        CompletableFuture<?> sent = follower.book.add(List.of(Query.of(1, 5, 10)), since, QueryBook.AT_ONCE);
         cluster.advanceMillis(100);
         follower.up = false;
 
         assertFails(sent, Kind.UNKNOWN);
-        assertFails(follower.book.add(List.of(Query.of(2, 5, 10)), since), Kind.UNAVAILABLE);
+        assertFails(follower.book.add(List.of(Query.of(2, 5, 10)), since, QueryBook.AT_ONCE), Kind.UNAVAILABLE);
         assertFails(follower.book.version(), Kind.UNAVAILABLE);
     }
 
@@ -89,7 +92,7 @@ class ControlTest {
         cluster.await(add(voter, Query.of(7, 5, 10)));
         long since = cluster.await(follower.book.version());
         follower.heldProposals = new ArrayList<>();
-        assertFails(follower.book.end(7, since), Kind.UNKNOWN);
+        assertFails(follower.book.end(7, OptionalLong.empty(), since, QueryBook.AT_ONCE), Kind.UNKNOWN);
         StandingQuery ended = cluster.await(end(voter, 7));
         StandingQuery next = cluster.await(add(voter, Query.of(7, 6, 10))).getFirst();
 
@@ -97,8 +100,6 @@ class ControlTest {
         cluster.advanceMillis(100);
 
         assertThat(follower.book.lives(7)).containsExactly(ended, next);
-        assertThat(follower.book.find(7, ended.lastTick())).contains(ended);
-        assertThat(follower.book.find(7, ended.lastTick() + 1)).contains(next);
     }
 
     @Test
@@ -108,7 +109,9 @@ class ControlTest {
         long since = cluster.await(follower.book.version());
         cluster.await(add(voter, feed("app", 7000, 1)));
 
-        assertThat(cluster.await(follower.book.endFeed("app", since)).ended()).isEqualTo(6000);
+        assertThat(cluster.await(follower.book.endFeed("app", since, QueryBook.AT_ONCE))
+                        .ended())
+                .isEqualTo(6000);
         assertThat(follower.control.view().queryLoad().standing()).isEqualTo(11);
     }
 
@@ -181,7 +184,7 @@ class ControlTest {
         follower.up = true;
         assertThat(follower.control.view().queryLoad().standing()).isOne();
 
-        CompletableFuture<?> batch = follower.book.add(List.of(feed("app", 0, 6000)), since);
+        CompletableFuture<?> batch = follower.book.add(List.of(feed("app", 0, 6000)), since, QueryBook.AT_ONCE);
         cluster.await(batch);
         assertThat(follower.control.view().queryLoad().standing()).isEqualTo(6000);
     }

@@ -33,7 +33,7 @@ class DelayedChangeTest {
         Command add = log.adding(100, FIRST);
         log.apply(add);
         log.end(100, 7);
-        assertThat(log.restored().apply(add).refusal()).isEqualTo(Kind.OVERTAKEN);
+        assertThat(log.restored().apply(add).refusal()).isEqualTo(Kind.REPEATED);
 
         for (long tick = 101; tick < 400; tick++) {
             long now = tick;
@@ -75,7 +75,8 @@ class DelayedChangeTest {
     @Test
     void aVersionThatTheClusterHasNotReachedIsRefused() {
         log.add(100, FIRST);
-        assertThat(log.apply(new Command.EndQuery(100, 7, 1_790_000_000_000L)).refusal())
+        assertThat(log.apply(new Command.EndQuery(100, 7, null, 1_790_000_000_000L, QueryBook.AT_ONCE))
+                        .refusal())
                 .isEqualTo(Kind.OVERTAKEN);
     }
 

@@ -45,6 +45,7 @@ class QueryTableTest {
             List<StandingQuery> lives = LongStream.range(0, ids)
                     .boxed()
                     .flatMap(id -> table.lives(id).stream())
+                    .map(StoredQuery::standing)
                     .toList();
             List<StandingQuery> covering =
                     lives.stream().filter(life -> life.covers(tick)).toList();

@@ -20,6 +20,7 @@ import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -68,7 +69,9 @@ class PlantedBugsTest {
         Seams bug = plant(
                 QueryBook.class,
                 "end",
-                (_, book, arguments, _) -> book.version().thenCompose(newest -> book.end((Long) arguments[0], newest)));
+                (_, book, arguments, _) -> book.version()
+                        .thenCompose(newest ->
+                                book.end((Long) arguments[0], OptionalLong.empty(), newest, QueryBook.AT_ONCE)));
         assertCaught(bug, Rule.UNDONE_CHANGE);
     }
 

@@ -9,6 +9,7 @@ import io.vertx.ext.web.RoutingContext;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /**
  * Chooses the version that one request's change names, so that it undoes no change that was made after it was sent.
@@ -19,6 +20,7 @@ import java.util.function.LongFunction;
  */
 final class ChangeOrder {
     static final String PARAMETER = "unchanged_since";
+    private static final String AFTER_TICK = "after_tick";
 
     /** Each attempt that is overtaken lost to another client's change of the same query. */
     private static final int MAX_ATTEMPTS = 20;
@@ -28,6 +30,7 @@ final class ChangeOrder {
     private final Context eventLoop;
     private final OptionalLong named;
     private final OptionalLong beforePause;
+    private final long afterTick;
 
     /** Call it as soon as the request is seen. */
     ChangeOrder(QueryBook book, RoutingContext request) {
@@ -36,7 +39,18 @@ final class ChangeOrder {
         eventLoop = request.vertx().getOrCreateContext();
         String text = request.request().getParam(PARAMETER);
         named = text == null ? OptionalLong.empty() : OptionalLong.of(Numbers.id(PARAMETER, text));
+        String tick = request.request().getParam(AFTER_TICK);
+        afterTick = tick == null ? QueryBook.AT_ONCE : Numbers.tick(AFTER_TICK, tick);
         beforePause = book.versionBeforePause();
+    }
+
+    static String[] parameters(String... others) {
+        return Stream.concat(Stream.of(PARAMETER, AFTER_TICK), Stream.of(others))
+                .toArray(String[]::new);
+    }
+
+    long afterTick() {
+        return afterTick;
     }
 
     <T> CompletableFuture<T> make(LongFunction<CompletableFuture<T>> change) {
@@ -89,7 +103,7 @@ final class ChangeOrder {
 
     private static boolean isOvertaken(Throwable failure) {
         return Failures.cause(failure) instanceof ChangeException change
-                && change.kind() == ChangeException.Kind.OVERTAKEN;
+                && (change.kind() == ChangeException.Kind.OVERTAKEN || change.kind() == ChangeException.Kind.REPEATED);
     }
 
     private static Refusal mayBeOld() {

@@ -26,7 +26,12 @@ record OtherOrigins(Gateway.Parts parts) {
     void admit(RoutingContext request) {
         String origin = request.request().getHeader("Origin");
         if (origin != null && (parts.tokens() != null || ofMembers().contains(origin))) {
-            request.response().putHeader("Access-Control-Allow-Origin", origin).putHeader("Vary", "Origin");
+            request.response()
+                    .putHeader("Access-Control-Allow-Origin", origin)
+                    .putHeader("Vary", "Origin")
+                    .putHeader(
+                            "Access-Control-Expose-Headers",
+                            StreamRoutes.ADDED_VERSION_HEADER + ", " + StreamRoutes.RIDER_HEADER);
         }
         if (sent(request) && request.request().method().equals(HttpMethod.OPTIONS)) {
             request.response()

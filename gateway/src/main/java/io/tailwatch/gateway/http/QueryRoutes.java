@@ -49,20 +49,23 @@ final class QueryRoutes {
     }
 
     CompletableFuture<?> get(RoutingContext request) {
-        long id = id(request);
-        return sync().thenApply(_ -> QueryJson.Shown.of(find(id)));
+        NamedQuery named = NamedQuery.of(request);
+        return sync().thenApply(_ -> QueryJson.Shown.of(named.newest(book)));
     }
 
     CompletableFuture<?> delete(RoutingContext request) {
-        long id = id(request);
+        NamedQuery named = NamedQuery.of(request);
         Refusal.requireMajority(parts.liveness());
-        return new ChangeOrder(book, request).make(since -> book.end(id, since)).thenApply(QueryJson.Shown::of);
+        ChangeOrder order = new ChangeOrder(book, request);
+        return order.make(since -> book.end(named.id(), named.addedVersion(), since, order.afterTick()))
+                .thenApply(QueryJson.Shown::of);
     }
 
     CompletableFuture<?> deleteFeed(RoutingContext request) {
         String feed = QueryJson.feedName(request.pathParam("feed"));
         Refusal.requireMajority(parts.liveness());
-        return new ChangeOrder(book, request).makeUnlessPaused(since -> book.endFeed(feed, since));
+        ChangeOrder order = new ChangeOrder(book, request);
+        return order.makeUnlessPaused(since -> book.endFeed(feed, since, order.afterTick()));
     }
 
     CompletableFuture<?> version() {
@@ -116,7 +119,7 @@ final class QueryRoutes {
                 .flatMap(query -> book.lives(query.id()).stream())
                 .collect(Collectors.toSet());
         AuditLog.concerns(request, queries);
-        return order.make(since -> book.add(queries, since)).thenApply(added -> {
+        return order.make(since -> book.add(queries, since, order.afterTick())).thenApply(added -> {
             AuditLog.concerns(
                     request,
                     added.stream()

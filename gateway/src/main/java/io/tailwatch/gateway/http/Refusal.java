@@ -7,6 +7,7 @@ import io.tailwatch.model.BadInputException;
 import io.tailwatch.transport.Failures;
 import io.tailwatch.transport.Liveness;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
@@ -20,10 +21,22 @@ final class Refusal extends RuntimeException {
     private static final AtomicLong BUGS = new AtomicLong();
 
     private final int status;
+    private final boolean repeated;
 
     Refusal(int status, String message) {
+        this(status, message, false);
+    }
+
+    private Refusal(int status, String message, boolean repeated) {
         super(message, null, false, false);
         this.status = status;
+        this.repeated = repeated;
+    }
+
+    /** Behind a proxy that repeats, a client has no other way to learn that an earlier copy took effect. */
+    Map<String, Object> body() {
+        String error = String.valueOf(getMessage());
+        return repeated ? Map.of("error", error, "repeated", true) : Map.of("error", error);
     }
 
     int status() {
@@ -78,7 +91,8 @@ final class Refusal extends RuntimeException {
             case PositionLog.OverloadedException _ -> new Refusal(429, message);
             case PositionLog.TimeInDoubtException _ -> new Refusal(503, message);
             case PositionLog.ExpiredException _ -> new Refusal(404, message);
-            case QueryBook.ChangeException change -> new Refusal(status(change.kind()), message);
+            case QueryBook.ChangeException change ->
+                new Refusal(status(change.kind()), message, change.kind() == QueryBook.ChangeException.Kind.REPEATED);
             case TimeoutException _ -> new Refusal(504, "no answer came in time; repeat the request");
             default -> {
                 logSparingly(cause);
@@ -99,7 +113,7 @@ final class Refusal extends RuntimeException {
         return switch (kind) {
             case CONFLICT -> 409;
             case NOT_FOUND -> 404;
-            case OVERTAKEN -> 412;
+            case OVERTAKEN, REPEATED -> 412;
             case TOO_MANY -> 429;
             case UNAVAILABLE -> 503;
             case UNKNOWN -> 504;

@@ -5,7 +5,6 @@ import io.vertx.core.Handler;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.ext.web.RoutingContext;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -41,7 +40,7 @@ final class Replies {
             case 429, 503 -> response.putHeader("Retry-After", "1");
             default -> {}
         }
-        send(response.setStatusCode(refusal.status()), Map.of("error", String.valueOf(refusal.getMessage())));
+        send(response.setStatusCode(refusal.status()), refusal.body());
     }
 
     private static void send(HttpServerResponse response, Object reply) {

@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.http;
 
+import io.tailwatch.control.QueryBook;
 import io.tailwatch.gateway.streams.Format;
 import io.tailwatch.gateway.streams.Sink;
 import io.tailwatch.gateway.streams.Streams;
@@ -25,6 +26,11 @@ final class StreamRoutes {
     /** Libraries that stand in for EventSource put the last event's id in the address, under one of these names. */
     private static final List<String> LAST_EVENT_IDS = List.of("lastEventId", "last_event_id", "evs_last_event_id");
 
+    /** Whose results a query's stream has. A subscriber that moves to another cluster knows the query's copy by its rider. */
+    static final String ADDED_VERSION_HEADER = "Tailwatch-Added-Version";
+
+    static final String RIDER_HEADER = "Tailwatch-Rider";
+
     private static final long DEFAULT_KEEP_ALIVE_MILLIS = 15_000;
     private static final long MAX_KEEP_ALIVE_MILLIS = 300_000;
     private static final Duration FURTHEST_AHEAD = Duration.ofDays(3653);
@@ -43,8 +49,9 @@ final class StreamRoutes {
         turns = new StreamTurns(eventLoop);
     }
 
-    static String[] parameters() {
-        return Stream.concat(Stream.of("from", "keepalive_ms", "counted"), LAST_EVENT_IDS.stream())
+    static String[] parameters(String... others) {
+        return Stream.of(List.of("from", "keepalive_ms", "counted"), LAST_EVENT_IDS, List.of(others))
+                .flatMap(List::stream)
                 .toArray(String[]::new);
     }
 
@@ -58,48 +65,43 @@ final class StreamRoutes {
     }
 
     void ofQuery(RoutingContext request) {
-        long id = QueryRoutes.id(request);
+        NamedQuery named = NamedQuery.of(request);
         QueryTokens.Grant grant = Access.grantOf(request);
         if (grant != null) {
-            ofGrant(request, id, grant);
+            ofGrant(request, named, grant);
             return;
         }
         OptionalLong from = fromTick(request.request());
         // Otherwise the query may have been added, or its id used again, a moment ago through another server.
         boolean certain = from.isPresent()
                 && from.getAsLong() <= parts.book().fixedThrough()
-                && parts.book().lives(id).stream().anyMatch(life -> life.covers(from.getAsLong()));
+                && named.candidates(parts.book()).stream().anyMatch(life -> life.covers(from.getAsLong()));
         open(
                 request,
                 Format.QUERY_EVENTS,
                 !certain,
-                () -> single(id, from, lastEventId(request.request()).isPresent()));
+                () -> single(named, from, lastEventId(request.request()).isPresent()));
     }
 
-    private void ofGrant(RoutingContext request, long id, QueryTokens.Grant grant) {
-        if (!grant.query().equals(Long.toString(id))) {
+    private void ofGrant(RoutingContext request, NamedQuery named, QueryTokens.Grant grant) {
+        if (!grant.query().equals(Long.toString(named.id()))) {
             throw new Refusal(403, "this token is for query " + grant.query());
         }
-        Replies.whenDone(
-                request,
-                granted.subject(grant),
-                subject -> open(
-                        request, Format.QUERY_EVENTS, parts.config().schedule().manual(), () -> subject));
+        Replies.whenDone(request, granted.subject(grant), subject -> {
+            if (subject.addedVersion() != named.addedVersion().orElse(subject.addedVersion())) {
+                throw new Refusal(403, "this token is for another query with that id");
+            }
+            open(request, Format.QUERY_EVENTS, parts.config().schedule().manual(), () -> subject);
+        });
     }
 
-    private Subject single(long id, OptionalLong from, boolean resumes) {
-        Subject.Single newest = Subject.Single.of(queries.find(id));
+    private Subject single(NamedQuery named, OptionalLong from, boolean resumes) {
+        QueryBook book = parts.book();
         if (from.isEmpty()) {
-            return newest;
+            return Subject.Single.of(named.newest(book));
         }
-        if (!resumes) {
-            return Subject.Single.from(parts.book(), id, from.getAsLong()).orElse(newest);
-        }
-        return Subject.Single.after(parts.book(), id, from.getAsLong() - 1)
-                .orElseThrow(() -> new Refusal(
-                        404,
-                        "no query %d is known to have had tick %d; the one that has that id now began at tick %d"
-                                .formatted(id, from.getAsLong() - 1, newest.firstTick())));
+        return Subject.Single.of(
+                resumes ? named.after(book, from.getAsLong() - 1) : named.from(book, from.getAsLong()));
     }
 
     void ofFeed(RoutingContext request) {
@@ -137,6 +139,10 @@ final class StreamRoutes {
         }
         if (response.closed()) {
             return;
+        }
+        if (subscription.subject() instanceof Subject.Single single) {
+            response.putHeader(ADDED_VERSION_HEADER, Long.toString(single.addedVersion()))
+                    .putHeader(RIDER_HEADER, Long.toString(single.query().rider()));
         }
         Optional<Streams.Handle> stream = parts.streams().open(subscription, new ResponseSink(turns, request));
         if (stream.isEmpty()) {

@@ -2,10 +2,8 @@ package io.tailwatch.gateway.streams;
 
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.model.Query;
-import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
 import java.util.List;
-import java.util.Optional;
 
 /** What a stream is about. Streams with equal subjects share the work of collecting and encoding. */
 public sealed interface Subject {
@@ -36,30 +34,9 @@ public sealed interface Subject {
     }
 
     /** One query, and none that has its id before or after it. */
-    record Single(Query query, long firstTick) implements Subject {
+    record Single(Query query, long firstTick, long addedVersion) implements Subject {
         public static Single of(StandingQuery standing) {
-            return new Single(standing.query(), standing.firstTick());
-        }
-
-        /**
-         * The query whose event of that tick a subscriber has had, or else the next with its id. Empty if there is none,
-         * or if the tick is so old that it may be of a query which is forgotten.
-         */
-        public static Optional<Single> after(QueryBook book, long id, long tick) {
-            boolean remembered = tick < 0 || tick >= book.fixedThrough() - Schedule.KEPT_TICKS;
-            return book.find(id, tick)
-                    .filter(found -> remembered || found.firstTick() <= tick)
-                    .map(Single::of);
-        }
-
-        /** The query that has this tick, or else one that ended just before it, or else the newest with the id. */
-        public static Optional<Single> from(QueryBook book, long id, long tick) {
-            List<StandingQuery> lives = book.lives(id).reversed();
-            return lives.stream()
-                    .filter(life -> life.covers(tick) || life.covers(tick - 1))
-                    .findFirst()
-                    .or(() -> lives.stream().findFirst())
-                    .map(Single::of);
+            return new Single(standing.query(), standing.firstTick(), standing.addedVersion());
         }
 
         @Override
@@ -81,8 +58,11 @@ public sealed interface Subject {
             return last;
         }
 
+        /** The queries of earlier releases all have one version. */
         private boolean is(StandingQuery life) {
-            return life.firstTick() == firstTick && life.query().equals(query);
+            return life.addedVersion() == addedVersion
+                    && life.firstTick() == firstTick
+                    && life.query().equals(query);
         }
     }
 }

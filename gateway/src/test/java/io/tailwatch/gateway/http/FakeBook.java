@@ -16,7 +16,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** A query book in memory. */
+/** A query book in memory. The added versions of an id's queries count from 1. */
 public final class FakeBook implements QueryBook {
     /** Changes fail in this way, if it is set. */
     volatile ChangeException.Kind failure;
@@ -29,6 +29,8 @@ public final class FakeBook implements QueryBook {
 
     /** The version that each change named. */
     final List<Long> namedVersions = new CopyOnWriteArrayList<>();
+
+    final List<Long> afterTicks = new CopyOnWriteArrayList<>();
 
     /** Added through another server, and unknown here until a sync. */
     final List<Query> unsynced = new CopyOnWriteArrayList<>();
@@ -60,10 +62,12 @@ public final class FakeBook implements QueryBook {
         }
         for (Query query : added) {
             if (deleted.remove(query.id()) || !lives.containsKey(query.id())) {
-                Stream<StandingQuery> earlier =
-                        lives(query.id()).stream().filter(life -> life.firstTick() <= life.lastTick());
-                StandingQuery fresh =
-                        new StandingQuery(query, Math.max(query.fromTick(), fixedThrough + 1), query.untilTick());
+                Stream<StandingQuery> earlier = lives(query.id()).stream();
+                StandingQuery fresh = new StandingQuery(
+                        query,
+                        Math.max(query.fromTick(), fixedThrough + 1),
+                        query.untilTick(),
+                        lives(query.id()).size() + 1);
                 lives.put(query.id(), Stream.concat(earlier, Stream.of(fresh)).toList());
             }
         }
@@ -73,7 +77,8 @@ public final class FakeBook implements QueryBook {
     synchronized StandingQuery endNow(long id) {
         StandingQuery old =
                 find(id).orElseThrow(() -> new ChangeException(ChangeException.Kind.NOT_FOUND, "no query " + id));
-        StandingQuery ended = new StandingQuery(old.query(), old.firstTick(), Math.min(old.lastTick(), fixedThrough));
+        StandingQuery ended = new StandingQuery(
+                old.query(), old.firstTick(), Math.min(old.lastTick(), fixedThrough), old.addedVersion());
         lives.put(
                 id,
                 lives(id).stream().map(life -> life.equals(old) ? ended : life).toList());
@@ -93,19 +98,26 @@ public final class FakeBook implements QueryBook {
     }
 
     @Override
-    public CompletableFuture<List<StandingQuery>> add(List<Query> added, long unchangedSince) {
+    public CompletableFuture<List<StandingQuery>> add(List<Query> added, long unchangedSince, long afterTick) {
+        afterTicks.add(afterTick);
         namedVersions.add(unchangedSince);
         return CompletableFuture.supplyAsync(() -> addNow(added));
     }
 
     @Override
-    public CompletableFuture<StandingQuery> end(long id, long unchangedSince) {
+    public CompletableFuture<StandingQuery> end(
+            long id, OptionalLong addedVersion, long unchangedSince, long afterTick) {
+        afterTicks.add(afterTick);
         namedVersions.add(unchangedSince);
-        return CompletableFuture.supplyAsync(() -> endNow(id));
+        return CompletableFuture.supplyAsync(() -> {
+            StandingQuery named = new NamedQuery(id, addedVersion).newest(this);
+            return named.equals(lives(id).getLast()) ? endNow(id) : named;
+        });
     }
 
     @Override
-    public synchronized CompletableFuture<EndedFeed> endFeed(String feed, long unchangedSince) {
+    public synchronized CompletableFuture<EndedFeed> endFeed(String feed, long unchangedSince, long afterTick) {
+        afterTicks.add(afterTick);
         namedVersions.add(unchangedSince);
         List<StandingQuery> standing =
                 select(life -> life.query().feed().equals(feed) && life.lastTick() > fixedThrough);

@@ -67,12 +67,13 @@ public record SimulatedGateway(
     }
 
     public CompletableFuture<?> put(Query query, OptionalLong unchangedSince) {
-        return change(unchangedSince, since -> book.add(List.of(query), since))
+        return change(unchangedSince, since -> book.add(List.of(query), since, QueryBook.AT_ONCE))
                 .thenApply(added -> QueryJson.Added.of(added.getFirst()));
     }
 
     public CompletableFuture<?> delete(long id, OptionalLong unchangedSince) {
-        return change(unchangedSince, since -> book.end(id, since)).thenApply(QueryJson.Shown::of);
+        return change(unchangedSince, since -> book.end(id, OptionalLong.empty(), since, QueryBook.AT_ONCE))
+                .thenApply(QueryJson.Shown::of);
     }
 
     public CompletableFuture<Void> close(long tick) {
@@ -95,10 +96,9 @@ public record SimulatedGateway(
         return sync(!certain)
                 .thenApplyAsync(
                         _ -> {
-                            Subject subject = (resumes
-                                            ? Subject.Single.after(book, id, from - 1)
-                                            : Subject.Single.from(book, id, from))
-                                    .orElseThrow(() -> new Refusal(404, "there is no query " + id));
+                            NamedQuery named = new NamedQuery(id, OptionalLong.empty());
+                            Subject subject =
+                                    Subject.Single.of(resumes ? named.after(book, from - 1) : named.from(book, from));
                             return open(subject, Format.QUERY_EVENTS, from, sink);
                         },
                         eventLoop);
@@ -141,7 +141,8 @@ public record SimulatedGateway(
 
     private static boolean isOvertaken(Throwable failure) {
         return Failures.cause(failure) instanceof ChangeException refused
-                && refused.kind() == ChangeException.Kind.OVERTAKEN;
+                && (refused.kind() == ChangeException.Kind.OVERTAKEN
+                        || refused.kind() == ChangeException.Kind.REPEATED);
     }
 
     private record Receipt(long tick, int accepted, List<Rejection> rejected) {}
