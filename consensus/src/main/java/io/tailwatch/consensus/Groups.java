@@ -1,6 +1,7 @@
 package io.tailwatch.consensus;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 
@@ -43,6 +44,24 @@ public interface Groups {
 
     /** Whether more than half of the group's voters are up, as far as this server knows. */
     boolean hasQuorum(int group);
+
+    /** How far this server's replica has applied the log. It is never behind what the machine has been given. */
+    default LogPlace applied(int group) {
+        return LogPlace.NONE;
+    }
+
+    /** Whether this server's replica knows that the group has gone on without that entry. */
+    default boolean wasUndone(int group, LogPlace place) {
+        return false;
+    }
+
+    /**
+     * Changes whenever the cluster is founded, is restored, or goes on after an accepted loss. Empty until this server has
+     * heard of the founding. Never waits.
+     */
+    default Optional<String> history() {
+        return Optional.empty();
+    }
 
     /** What an operator should know, such as a disk that nothing vouches for. Empty when all is well. */
     List<String> problems();

@@ -1,5 +1,7 @@
 package io.tailwatch.control;
 
+import io.tailwatch.consensus.Groups;
+import io.tailwatch.consensus.LogPlace;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.runtime.Priority;
@@ -12,10 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes what this server's voter has applied on to the servers that follow it. It runs on the control loop. */
 final class ControlNews {
-    /** A reply starts with one of these. The commands after the version asked for follow as blocks. */
+    /** A reply starts with one of these, and how far the voter has got. The commands after the version asked for follow as blocks. */
     static final int COMMANDS = 0;
 
     static final int ASK_FOR_SNAPSHOT = 1;
+
+    /** The group has gone on without some of what the follower shows. */
+    static final int UNDONE = 2;
 
     /** A follower that is further behind than this needs a snapshot. */
     private static final int RECENT_BYTES = 16 << 20;
@@ -25,7 +30,7 @@ final class ControlNews {
     /** Replies share their connection with heartbeats. */
     private static final int REPLY_BYTES = 256 << 10;
 
-    private record Follower(long version, CompletableFuture<byte[]> reply) {}
+    private record Follower(long version, LogPlace reached, CompletableFuture<byte[]> reply) {}
 
     private final Surroundings here;
     private final TreeMap<Long, byte[]> recent = new TreeMap<>();
@@ -38,7 +43,8 @@ final class ControlNews {
         this.here = here;
         latest = founding;
         here.peers().serve(Topic.CONTROL_FOLLOW, (_, request) -> {
-            Follower follower = new Follower(new ByteReader(request).unsigned(), new CompletableFuture<>());
+            ByteReader in = new ByteReader(request);
+            Follower follower = new Follower(in.unsigned(), LogPlace.read(in), new CompletableFuture<>());
             here.loop().execute(() -> {
                 if (follower.version() < latest.version()) {
                     answer(follower);
@@ -78,8 +84,11 @@ final class ControlNews {
         long version = follower.version();
         // Replaying from the start would show a server every old map and list of members on the way.
         boolean tooFarBehind = version < latest.version() && (version == 0 || !recent.containsKey(version + 1));
-        ByteWriter out = new ByteWriter(256).unsigned(tooFarBehind ? ASK_FOR_SNAPSHOT : COMMANDS);
-        if (!tooFarBehind) {
+        LogPlace applied = here.groups().applied(Groups.CONTROL);
+        boolean undone = here.groups().wasUndone(Groups.CONTROL, follower.reached());
+        int kind = undone ? UNDONE : tooFarBehind ? ASK_FOR_SNAPSHOT : COMMANDS;
+        ByteWriter out = applied.write(new ByteWriter(256).unsigned(kind));
+        if (kind == COMMANDS) {
             for (byte[] command : recent.tailMap(version, false).values()) {
                 if (out.block(command).size() >= REPLY_BYTES) {
                     break;

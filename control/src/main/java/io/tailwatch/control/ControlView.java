@@ -1,6 +1,7 @@
 package io.tailwatch.control;
 
 import io.tailwatch.consensus.Groups;
+import io.tailwatch.consensus.LogPlace;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.runtime.Priority;
@@ -34,6 +35,11 @@ public final class ControlView {
     private @Nullable Asking asking;
 
     private volatile ControlState shown;
+
+    /** What is shown comes from the log up to here at most. */
+    private LogPlace reached = LogPlace.NONE;
+
+    private final CompletableFuture<Void> undone = new CompletableFuture<>();
 
     /** How often it has asked for its first state. */
     private int firstAsks;
@@ -84,6 +90,14 @@ public final class ControlView {
         return versions.whenReached(version);
     }
 
+    /**
+     * Completes if the control group has gone on without some of what this view has shown, as after a restore. The view
+     * then stands still, since nothing that reads it can go back.
+     */
+    public CompletableFuture<Void> whenUndone() {
+        return undone;
+    }
+
     public long closed() {
         return clusterState().fixedThrough();
     }
@@ -100,8 +114,23 @@ public final class ControlView {
     /** From this server's own voter. Taking it even at the same version leaves one table in memory, not two. */
     void offer(ControlState state) {
         if (hasBegun() && state.version() >= shown.version()) {
-            show(state);
+            LogPlace applied = here.groups().applied(Groups.CONTROL);
+            if (goesOnTo(applied, here.groups().wasUndone(Groups.CONTROL, reached))) {
+                show(state);
+            }
         }
+    }
+
+    /** Whether to take news from a voter that has got that far. One in an earlier term may hold what has been undone. */
+    private boolean goesOnTo(LogPlace applied, boolean wasUndone) {
+        if (wasUndone) {
+            undone.complete(null);
+        }
+        if (undone.isDone() || applied.term() < reached.term()) {
+            return false;
+        }
+        reached = reached.orLater(applied);
+        return true;
     }
 
     /** Until then this server's own voter may be replaying the distant past. */
@@ -135,7 +164,7 @@ public final class ControlView {
     private void ask() {
         firstAsks += hasBegun() ? 0 : 1;
         long from = shown.version();
-        byte[] request = new ByteWriter(0).unsigned(from).toArray();
+        byte[] request = reached.write(new ByteWriter(0).unsigned(from)).toArray();
         call(Topic.CONTROL_FOLLOW, request, Timing.CALL, news -> apply(from, news));
     }
 
@@ -162,7 +191,12 @@ public final class ControlView {
 
     private void apply(long from, byte[] reply) {
         ByteReader news = new ByteReader(reply);
-        if (news.unsignedInt() == ControlNews.ASK_FOR_SNAPSHOT) {
+        int kind = news.unsignedInt();
+        if (!goesOnTo(LogPlace.read(news), kind == ControlNews.UNDONE)) {
+            asking = null;
+            return;
+        }
+        if (kind == ControlNews.ASK_FOR_SNAPSHOT) {
             if (shown.version() > from) {
                 ask();
             } else {

@@ -7,17 +7,19 @@ import io.tailwatch.paths.store.TickSpans;
 import io.tailwatch.transport.ClusterConfig;
 import java.util.ArrayDeque;
 
-/** Decides the oldest tick that a shard keeps, from its seals alone, so that all replicas agree. */
+/** Decides the oldest tick that a shard keeps, from its log alone, so that all replicas agree. */
 final class Retention {
     /** The promised minute after an outage, and some to spare. */
     private static final long OUTCOME_MILLIS = 65_000;
 
+    private final Schedule schedule;
     private final int window;
     private final int sealsRemembered;
     private final ArrayDeque<Long> recentSeals = new ArrayDeque<>();
     private long keepFrom;
 
     Retention(ClusterConfig config) {
+        schedule = config.schedule();
         window = config.window();
         // A manual clock stands still through an outage, so nothing ages and there is nothing to allow for.
         sealsRemembered = config.schedule().manual()
@@ -47,9 +49,17 @@ final class Retention {
                 recentSeals.removeFirst();
             }
         }
-        long forResults = published - Schedule.KEPT_TICKS - (2L * window - 1);
         long forOutcomes = recentSeals.getFirst() - 2L * window;
-        keepFrom = Math.max(keepFrom, Math.min(forResults, forOutcomes));
+        keepFrom = Math.max(keepFrom, Math.min(forResults(published), forOutcomes));
+    }
+
+    /** Gives up the minute after an outage, when the log may lack some of the positions whose outcomes it would tell. */
+    void expireAsOf(long millis) {
+        keepFrom = Math.max(keepFrom, forResults(schedule.lastClosedAt(millis)));
+    }
+
+    private long forResults(long published) {
+        return published - Schedule.KEPT_TICKS - (2L * window - 1);
     }
 
     void write(ByteWriter out) {

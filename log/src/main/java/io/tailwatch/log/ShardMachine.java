@@ -123,6 +123,12 @@ final class ShardMachine implements Machine {
         return Outcomes.writeAll(verdicts);
     }
 
+    @Override
+    public void expireAsOf(long millis) {
+        retention.expireAsOf(millis);
+        dropExpired();
+    }
+
     private void seal(long tick) {
         if (tick > table.sealed()) {
             table.seal(tick);
