@@ -99,7 +99,7 @@ record Outcomes(byte[] codes) {
         return code == Outcome.ACCEPTED.code() || code == Outcome.CONFLICT.code() || code == Outcome.LATE.code();
     }
 
-    private boolean any(IntPredicate test) {
+    boolean any(IntPredicate test) {
         for (byte code : codes) {
             if (test.test(code)) {
                 return true;

@@ -9,7 +9,8 @@ public enum Overload {
     NO_DISK("a server is nearly out of disk space for positions"),
     NO_MEMORY("too many new vehicles: the cluster's memory is full"),
     TOO_MANY_REPEATS("too many repeated or late positions"),
-    TOO_MANY_OPEN_TICKS("the memory for ticks that are not closed is full: close earlier ticks first");
+    TOO_MANY_OPEN_TICKS("the memory for ticks that are not closed is full: close earlier ticks first"),
+    TOO_MANY_CONFLICTS("too many positions that differ from those saved for their vehicle");
 
     private static final Overload[] ALL = values();
 

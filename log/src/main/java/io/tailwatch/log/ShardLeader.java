@@ -53,6 +53,7 @@ final class ShardLeader {
     private final ShardAdmission admission;
     private final OpenTickLimit openTicks;
     private final DiskWatch disks;
+    private final ConflictRation conflicts;
     private final Rounds rounds;
     private final Gathering<Offer> offers;
     private final Gathering<CompletableFuture<ShardMachine>> readers;
@@ -75,6 +76,7 @@ final class ShardLeader {
         this.shard = shard;
         this.parts = parts;
         this.admission = admission;
+        conflicts = new ConflictRation(parts::nanos);
         sealFromNanos = parts.nanos();
         rounds = parts.rounds();
         offers = new Gathering<>(parts.loop(), this::decide);
@@ -155,15 +157,21 @@ final class ShardLeader {
             } else if (noDisk) {
                 offer.outcomes.complete(Outcomes.all(Overload.NO_DISK.code()));
             } else {
-                entries.spend(offer, () -> admit(offer.batch, table));
+                entries.spend(offer, () -> disclosed(offer, admit(offer.batch, table)));
             }
         }
         if (sealing || !pending.isEmpty()) {
             propose(sealing ? closed : sealed, table);
         }
         for (Offer offer : tooLate) {
-            lookups.spend(offer, () -> admission.admit(offer.batch, true, table, few -> lookUp(few, table)));
+            lookups.spend(
+                    offer,
+                    () -> disclosed(offer, admission.admit(offer.batch, true, table, few -> lookUp(few, table))));
         }
+    }
+
+    private CompletableFuture<Outcomes> disclosed(Offer offer, CompletableFuture<Outcomes> found) {
+        return found.thenApply(outcomes -> conflicts.disclose(offer.batch, outcomes));
     }
 
     private CompletableFuture<Outcomes> admit(PackedPositions batch, PositionTable table) {

@@ -307,7 +307,8 @@ class ShardMachineTest {
     private Outcome save(ShardMachine machine, long sealed, long tick) {
         var batch = PackedPositions.pack(tick, new long[] {1}, new long[] {HERE}, 1);
         byte[] reply = append(machine, new Entry(sealed, false, sealed, List.of(batch)));
-        return Outcome.ofCode(Outcomes.readAll(reply).getFirst().outcome(0));
+        byte code = Outcomes.readAll(reply).getFirst().outcome(0);
+        return code == PositionTable.REPEATED ? Outcome.ACCEPTED : Outcome.ofCode(code);
     }
 
     private byte[] append(ShardMachine machine, Entry entry) {

@@ -75,7 +75,7 @@ final class OpenTick {
     }
 
     static byte repeat(long stored, long offered) {
-        return stored == offered ? ACCEPTED : Outcome.CONFLICT.code();
+        return stored == offered ? PositionTable.REPEATED : Outcome.CONFLICT.code();
     }
 
     /** A new set of the slots that have a position. */

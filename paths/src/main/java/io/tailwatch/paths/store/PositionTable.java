@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * never holds up the writer, and they can leave the heap.
  */
 public final class PositionTable {
+    /** The outcome of a position that equals the one stored before it. Its sender may be told that it is accepted. */
+    public static final byte REPEATED = Byte.MAX_VALUE;
+
     /** Ticks that were asked for have been dropped. */
     public static final class ExpiredException extends RuntimeException {
         ExpiredException(String message) {
@@ -69,7 +72,7 @@ public final class PositionTable {
 
     /**
      * Stores the first {@code count} positions, which must be valid, in order, and gives each an {@link Outcome} code. The
-     * first position of a vehicle and tick wins, and repeating it is accepted until the tick expires.
+     * first position of a vehicle and tick wins, and repeating it is {@link #REPEATED} until the tick expires.
      */
     public void store(long tick, long[] vehicles, long[] points, int count, byte[] outcomes) {
         int[] found;

@@ -38,7 +38,9 @@ class PositionTableTest {
                 byte[] expected = new byte[vehicles.length];
                 table.store(tick, vehicles, points, vehicles.length, outcomes);
                 for (int i = 0; i < vehicles.length; i++) {
-                    expected[i] = naive.store(tick, vehicles[i], points[i]).code();
+                    boolean known = naive.positions(vehicles[i]).containsKey(tick);
+                    Outcome outcome = naive.store(tick, vehicles[i], points[i]);
+                    expected[i] = known && outcome == Outcome.ACCEPTED ? PositionTable.REPEATED : outcome.code();
                 }
                 assertThat(outcomes).as("seed %d, tick %d", seed, tick).isEqualTo(expected);
 

@@ -1,0 +1,86 @@
+package io.tailwatch.log;
+
+import static io.tailwatch.model.Outcome.ACCEPTED;
+import static io.tailwatch.model.Outcome.CONFLICT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.model.Schedule;
+import io.tailwatch.roads.Point;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whoever may save positions must not be able to use their outcomes to find a vehicle. */
+class GuessingTest {
+    private static final long VEHICLE = 7;
+    private static final long PLACE = Point.of(1, 500);
+    private static final byte WITHHELD = Overload.TOO_MANY_CONFLICTS.code();
+
+    private final SimulatedLog cluster = new SimulatedLog(1, 3, 3, Schedule.WALL);
+
+    GuessingTest() {
+        cluster.advance(2000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pastItsRationARightGuessIsAnsweredLikeAWrongOne(boolean closed) {
+        long tick = cluster.tick() + 1;
+        assertThat(save(0, tick, PLACE)).containsExactly(ACCEPTED.code());
+        cluster.advance(closed ? 5000 : 0);
+
+        byte[] outcomes = save(1, tick, offsets(0, 1000));
+
+        assertThat(Arrays.copyOf(outcomes, 100)).containsOnly(CONFLICT.code());
+        assertThat(Arrays.copyOfRange(outcomes, 100, 1000)).containsOnly(WITHHELD);
+        cluster.advance(100);
+        assertThat(save(2, tick, PLACE)).as("once the guessing has ended").containsExactly(ACCEPTED.code());
+    }
+
+    @Test
+    void guessesShareOneRationOverRequestsTicksAndServers() {
+        long start = cluster.time.wall().millis();
+        long answered = 0;
+        for (int second = 0; second < 20; second++) {
+            long tick = cluster.tick() + 1;
+            assertThat(save(0, tick, PLACE)).as("the vehicle's own").containsExactly(ACCEPTED.code());
+            for (int request = 0; request < 9; request++) {
+                byte[] outcomes = save(request % 3, tick - Math.min(second, request), offsets(0, 400));
+                answered += IntStream.range(0, outcomes.length)
+                        .filter(i -> outcomes[i] != WITHHELD)
+                        .count();
+            }
+            cluster.advance(Math.max(0, tick * 1000 - cluster.time.wall().millis()));
+        }
+        assertThat(answered).isBetween(100L, 100 + (cluster.time.wall().millis() - start) / 100);
+    }
+
+    @Test
+    void aRequestsOwnDuplicatesAllGetTheirOutcomeButThoseOfARequestBesideItDoNot() {
+        long tick = cluster.tick() + 1;
+        long[] own = LongStream.concat(Arrays.stream(offsets(500, 800)), LongStream.of(PLACE))
+                .toArray();
+        var honest = cluster.log(0).save(tick, sameVehicle(own.length), own);
+        var guesses = cluster.log(0).save(tick, sameVehicle(1000), offsets(0, 1000));
+
+        byte[] outcomes = cluster.await(honest);
+        assertThat(Arrays.copyOfRange(outcomes, 1, 300)).containsOnly(CONFLICT.code());
+        assertThat(new byte[] {outcomes[0], outcomes[300]}).containsOnly(ACCEPTED.code());
+        assertThat(cluster.await(guesses)).containsOnly(WITHHELD);
+    }
+
+    private byte[] save(int server, long tick, long... points) {
+        return cluster.await(cluster.log(server).save(tick, sameVehicle(points.length), points));
+    }
+
+    private static long[] sameVehicle(int count) {
+        return LongStream.generate(() -> VEHICLE).limit(count).toArray();
+    }
+
+    private static long[] offsets(int from, int to) {
+        return IntStream.range(from, to).mapToLong(dm -> Point.of(1, dm)).toArray();
+    }
+}
