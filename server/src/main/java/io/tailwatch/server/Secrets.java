@@ -24,7 +24,7 @@ record Secrets(@Nullable TokenFile tokens, @Nullable KeyFiles keys) {
         Tokens first = identity.tokens();
         Keys files = identity.keys();
         return new Secrets(
-                first == null ? null : new TokenFile(Identity.tokensFile(configFile), first, loop),
+                first == null ? null : new TokenFile(Identity.tokensFile(configFile), first, loop, platform::nanos),
                 files == null ? null : new KeyFiles(files));
     }
 

@@ -141,6 +141,7 @@ public final class Server implements AutoCloseable {
                         && parts.ready()
                         && !Drain.of(liveness, self.id()).givesUp(Drain.Work.CLIENTS),
                 status::get,
+                () -> ServerStatus.mapOf(parts.control().view().clusterState()),
                 parts,
                 registry,
                 secrets.keys(),

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,7 +41,7 @@ record ServerStatus(
         @Nullable Integer controlLeader,
         List<Integer> controlVoters,
         List<Shard> shards,
-        @Nullable RegionMap map,
+        @Nullable Regions map,
         List<String> problems,
         long processCpuMs,
         long rssBytes,
@@ -56,6 +57,13 @@ record ServerStatus(
             @Nullable String draining) {}
 
     record Shard(int shard, @Nullable Integer leader, List<Integer> replicas) {}
+
+    /** A map without its cuts, each of which is a vehicle's place. */
+    record Regions(long number, List<Integer> servers) {}
+
+    static Optional<RegionMap> mapOf(ClusterState state) {
+        return state.planFor(state.fixedThrough()).map(MapPlan::map);
+    }
 
     static ServerStatus of(
             Identity identity, Liveness liveness, Groups groups, Core core, Secrets secrets, String graph) {
@@ -91,9 +99,10 @@ record ServerStatus(
                 IntStream.range(0, config.shards())
                         .mapToObj(shard -> new Shard(shard, leader(groups, shard + 1), groups.replicas(shard + 1)))
                         .toList(),
-                clusterState
-                        .planFor(clusterState.fixedThrough())
-                        .map(MapPlan::map)
+                mapOf(clusterState)
+                        .map(map -> new Regions(
+                                map.number(),
+                                IntStream.of(map.servers()).boxed().toList()))
                         .orElse(null),
                 Stream.of(
                                 core.problems().stream(),

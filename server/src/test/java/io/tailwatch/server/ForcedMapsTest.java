@@ -118,6 +118,11 @@ class ForcedMapsTest {
                                 .toList());
                 assertEvent(events.take(), tick, expected);
             }
+            assertThat(client.status().path("map").fieldNames())
+                    .as("a map's cuts are vehicles and their places, and any token may read the status")
+                    .toIterable()
+                    .containsExactly("number", "servers");
+
             // The stopped servers took their results with them, so these ticks have to be computed again.
             long resumed = Math.max(FIRST_TICK, lastTick - 55);
             client.subscribeToFeed("all", resumed, lastTick, (event, _) -> events.add(event));

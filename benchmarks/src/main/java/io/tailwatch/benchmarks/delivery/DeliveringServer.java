@@ -35,6 +35,7 @@ import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The parts of a server that a result passes on its way out. */
@@ -76,6 +77,7 @@ final class DeliveringServer {
                 new Streams(platform, loop, config.schedule(), liveness, book, collector, registry),
                 () -> true,
                 Map::of,
+                Optional::empty,
                 FixedQueries.stub(Admin.class, (_, _, _) -> null),
                 registry,
                 new KeyFiles(keys),

@@ -6,12 +6,13 @@ import io.tailwatch.model.StandingQuery;
 import io.vertx.core.Handler;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ final class Access {
     private record Pass(Caller caller, Need need) {}
 
     /** How often {@link #review} is due. */
-    static final long REVIEW_MILLIS = 250;
+    static final Duration REVIEW = Duration.ofMillis(250);
 
     /** For browsers' EventSource, which can send no header. Only a query's token is taken from a URL. */
     static final String TOKEN_PARAMETER = "access_token";
@@ -70,15 +71,16 @@ final class Access {
 
     /** Breaks off every unfinished request that would not be let in now, as a stream whose token has gone or expired. */
     void review() {
-        Supplier<Tokens> source = parts.tokens();
+        TokenSource source = parts.tokens();
         if (source == null) {
             return;
         }
         Tokens tokens = source.get();
+        boolean outage = source.outage().isPresent();
         long now = parts.liveness().nowMillis();
         unfinished.forEach((request, pass) -> {
             Grant grant = pass.caller().grant();
-            if ((grant != null && grant.millisLeftAt(now) <= 0) || !stillAllows(tokens, pass)) {
+            if (outage || (grant != null && grant.millisLeftAt(now) <= 0) || !stillAllows(tokens, pass)) {
                 Connections.breakOff(request.request().connection());
             }
         });
@@ -95,11 +97,12 @@ final class Access {
     }
 
     private Handler<RoutingContext> guarded(Need need, Handler<RoutingContext> handler) {
-        Supplier<Tokens> tokens = parts.tokens();
+        TokenSource tokens = parts.tokens();
         if (tokens == null) {
             return handler;
         }
         return request -> {
+            requireKnown(tokens);
             Caller caller = identify(request.request(), tokens.get());
             request.put(CALLER, caller);
             if (caller.grant() != null) {
@@ -110,6 +113,13 @@ final class Access {
             request.addEndHandler(_ -> unfinished.remove(request));
             handler.handle(request);
         };
+    }
+
+    /** 503 and not 401, so that clients go to another server. */
+    static void requireKnown(@Nullable TokenSource tokens) {
+        Optional.ofNullable(tokens).flatMap(TokenSource::outage).ifPresent(cause -> {
+            throw new Refusal(503, cause);
+        });
     }
 
     private void require(RoutingContext request, Caller caller, Need need) {
@@ -181,7 +191,7 @@ final class Access {
             throw new Refusal(400, "origin must be like https://app.example, in lower case and with no path");
         }
         Caller caller = callerOf(request);
-        Supplier<Tokens> tokens = parts.tokens();
+        TokenSource tokens = parts.tokens();
         if (caller == null || tokens == null) {
             throw new Refusal(400, "this cluster has no tokens, so it can give out none");
         }

@@ -7,7 +7,6 @@ import io.tailwatch.model.wire.Json;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.transport.Failures;
 import io.vertx.core.Handler;
-import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,7 +15,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -41,11 +39,6 @@ final class AuditLog {
     /** Phones are counted by a hash of their query, in a fixed megabyte. */
     private static final int PHONE_COUNTERS = 1 << 18;
 
-    /** The parameters that say what was read. Others may be secret, or of any length. */
-    private static final List<String> PARAMETERS = List.of("from", "until", "seconds", "origin", "paths");
-
-    private static final int MAX_TEXT_CHARS = 500;
-
     record Concern(long query, long rider, String feed) {}
 
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
@@ -58,7 +51,22 @@ final class AuditLog {
             String request,
             Map<String, String> parameters,
             @Nullable Integer status,
-            List<Concern> queries) {}
+            List<Concern> queries,
+            @Nullable Conflicts conflicts) {
+        Line with(Conflicts more) {
+            return new Line(
+                    format,
+                    time,
+                    token,
+                    tokenForQuery,
+                    address,
+                    request,
+                    parameters,
+                    status,
+                    queries,
+                    conflicts == null ? more : conflicts.plus(more));
+        }
+    }
 
     /** Each has room of its own, on disk and in the queue, so that a flood of one kind pushes out no other. */
     private record Series(AuditFiles files, Map<String, AtomicLong> waitingByWriter) {
@@ -73,6 +81,7 @@ final class AuditLog {
     private final Series refused;
     private final Loop loop;
     private final Counter lost;
+    private final Map<String, Line> conflictsByWriter = new ConcurrentHashMap<>();
     private volatile AtomicIntegerArray phoneLines = new AtomicIntegerArray(PHONE_COUNTERS);
     private boolean failing;
 
@@ -88,7 +97,7 @@ final class AuditLog {
         loop = parts.platform().newDiskLoop("audit");
         loop.every(Duration.ofHours(1), () -> phoneLines = new AtomicIntegerArray(PHONE_COUNTERS));
         loop.every(
-                FLUSH, () -> onAll(files -> files.flush(parts.platform().wall().instant())));
+                FLUSH, () -> flush(files -> files.flush(parts.platform().wall().instant())));
     }
 
     /** Names the riders that a request is about, for its line. */
@@ -109,6 +118,7 @@ final class AuditLog {
     /** For a stream, which may never end: records its refusal or its start. */
     Handler<RoutingContext> ofStream(Handler<RoutingContext> handler) {
         return request -> {
+            var _ = AuditedRequest.methodAndPath(request);
             request.addHeadersEndHandler(_ -> {
                 int status = request.response().getStatusCode();
                 note(request, status == 200 ? null : status);
@@ -117,30 +127,42 @@ final class AuditLog {
         };
     }
 
-    void note(RoutingContext context, @Nullable Integer status) {
+    void note(RoutingContext request, @Nullable Integer status) {
         boolean didNothing = status != null && status >= 400 && status != 500 && status != 504;
-        List<Query> queries = didNothing ? List.of() : context.get(CONCERNS, List.of());
-        HttpServerRequest request = context.request();
-        Access.Caller caller = Access.callerOf(context);
-        QueryTokens.Grant grant = Access.grantOf(context);
-        Map<String, String> parameters = new TreeMap<>();
-        PARAMETERS.stream()
-                .filter(request.params()::contains)
-                .forEach(name -> parameters.put(name, cut(request.getParam(name, ""))));
-        Instant now = parts.platform().wall().instant();
-        Line line = new Line(
+        Line line = lineOf(request, status, didNothing ? List.of() : request.get(CONCERNS, List.of()));
+        enqueue(didNothing ? refused : line.tokenForQuery() == null ? done : byPhones, line);
+    }
+
+    /** Honest senders have conflicts too, so a token's make one line a second. */
+    void note(RoutingContext request, Conflicts conflicts) {
+        Line line = lineOf(request, 200, List.of()).with(conflicts);
+        conflictsByWriter.merge(writerOf(line), line, (first, _) -> first.with(conflicts));
+    }
+
+    private void flush(Step step) {
+        for (String writer : List.copyOf(conflictsByWriter.keySet())) {
+            Line line = Objects.requireNonNull(conflictsByWriter.remove(writer));
+            attempt(done, files -> files.append(writer, parts.platform().wall().instant(), Json.write(line)));
+        }
+        onAll(step);
+    }
+
+    private Line lineOf(RoutingContext request, @Nullable Integer status, List<Query> queries) {
+        Access.Caller caller = Access.callerOf(request);
+        QueryTokens.Grant grant = Access.grantOf(request);
+        return new Line(
                 FORMAT,
-                now.toString(),
+                parts.platform().wall().instant().toString(),
                 caller == null ? null : caller.token().name(),
                 grant == null ? null : grant.query(),
-                String.valueOf(request.remoteAddress()),
-                request.method() + " " + cut(context.normalizedPath()),
-                parameters,
+                String.valueOf(request.request().remoteAddress()),
+                AuditedRequest.methodAndPath(request),
+                AuditedRequest.parameters(request),
                 status,
                 queries.stream()
                         .map(query -> new Concern(query.id(), query.rider(), query.feed()))
-                        .toList());
-        enqueue(didNothing ? refused : grant == null ? done : byPhones, writerOf(line), now, line);
+                        .toList(),
+                null);
     }
 
     /** Whose share of the log the line comes out of. */
@@ -155,7 +177,9 @@ final class AuditLog {
         return token + (lines < QUIET_PHONE_LINES ? "+phone" : "+busy-phone");
     }
 
-    private void enqueue(Series series, String writer, Instant now, Line line) {
+    private void enqueue(Series series, Line line) {
+        String writer = writerOf(line);
+        Instant now = parts.platform().wall().instant();
         AtomicLong waiting = series.waitingByWriter().computeIfAbsent(writer, _ -> new AtomicLong());
         int weight = 1 + line.queries().size();
         if (waiting.addAndGet(weight) > MAX_WAITING) {
@@ -171,11 +195,7 @@ final class AuditLog {
 
     /** Completes once the lines so far are in their file. */
     CompletableFuture<Void> close() {
-        return CompletableFuture.runAsync(() -> onAll(AuditFiles::close), loop);
-    }
-
-    private static String cut(String text) {
-        return text.substring(0, Math.min(text.length(), MAX_TEXT_CHARS));
+        return CompletableFuture.runAsync(() -> flush(AuditFiles::close), loop);
     }
 
     private interface Step {

@@ -5,6 +5,7 @@ import io.tailwatch.control.QueryBook;
 import io.tailwatch.gateway.streams.Streams;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.paths.map.RegionMap;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.Priority;
@@ -29,6 +30,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -44,6 +46,7 @@ public final class Gateway implements AutoCloseable {
      * What a gateway needs of its server.
      *
      * @param status gives the body of {@code /v1/status}, as anything that Jackson writes as an object
+     * @param regions the map in force. Its cuts are vehicles and their places, so it is never given out as it is.
      * @param keys turn on TLS
      * @param tokens if null, every request is allowed
      */
@@ -58,10 +61,11 @@ public final class Gateway implements AutoCloseable {
             Streams streams,
             BooleanSupplier ready,
             Supplier<Object> status,
+            Supplier<Optional<RegionMap>> regions,
             Admin admin,
             PrometheusMeterRegistry registry,
             @Nullable KeyFiles keys,
-            @Nullable Supplier<Tokens> tokens,
+            @Nullable TokenSource tokens,
             Path auditFolder) {
         boolean isStopping() {
             Drain drain = Drain.of(liveness, self.id());
@@ -142,9 +146,8 @@ public final class Gateway implements AutoCloseable {
         eventLoops.setPeriodic(
                 LoadBoard.POST_MILLIS,
                 _ -> parts.platform().workers(Priority.LIVE).execute(loads::post));
-        eventLoops.setPeriodic(
-                Access.REVIEW_MILLIS,
-                _ -> parts.platform().workers(Priority.LIVE).execute(routes.access()::review));
+        // On a loop of its own, since workers can be busy for seconds.
+        parts.platform().newLoop("access").every(Access.REVIEW, routes.access()::review);
         return gateway;
     }
 

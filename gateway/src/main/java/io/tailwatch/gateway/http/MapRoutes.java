@@ -1,15 +1,12 @@
 package io.tailwatch.gateway.http;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.gateway.map.Bounds;
 import io.tailwatch.gateway.map.RegionGrid;
 import io.tailwatch.gateway.map.RoadTiles;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.paths.Window;
-import io.tailwatch.paths.map.RegionMap;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.vertx.ext.web.RoutingContext;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -58,15 +55,8 @@ final class MapRoutes {
     }
 
     CompletableFuture<byte[]> regions() {
-        return draw(atlas -> {
-            JsonNode status = Json.MAPPER.valueToTree(parts.status().get());
-            JsonNode map = status.path("map");
-            return Map.of(
-                    "owners",
-                    map.isObject()
-                            ? atlas.regions().owners(Json.MAPPER.convertValue(map, RegionMap.class))
-                            : List.of());
-        });
+        return draw(atlas -> Map.of(
+                "owners", parts.regions().get().map(atlas.regions()::owners).orElse(new int[0][])));
     }
 
     private CompletableFuture<byte[]> draw(Function<Atlas, Object> drawing) {

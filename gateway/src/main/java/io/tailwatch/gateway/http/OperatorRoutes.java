@@ -30,6 +30,7 @@ final class OperatorRoutes {
     }
 
     CompletableFuture<?> readiness() {
+        Access.requireKnown(parts.tokens());
         Refusal.requireMajority(parts.liveness());
         if (!parts.ready().getAsBoolean()) {
             throw new Refusal(503, "this server is not ready yet; /v1/status says what it is waiting for");

@@ -33,7 +33,7 @@ final class Routes {
         this.audit = audit;
         access = new Access(parts, audit);
         Bodies bodies = new Bodies(parts.platform(), memory);
-        positions = new PositionRoutes(parts, bodies);
+        positions = new PositionRoutes(parts, bodies, audit);
         exports = new ExportRoutes(parts);
         queries = new QueryRoutes(parts, bodies);
         listing = new QueryListing(parts, queries);

@@ -8,75 +8,121 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The tokens as their file last had them. A file with a mistake can take tokens away, but adds or changes none. */
-public final class TokenFile implements Supplier<Tokens> {
+/**
+ * The tokens as their file last had them. A token works only while its secret is seen in the file, so one with a mistake
+ * can take tokens away, but adds or changes none.
+ */
+public final class TokenFile implements TokenSource {
     private static final Logger LOG = LoggerFactory.getLogger(TokenFile.class);
-    private static final Duration REREAD = Duration.ofSeconds(1);
+    private static final Duration REREAD = Duration.ofMillis(250);
+
+    /** A text that lacks a secret for less than this may be half written. */
+    private static final Duration WRITING = Duration.ofSeconds(1);
+
+    /** Between moving a file away, or emptying it, and writing its successor. */
+    private static final Duration REPLACING = Duration.ofSeconds(3);
 
     /** JSON has no comments, but people write them. Strings are matched too, since a secret may hold their signs. */
     private static final Pattern STRING_OR_COMMENT =
             Pattern.compile("(\"[^\"\\n]*\")|(?://|#).*|(?s:/\\*.*?(?:\\*/|\\z)|<!--.*?(?:-->|\\z))");
 
-    private static final Pattern EMPTY_LIST = Pattern.compile("(?:\\A|\"tokens\"\\s*:)\\s*(?:\\[[\\s,]*]|null)");
-
     private final Path file;
+    private final LongSupplier nanos;
+    private final Map<Tokens.Token, Long> missingSince = new HashMap<>();
     private volatile Tokens tokens;
-    private volatile Optional<String> problem = Optional.empty();
-    private String lastText = "";
+    private volatile Optional<String> mistake = Optional.empty();
+    private volatile long readAtNanos;
 
     /** The loop waits for the disk. */
-    public TokenFile(Path file, Tokens first, Loop loop) {
+    public TokenFile(Path file, Tokens first, Loop loop, LongSupplier nanos) {
         this.file = file;
+        this.nanos = nanos;
         tokens = first;
+        readAtNanos = nanos.getAsLong();
         loop.every(REREAD, this::reread);
     }
 
-    /** The same object for as long as nothing changes. */
     @Override
     public Tokens get() {
         return tokens;
     }
 
+    /** Goes by the time of the last read, so that a read which never returns counts too. */
+    @Override
+    public Optional<String> outage() {
+        Optional<String> cause = mistake;
+        if (nanos.getAsLong() - readAtNanos > REPLACING.toNanos()) {
+            cause = cause.or(() -> Optional.of(file + " has not been read for " + REPLACING.toSeconds() + " s"));
+        } else if (!tokens.tokens().isEmpty()) {
+            return Optional.empty();
+        }
+        return cause.map(why -> why + "; until it is mended, this server accepts no token");
+    }
+
     /** What is wrong with the file. */
     public Optional<String> problem() {
-        return problem;
+        return outage().or(() -> mistake.map(why -> why + "; until it is mended, no token is added or changed"));
     }
 
     private void reread() {
-        String text = "";
+        long now = nanos.getAsLong();
+        byte[] bytes;
         try {
-            text = new String(Files.readAllBytes(file), UTF_8);
-            use(Tokens.parse(text, file));
-            problem = Optional.empty();
-        } catch (IOException | BadInputException e) {
-            String cause = e instanceof IOException ? "cannot read " + file + ": " + e : e.getMessage();
-            if (problem.isEmpty()) {
-                LOG.warn("{}", cause);
-            }
-            problem = Optional.of(cause + "; until it is mended, no token is added or changed");
-            // Text that has just changed may be half written.
-            if (text.equals(lastText)) {
-                dropThoseMissingFrom(text);
-            }
+            bytes = Files.readAllBytes(file);
+        } catch (IOException e) {
+            report("cannot read " + file + ": " + e);
+            return;
         }
-        lastText = text;
+        String text = new String(bytes, UTF_8);
+        if (text.isBlank()) {
+            report(file + " is blank");
+            return;
+        }
+        try {
+            use(Tokens.parse(bytes, file));
+            missingSince.clear();
+            mistake = Optional.empty();
+        } catch (BadInputException e) {
+            report(String.valueOf(e.getMessage()));
+            dropThoseMissingFrom(text, now);
+        }
+        readAtNanos = now;
     }
 
-    /** Text with no secret at all is no edit of the file, unless its list has been emptied. */
-    private void dropThoseMissingFrom(String text) {
-        if (EMPTY_LIST.matcher(text).find()
-                || tokens.tokens().stream().anyMatch(token -> text.contains(token.secret()))) {
-            String uncommented = STRING_OR_COMMENT.matcher(text).replaceAll("$1");
-            use(tokens.with(tokens.tokens().stream()
-                    .filter(token -> uncommented.contains(token.secret()))
-                    .toList()));
+    private void report(String cause) {
+        if (mistake.isEmpty()) {
+            LOG.warn("{}", cause);
         }
+        mistake = Optional.of(cause);
+    }
+
+    private void dropThoseMissingFrom(String text, long now) {
+        String uncommented = STRING_OR_COMMENT.matcher(text).replaceAll("$1");
+        for (Tokens.Token token : tokens.tokens()) {
+            if (holdsWhole(uncommented, token.secret())) {
+                missingSince.remove(token);
+            } else {
+                missingSince.putIfAbsent(token, now);
+            }
+        }
+        use(tokens.with(tokens.tokens().stream()
+                .filter(token -> now - missingSince.getOrDefault(token, now) < WRITING.toNanos())
+                .toList()));
+    }
+
+    /** A secret that has had characters added is another secret. */
+    private static boolean holdsWhole(String text, String secret) {
+        return Pattern.compile("(?<![^\\s\"':,])" + Pattern.quote(secret) + "(?![^\\s\"',}])")
+                .matcher(text)
+                .find();
     }
 
     private void use(Tokens read) {

@@ -111,24 +111,26 @@ public record Tokens(
 
     public static Tokens read(Path file) {
         try {
-            return parse(Files.readString(file), file);
+            return parse(Files.readAllBytes(file), file);
         } catch (IOException e) {
             throw new BadInputException("cannot read tokens from " + file + ": " + e, e);
         }
     }
 
-    static Tokens parse(String text, Path file) {
+    static Tokens parse(byte[] json, Path file) {
         Tokens read;
         try {
             read = Json.MAPPER
                     .readerFor(Tokens.class)
                     .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-                    .readValue(text.replaceFirst("^\uFEFF", ""));
+                    .readValue(json);
         } catch (JsonProcessingException e) {
             // The parser's own message may quote a secret.
             JsonLocation at = Objects.requireNonNullElse(e.getLocation(), JsonLocation.NA);
             throw new BadInputException(
                     "%s has a mistake at line %d, column %d".formatted(file, at.getLineNr(), at.getColumnNr()));
+        } catch (IOException _) {
+            throw new BadInputException(file + " is not text");
         }
         if (read == null
                 || read.format < 1

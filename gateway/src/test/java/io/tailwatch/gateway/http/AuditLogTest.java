@@ -79,6 +79,47 @@ class AuditLogTest {
     }
 
     @Test
+    void aLineHasTheValuesThatWereActedOnHoweverTheyWereSpelt() {
+        String zeros = "0".repeat(600);
+        try (TestGateway api = new TestGateway(Schedule.MANUAL)) {
+            api.get("/v1/vehicles/" + zeros + "98/path");
+            api.get("/v1/vehicles/%2B98/path");
+            api.get("/v1/vehicles/9.80e1/path");
+            api.get("/v1/queries/history?FROM=" + zeros + "12");
+            api.get("/v1/feeds/00%37/queries");
+
+            TestGateway.await(
+                    "it is flushed", () -> lines(api.parts.auditFolder()).size() == 5);
+            assertThat(lines(api.parts.auditFolder()))
+                    .map(line -> line.replaceAll(".*\"request\":|,\"status\".*|\"", ""))
+                    .containsExactly(
+                            "GET /v1/vehicles/98/path",
+                            "GET /v1/vehicles/98/path",
+                            "GET /v1/vehicles/98/path",
+                            "GET /v1/queries/history,parameters:{from:12}",
+                            "GET /v1/feeds/007/queries");
+        }
+    }
+
+    @Test
+    void positionsLeaveALineOnlyIfTheyDifferFromTheSavedOnes() {
+        try (TestGateway api = new TestGateway(Schedule.MANUAL)) {
+            String position = "{'tick':1,'positions':[{'vehicle':%d,'edge':17,'offset_m':%d}]}";
+            api.send("POST", "/v1/positions", position.formatted(4, 1));
+            api.send("POST", "/v1/positions", position.formatted(5, 1));
+            api.send("POST", "/v1/positions", position.formatted(5, 2));
+
+            TestGateway.await(
+                    "it is flushed", () -> !lines(api.parts.auditFolder()).isEmpty());
+            assertThat(lines(api.parts.auditFolder()))
+                    .singleElement()
+                    .asString()
+                    .contains("POST /v1/positions")
+                    .endsWith("\"conflicts\":{\"answered\":1,\"withheld\":0,\"vehicles\":[5]}}");
+        }
+    }
+
+    @Test
     void aBadEscapeIsRefusedBeforeAnythingIsDoneAndIsNotQuoted() throws IOException {
         Tokens tokens = Tokens.create(folder.resolve("tokens.json"));
         byte[] member = "{\"id\":9,\"host\":\"localhost\",\"http_port\":1,\"peer_port\":2}".getBytes(UTF_8);

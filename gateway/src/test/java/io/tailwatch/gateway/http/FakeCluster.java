@@ -11,7 +11,6 @@ import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.model.wire.ResultCodec;
-import io.tailwatch.paths.map.RegionMap;
 import io.tailwatch.region.results.ResultSource;
 import io.tailwatch.region.results.TickResults;
 import io.tailwatch.roads.Point;
@@ -117,7 +116,7 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
                 Map.entry("close_delay_ms", schedule.closeDelayMillis()),
                 Map.entry("window", 60),
                 Map.entry("fixed_through", book.fixedThrough()),
-                Map.entry("map", RegionMap.even(1, new int[] {0, 1})),
+                Map.entry("map", Map.of("number", 1, "servers", List.of(0, 1))),
                 Map.entry("ticks", List.of(Map.of("tick", 1, "match_cpu_ms", 12, "process_cpu_ms", 80))));
     }
 

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.http.HttpClient;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -211,24 +212,76 @@ class SecurityTest {
         assertThatThrownBy(() -> Tokens.read(file)).hasMessageContaining("token 'weak' needs");
     }
 
-    @Test
-    void anEditedTokensFileTakesEffectAndABrokenOneDoesNot() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"missing", "blank", "unreadable"})
+    void aFileThatIsAwayForLongerThanAReplacementTakesOpensNothing(String how) throws IOException {
         Path file = folder.resolve("tokens.json");
         Tokens first = Tokens.create(file);
         SimulatedTime time = new SimulatedTime(1, Instant.EPOCH);
-        TokenFile tokens = new TokenFile(file, first, time.newLoop("tokens"));
-        for (String broken : List.of("", "{\"format\":2,\"tok", "{\"format\":2,\"tokens\":[null]}")) {
-            Files.writeString(file, broken);
-            time.advance(Duration.ofSeconds(2));
-            assertThat(tokens.get()).isEqualTo(first);
-        }
+        TokenFile tokens = new TokenFile(file, first, time.newLoop("tokens"), time::nanos);
         Files.delete(file);
+        switch (how) {
+            case "blank" -> Files.writeString(file, "\n");
+            case "unreadable" -> Files.createDirectory(file);
+            default -> {}
+        }
+
         time.advance(Duration.ofSeconds(2));
         assertThat(tokens.get()).isEqualTo(first);
-
-        Tokens second = Tokens.create(file);
+        assertThat(tokens.outage()).isEmpty();
         time.advance(Duration.ofSeconds(2));
+        assertThat(tokens.outage().orElseThrow()).contains("tokens.json", "accepts no token");
+        assertThat(tokens.problem()).isEqualTo(tokens.outage());
+
+        Files.deleteIfExists(file);
+        Tokens second = Tokens.create(file);
+        time.advance(Duration.ofSeconds(1));
         assertThat(tokens.get()).isEqualTo(second).isNotEqualTo(first);
+        assertThat(tokens.problem()).isEmpty();
+    }
+
+    @Test
+    void aServerThatCannotTellWhichTokensHoldRefusesThemEndsTheirStreamsAndIsUnready() throws IOException {
+        Tokens tokens = Tokens.create(folder.resolve("tokens.json"));
+        String[] asBackend = {"Authorization", "Bearer " + secretFor(tokens, Tokens.Right.QUERY)};
+        try (TestGateway api =
+                        new TestGateway(Schedule.MANUAL, TestGateway.TWO_ROADS, null, tokens, HttpClient.newBuilder());
+                Socket stream = api.sendRaw("GET /v1/feeds/a/results", new byte[0], 1, String.join(": ", asBackend))) {
+            assertThat(stream.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 200");
+
+            api.tokensOutage = "tokens.json is blank";
+
+            api.get("/v1/queries", asBackend).assertRefused(503, "tokens.json is blank");
+            api.get("/readyz").assertRefused(503, "tokens.json is blank");
+            assertThat(stream.getInputStream().readAllBytes()).asString().doesNotContain("data:");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"tw_%s-of-the-same-length", "tw_%s0", "{%s"})
+    void secretsThatWereAllReplacedAreGoneEvenIfTheEditBrokeTheFile(String replacement) throws IOException {
+        Path file = folder.resolve("tokens.json");
+        Tokens first = Tokens.create(file);
+        SimulatedTime time = new SimulatedTime(1, Instant.EPOCH);
+        TokenFile tokens = new TokenFile(file, first, time.newLoop("tokens"), time::nanos);
+
+        String edited = Files.readString(file).replaceAll("tw_([\\w-]+)", replacement.formatted("$1"));
+        for (int save = 1; save <= 6; save++) {
+            Files.writeString(file, edited + ",".repeat(save));
+            time.advance(Duration.ofMillis(250));
+        }
+
+        assertThat(tokens.get().tokens()).isEmpty();
+        assertThat(tokens.outage().orElseThrow()).contains("line");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-16BE"})
+    void aTokensFileMayBeSavedWithAByteOrderMark(Charset encoding) throws IOException {
+        Path file = folder.resolve("tokens.json");
+        Tokens first = Tokens.create(file);
+        Files.write(file, ("\uFEFF" + Files.readString(file)).getBytes(encoding));
+        assertThat(Tokens.read(file)).isEqualTo(first);
     }
 
     @Test
@@ -237,7 +290,7 @@ class SecurityTest {
         Tokens first = Tokens.create(file);
         String whole = Files.readString(file);
         SimulatedTime time = new SimulatedTime(1, Instant.EPOCH);
-        TokenFile tokens = new TokenFile(file, first, time.newLoop("tokens"));
+        TokenFile tokens = new TokenFile(file, first, time.newLoop("tokens"), time::nanos);
         String removed = secretFor(first, Tokens.Right.QUERY);
         String unquoted = secretFor(first, Tokens.Right.ADMIN);
 
@@ -265,7 +318,7 @@ class SecurityTest {
         String layout = "{\"format\":2,\"tokens\":[\n%s\n%s\n]}";
         Path file = Files.writeString(folder.resolve("tokens.json"), layout.formatted(kept, gone));
         SimulatedTime time = new SimulatedTime(1, Instant.EPOCH);
-        TokenFile tokens = new TokenFile(file, Tokens.read(file), time.newLoop("tokens"));
+        TokenFile tokens = new TokenFile(file, Tokens.read(file), time.newLoop("tokens"), time::nanos);
 
         Files.writeString(file, layout.formatted(kept, comment.formatted(gone)));
         time.advance(Duration.ofSeconds(2));
@@ -314,7 +367,7 @@ class SecurityTest {
     void anEmptiedListRevokesEveryTokenEvenIfTheFileHasAMistake(String emptied) throws IOException {
         Path file = folder.resolve("tokens.json");
         SimulatedTime time = new SimulatedTime(1, Instant.EPOCH);
-        TokenFile tokens = new TokenFile(file, Tokens.create(file), time.newLoop("tokens"));
+        TokenFile tokens = new TokenFile(file, Tokens.create(file), time.newLoop("tokens"), time::nanos);
 
         Files.writeString(file, emptied.replace('\'', '"'));
         time.advance(Duration.ofSeconds(2));

@@ -8,6 +8,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tailwatch.gateway.streams.Streams;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.Json;
+import io.tailwatch.paths.map.RegionMap;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.roads.distance.RoadIndexes;
@@ -35,6 +36,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -73,6 +75,7 @@ final class TestGateway implements AutoCloseable {
     final Vertx vertx = Vertx.vertx();
     final HttpClient client;
     volatile Tokens tokens;
+    volatile String tokensOutage;
     private final Path scratch = newFolder();
     private final Gateway gateway;
     private final Platform platform = new ThreadPlatform(2);
@@ -106,10 +109,23 @@ final class TestGateway implements AutoCloseable {
                 new Streams(platform, loop, cluster.schedule, cluster, cluster.book, cluster, registry),
                 () -> cluster.ready,
                 cluster::status,
+                () -> Optional.of(RegionMap.even(1, new int[] {0, 1})),
                 cluster,
                 registry,
                 keys == null ? null : new KeyFiles(keys),
-                tokens == null ? null : () -> this.tokens,
+                tokens == null
+                        ? null
+                        : new TokenSource() {
+                            @Override
+                            public Tokens get() {
+                                return TestGateway.this.tokens;
+                            }
+
+                            @Override
+                            public Optional<String> outage() {
+                                return Optional.ofNullable(tokensOutage);
+                            }
+                        },
                 scratch.resolve("audit"));
     }
 
