@@ -2,7 +2,6 @@ package io.tailwatch.gateway.http;
 
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
-import io.tailwatch.roads.csv.PackedFiles;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.Priority;
 import io.vertx.core.buffer.Buffer;
@@ -21,7 +20,7 @@ final class Bodies {
 
     /**
      * A flood ignores refusals but waits for them, so a body that is refused for what it is or for overload is answered
-     * as if it had been read at this speed, within a second. By then it holds no memory.
+     * as if it had been read, unpacked, at this speed, within a second. By then it holds no memory.
      */
     private static final int REFUSED_BYTES_PER_MILLI = 1 << 10;
 
@@ -32,10 +31,12 @@ final class Bodies {
 
     private final Platform platform;
     private final RequestMemory memory;
+    private final Unpacker unpacker;
 
     Bodies(Platform platform, RequestMemory memory) {
         this.platform = platform;
         this.memory = memory;
+        unpacker = new Unpacker(platform);
     }
 
     /** Reads the body and passes it on. Its bytes stay charged until the answer is known, even if the client leaves. */
@@ -44,9 +45,7 @@ final class Bodies {
         upload.start(context.request());
         String encoding = Objects.requireNonNullElse(context.request().getHeader("Content-Encoding"), "identity");
         boolean packed = !encoding.equalsIgnoreCase("identity");
-        return (packed
-                        ? upload.body.thenApplyAsync(body -> upload.unpack(body, encoding), executor(true))
-                        : upload.body)
+        return (packed ? upload.body.thenCompose(body -> upload.unpack(body, encoding)) : upload.body)
                 .thenCompose(body -> answer.to(body, upload.share))
                 .whenComplete((_, _) -> {
                     upload.share.release();
@@ -54,7 +53,9 @@ final class Bodies {
                 })
                 .exceptionallyCompose(failure -> {
                     Refusal refusal = Refusal.of(failure);
-                    long millis = refusal.status() < 500 ? Math.min(1000, upload.size / REFUSED_BYTES_PER_MILLI) : 0;
+                    long millis = refusal.status() < 500
+                            ? Math.min(1000, Math.max(upload.size, upload.unpackedSize) / REFUSED_BYTES_PER_MILLI)
+                            : 0;
                     CompletableFuture<T> later = new CompletableFuture<>();
                     context.vertx().setTimer(Math.max(1, millis), _ -> later.completeExceptionally(refusal));
                     return later;
@@ -76,6 +77,7 @@ final class Bodies {
         final Queue<Buffer> chunks = new ConcurrentLinkedQueue<>();
         private final int maxBytes;
         volatile int size;
+        volatile long unpackedSize;
 
         Upload(int maxBytes) {
             this.maxBytes = maxBytes;
@@ -105,11 +107,13 @@ final class Bodies {
         }
 
         /** It is charged and limited as it grows, so a small body cannot swell past what a plain one may be. */
-        byte[] unpack(byte[] packed, String encoding) {
+        CompletableFuture<byte[]> unpack(byte[] packed, String encoding) {
             if (!encoding.matches("(?i)(x-)?gzip")) {
                 throw new Refusal(400, "the Content-Encoding " + Numbers.quote(encoding) + " is not read; use gzip");
             }
-            return PackedFiles.gunzip(packed, (bytes, soFar) -> {
+            unpackedSize = Unpacker.statedSize(packed);
+            return unpacker.unpack(packed, (bytes, soFar) -> {
+                unpackedSize = (long) soFar + bytes;
                 if (bytes > maxBytes - soFar) {
                     throw tooLarge();
                 }

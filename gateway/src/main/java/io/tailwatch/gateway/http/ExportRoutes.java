@@ -15,13 +15,18 @@ import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Streams the saved positions of sealed ticks. An export holds one shard's part of one tick at a time. */
 final class ExportRoutes {
     static final int MOST_AT_ONCE = 4;
+
+    /** Each holds a connection that is neither idle nor a stream, and so counts against no other limit. */
+    static final int MOST_WAITING = 32;
 
     private static final long CHECK_MILLIS = 250;
 
@@ -32,6 +37,7 @@ final class ExportRoutes {
 
     // Guarded by this.
     private final List<Export> open = new ArrayList<>();
+    private final Set<Export> waiting = new HashSet<>();
 
     ExportRoutes(Gateway.Parts parts) {
         this.parts = parts;
@@ -46,7 +52,17 @@ final class ExportRoutes {
         export.start();
     }
 
+    private synchronized void await(Export export) {
+        if (!waiting.contains(export) && waiting.size() == MOST_WAITING) {
+            throw new Refusal(
+                    429,
+                    "this server already has " + MOST_WAITING + " exports that wait for a later tick; use another");
+        }
+        waiting.add(export);
+    }
+
     private synchronized void admit(Export export) {
+        waiting.remove(export);
         if (open.size() == MOST_AT_ONCE) {
             Export stalled = open.stream()
                     .filter(Export::isStalled)
@@ -61,6 +77,7 @@ final class ExportRoutes {
 
     private synchronized void forget(Export export) {
         open.remove(export);
+        waiting.remove(export);
     }
 
     /** Batches that a cluster would take, and after a tick's last an empty one, which says that the tick is whole. */
@@ -121,16 +138,17 @@ final class ExportRoutes {
 
         /** An export of the future holds no positions, so it takes none of the places until its first tick is next. */
         private void beginIfDue() {
-            if (admitted
-                    || response.closed()
-                    || response.ended()
-                    || tick > parts.book().fixedThrough() + 1) {
+            if (admitted || response.closed() || response.ended()) {
                 return;
             }
-            admitted = true;
             try {
-                admit(this);
-                readNext();
+                if (tick > parts.book().fixedThrough() + 1) {
+                    await(this);
+                } else {
+                    admitted = true;
+                    admit(this);
+                    readNext();
+                }
             } catch (Refusal full) {
                 fail(full);
             }

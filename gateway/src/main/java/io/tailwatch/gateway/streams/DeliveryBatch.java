@@ -16,6 +16,11 @@ import java.util.stream.LongStream;
  * as soon as its own results are in. On the loop.
  */
 final class DeliveryBatch {
+    /** Says whether a batch may go on with its order. If not, the batch ends, and its streams are the caller's again. */
+    interface Admission {
+        boolean admits(Order order);
+    }
+
     private final Streams.Parts parts;
     private final Outbox outbox;
     private final long fromTick;
@@ -37,8 +42,13 @@ final class DeliveryBatch {
     }
 
     /** @param lost whether no server has any result for these ticks, so that none is asked */
-    void start(List<Subscriber> streams, int mostTicks, boolean lost) {
-        compute(() -> Order.of(parts.book(), streams, fromTick, mostTicks, lost), order -> {
+    void start(List<Subscriber> streams, int mostTicks, boolean lost, Admission admission) {
+        compute(() -> Order.of(parts.book(), streams, fromTick, mostTicks, lost, parts.platform()::nanos), order -> {
+            if (!admission.admits(order)) {
+                order.shares().forEach(DeliveryBatch::noteWeight);
+                stepEnded();
+                return;
+            }
             pending.addAll(order.shares());
             ticks = LongStream.range(fromTick, fromTick + order.ticks())
                     .mapToObj(tick -> new TickResults(tick, order.queries()))

@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /**
  * Decides which streams are served when. All that wait for a tick before its cutoff go at its close. Those that are
@@ -32,7 +33,15 @@ final class Dispatcher {
     /** A batch may wait long for busy servers, and must not keep other streams waiting meanwhile. */
     private static final int MOST_PAST_BATCHES = 8;
 
+    /** A batch of past ticks that is no larger needs no turn, as only a few are under way. */
+    private static final long USUAL_PAST_BYTES = Format.FEED_EVENTS.bytesOf(2L * Order.BATCH_WEIGHT);
+
+    /** The manual clock serves any number of ticks at once. */
+    private static final long USUAL_MANUAL_BYTES = Format.FEED_EVENTS.bytesOf(Order.WRITE_WEIGHT);
+
     private final Streams.Parts parts;
+    private final EventRoom room;
+    private final Consumer<Subscriber> refuse;
     private final Outbox outbox;
     private final Loop loop;
     private final Executor liveWorkers;
@@ -48,7 +57,10 @@ final class Dispatcher {
     private boolean resting;
     private boolean awaitsFix;
 
-    Dispatcher(Streams.Parts parts, Outbox outbox) {
+    /** @param refuse ends a stream whose events are too large for this server */
+    Dispatcher(Streams.Parts parts, Outbox outbox, EventRoom room, Consumer<Subscriber> refuse) {
+        this.room = room;
+        this.refuse = refuse;
         this.parts = parts;
         this.outbox = outbox;
         loop = parts.loop();
@@ -91,8 +103,10 @@ final class Dispatcher {
         long past = schedule.manual() ? -1 : now > schedule.cutoffMillis(closed) ? closed : closed - 1;
         for (Long tick = waiting.higherKey(past); tick != null && tick <= closed; tick = waiting.higherKey(tick)) {
             liveBatches++;
-            new DeliveryBatch(parts, outbox, liveWorkers, tick, () -> liveBatches--).start(take(tick), 1, false);
+            new Attempt(take(tick), tick, 1, false, liveWorkers)
+                    .start(schedule.manual() ? USUAL_MANUAL_BYTES : Long.MAX_VALUE, () -> liveBatches--);
         }
+        room.review();
         catchUp(past);
         nextClose.cancel();
         if (!waiting.isEmpty() && closed < fixed) {
@@ -113,7 +127,10 @@ final class Dispatcher {
 
     private void catchUp(long past) {
         Map.Entry<Long, Set<Subscriber>> nearest = waiting.floorEntry(past);
-        if (resting || outbox.isFull() || nearest == null || nearest.getKey() == Subscriber.BEFORE_ANY_TICK) {
+        if (resting
+                || outbox.isFullOfUsualWrites()
+                || nearest == null
+                || nearest.getKey() == Subscriber.BEFORE_ANY_TICK) {
             return;
         }
         boolean near = past - nearest.getKey() < NEAR_TICKS;
@@ -149,11 +166,77 @@ final class Dispatcher {
         }
         chosen.forEach(this::remove);
         pastBatches++;
-        new DeliveryBatch(parts, outbox, workers, tick, this::pastBatchEnded).start(chosen, ticks, lost);
+        new Attempt(chosen, tick, ticks, lost, workers).start(USUAL_PAST_BYTES, this::pastBatchEnded);
     }
 
     private void pastBatchEnded() {
         pastBatches--;
         dispatch();
+    }
+
+    /** Some streams' try at their next events. If those prove large it gives up its place, and starts again in its turn. */
+    private final class Attempt {
+        private final List<Subscriber> streams;
+        private final long tick;
+        private final int ticks;
+        private final boolean lost;
+        private final Executor workers;
+        private long reserved;
+
+        Attempt(List<Subscriber> streams, long tick, int ticks, boolean lost, Executor workers) {
+            this.streams = streams;
+            this.tick = tick;
+            this.ticks = ticks;
+            this.lost = lost;
+            this.workers = workers;
+        }
+
+        /** @param usualBytes what it may take without waiting for room */
+        void start(long usualBytes, Runnable onEnd) {
+            Runnable end = () -> {
+                room.release(reserved);
+                reserved = 0;
+                onEnd.run();
+            };
+            new DeliveryBatch(parts, outbox, workers, tick, end)
+                    .start(streams, ticks, lost, order -> admits(order, usualBytes));
+        }
+
+        private boolean admits(Order order, long usualBytes) {
+            long bytes = order.bytes(lost);
+            List<Order.Share> refused = order.shares().stream()
+                    .filter(share -> room.refuses(share, lost))
+                    .toList();
+            if (!refused.isEmpty()) {
+                refused.forEach(share -> share.streams().forEach(refuse));
+                openStreams().forEach(Dispatcher.this::add);
+                return false;
+            }
+            if (bytes > usualBytes && !room.isFreeFor(bytes)) {
+                int orderedTicks = order.ticks();
+                room.await(bytes, () -> startInTurn(orderedTicks, bytes));
+                return false;
+            }
+            reserveAtLeast(bytes);
+            return true;
+        }
+
+        private void startInTurn(int orderedTicks, long bytes) {
+            List<Subscriber> left = openStreams();
+            if (!left.isEmpty()) {
+                Attempt again = new Attempt(left, tick, orderedTicks, lost, workers);
+                again.reserveAtLeast(bytes);
+                again.start(Long.MAX_VALUE, Dispatcher.this::dispatch);
+            }
+        }
+
+        private void reserveAtLeast(long bytes) {
+            room.reserve(Math.max(0, bytes - reserved));
+            reserved = Math.max(reserved, bytes);
+        }
+
+        private List<Subscriber> openStreams() {
+            return streams.stream().filter(stream -> !stream.ended).toList();
+        }
     }
 }

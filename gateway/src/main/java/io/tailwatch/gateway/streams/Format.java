@@ -15,6 +15,8 @@ public enum Format {
     BINARY,
     BINARY_V1;
 
+    private static final int JSON_BYTES_PER_MATCH = 104;
+    private static final int BINARY_BYTES_PER_MATCH = 24;
     private static final byte[] EVENT_END = {'\n', '\n'};
 
     public String mediaType() {
@@ -23,6 +25,11 @@ public enum Format {
             case BINARY -> FeedCodec.MEDIA_TYPE;
             case BINARY_V1 -> FeedCodec.MEDIA_TYPE_V1;
         };
+    }
+
+    /** About what events of that {@link Order#weight} take, if their ids are long. */
+    long bytesOf(long weight) {
+        return weight * (isBinary() ? BINARY_BYTES_PER_MATCH : JSON_BYTES_PER_MATCH);
     }
 
     void encode(PackedEvent event, ByteWriter out) {

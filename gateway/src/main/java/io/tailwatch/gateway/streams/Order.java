@@ -4,10 +4,12 @@ import io.tailwatch.control.QueryBook;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.region.results.WantedQueries;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /**
  * What the streams of a batch want.
@@ -26,6 +28,9 @@ record Order(int ticks, WantedQueries queries, List<Share> shares) {
 
     private static final int EVENT_WEIGHT = 4;
 
+    /** Other streams that are behind wait for the worker meanwhile. */
+    private static final long LONGEST_NANOS = Duration.ofMillis(5).toNanos();
+
     /**
      * The queries of one event.
      *
@@ -35,20 +40,43 @@ record Order(int ticks, WantedQueries queries, List<Share> shares) {
     record Line(long tick, int[] places, List<Long> started, int weight) {}
 
     /** The streams of one subject and format, and their events from the batch's first tick on. A query's may end early. */
-    record Share(List<Subscriber> streams, List<Line> lines) {}
+    record Share(List<Subscriber> streams, List<Line> lines) {
+        /** A lost tick's results have no matches, and each takes about as much as one. */
+        long bytes(boolean lost) {
+            return streams.getFirst()
+                    .subscription
+                    .format()
+                    .bytesOf(lines.stream()
+                            .mapToLong(line -> lost ? line.places.length : line.weight)
+                            .sum());
+        }
+    }
 
-    private record Kind(Subject subject, Format format) {}
+    /** Streams of one kind share their events. */
+    record Kind(Subject subject, Format format) {
+        static Kind of(Subscription subscription) {
+            return new Kind(subscription.subject(), subscription.format());
+        }
+    }
+
+    /** About what its events take once they are encoded. */
+    long bytes(boolean lost) {
+        return shares.stream().mapToLong(share -> share.bytes(lost)).sum();
+    }
 
     /** About the number of matches. */
     static int weight(Query query) {
         return query.k() + RESULT_WEIGHT;
     }
 
-    /** Takes fewer ticks than are wanted if they prove heavy. No stream changes meanwhile, as each is in this batch alone. */
-    static Order of(QueryBook book, List<Subscriber> streams, long fromTick, int mostTicks, boolean lost) {
+    /**
+     * Takes fewer ticks than are wanted if they prove heavy, or slow to look up, as a large feed's are even when they are empty. No stream
+     * changes meanwhile, as each is in this batch alone.
+     */
+    static Order of(
+            QueryBook book, List<Subscriber> streams, long fromTick, int mostTicks, boolean lost, LongSupplier nanos) {
         Map<Kind, List<Subscriber>> byKind = LinkedHashMap.newLinkedHashMap(streams.size());
-        streams.forEach(stream -> byKind.computeIfAbsent(
-                        new Kind(stream.subject, stream.subscription.format()), _ -> new ArrayList<>(1))
+        streams.forEach(stream -> byKind.computeIfAbsent(Kind.of(stream.subscription), _ -> new ArrayList<>(1))
                 .add(stream));
         List<Share> shares = new ArrayList<>(byKind.size());
         int expected = 0;
@@ -58,8 +86,11 @@ record Order(int ticks, WantedQueries queries, List<Share> shares) {
         }
         WantedQueries queries = new WantedQueries(expected);
         int mostResults = BATCH_WEIGHT / (lost ? RESULT_WEIGHT : Query.DEFAULT_K);
+        long endNanos = nanos.getAsLong() + LONGEST_NANOS;
         int ticks = 0;
-        for (int results = 0; ticks < mostTicks && results < mostResults; ticks++) {
+        for (int results = 0;
+                ticks == 0 || (ticks < mostTicks && results < mostResults && nanos.getAsLong() - endNanos < 0);
+                ticks++) {
             for (Share share : shares) {
                 Subject subject = share.streams.getFirst().subject;
                 List<StandingQuery> event = subject.queries(book, fromTick + ticks);

@@ -17,6 +17,9 @@ final class Outbox {
     /** Above this, streams that are slow to read are closed, and those that are behind get nothing new. */
     static final long MAX_BYTES = 64L << 20;
 
+    /** A write over this is one large event, which has had its turn in the {@link EventRoom} or is the present's. */
+    private static final long LARGE_BYTES = MAX_BYTES / 4;
+
     /** The ends of writes are picked up together, rather than each waking the loop. */
     private static final Duration PICK_UP = Duration.ofMillis(1);
 
@@ -34,6 +37,7 @@ final class Outbox {
     private final Queue<Write> finished = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean pickUpDue = new AtomicBoolean();
     private volatile long bytes;
+    private long largeBytes;
 
     Outbox(Streams.Parts parts, Streams streams) {
         this.parts = parts;
@@ -93,25 +97,32 @@ final class Outbox {
     @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes.
     private void count(EncodedEvents events, long sign, boolean onlyHolder) {
         bytes += sign * (Math.min(events.size, Sink.SLICE_BYTES) + (onlyHolder ? events.size : 0L));
+        largeBytes += onlyHolder && events.size > LARGE_BYTES ? sign * events.size : 0;
     }
 
     long bytes() {
         return bytes;
     }
 
-    boolean isFull() {
-        return bytes > MAX_BYTES;
+    /** Large events are left out, so that a large feed's readers keep no rider from catching up. */
+    boolean isFullOfUsualWrites() {
+        return bytes - largeBytes > MAX_BYTES;
     }
 
-    /** When memory is short, a write keeps it for half a tick without progress, and ten times as long in all. */
+    /**
+     * When memory is short, a write keeps it for half a tick without progress, and ten times as long in all.
+     * Each tick brings another large event, so beyond two of those they keep it for only two ticks.
+     */
     void closeStalled(long nowMillis) {
-        boolean pressed = isFull();
+        boolean pressed = bytes > MAX_BYTES;
         long patience = parts.schedule().tickMillis() / 2;
         List<Subscriber> stalled = new ArrayList<>();
         for (Write write : writes.values()) {
             long idle = write.hasBegun ? nowMillis - write.progressMillis : 0;
+            boolean piledUp = write.events.size > LARGE_BYTES && largeBytes > 5L * write.events.size / 2;
             if (idle > STALL_MILLIS
-                    || (pressed && (idle > patience || nowMillis - write.startMillis > 10 * patience))) {
+                    || (pressed
+                            && (idle > patience || nowMillis - write.startMillis > (piledUp ? 4 : 10) * patience))) {
                 stalled.add(write.stream);
             }
         }

@@ -22,6 +22,7 @@ final class StreamMeters {
         FINISHED,
         LEFT,
         TOO_SLOW,
+        TOO_LARGE,
         NO_MAJORITY,
         MOVED
     }

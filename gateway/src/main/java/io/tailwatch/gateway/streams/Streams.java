@@ -49,6 +49,7 @@ public final class Streams {
 
     private final Parts parts;
     private final Outbox outbox;
+    private final EventRoom room;
     private final Dispatcher dispatcher;
     private final List<Subscriber> all = new ArrayList<>();
     private Loop.@Nullable Timer sweeps;
@@ -66,7 +67,13 @@ public final class Streams {
         StreamMeters meters = new StreamMeters(registry, schedule, this::unsentBytes);
         parts = new Parts(platform, loop, schedule, liveness, book, source, meters);
         outbox = new Outbox(parts, this);
-        dispatcher = new Dispatcher(parts, outbox);
+        room = new EventRoom(parts, outbox);
+        dispatcher = new Dispatcher(parts, outbox, room, stream -> end(stream, Ending.TOO_LARGE));
+    }
+
+    /** Whether such a stream has just been ended, because one of its events would not fit this server's heap. */
+    public boolean isTooLarge(Subscription subscription) {
+        return room.isTooLarge(subscription);
     }
 
     /** Empty if no tick is left to send. The sink is then not used. */

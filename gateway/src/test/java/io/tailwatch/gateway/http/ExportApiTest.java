@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.http;
 
+import static io.tailwatch.gateway.http.TestGateway.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +10,7 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.PositionBatchCodec;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -83,6 +85,36 @@ class ExportApiTest {
                 .startsWith("HTTP/1.1 200");
         for (Socket socket : waiting) {
             socket.close();
+        }
+    }
+
+    @Test
+    void onlyAFewExportsOfTheFutureMayWait() throws IOException {
+        api.cluster.book.fix(6);
+        List<Socket> sockets = new ArrayList<>();
+        while (sockets.size() <= ExportRoutes.MOST_WAITING) {
+            sockets.add(api.sendRaw("GET /v1/positions?from=50&until=50", new byte[0], 1, "Connection: close"));
+        }
+        await("a refusal", () -> sockets.stream().anyMatch(ExportApiTest::hasReply));
+        api.cluster.book.fix(50);
+        List<String> replies = new ArrayList<>();
+        for (Socket socket : sockets) {
+            try (socket) {
+                replies.add(new String(socket.getInputStream().readAllBytes(), UTF_8));
+            }
+        }
+        assertThat(replies)
+                .filteredOn(reply -> reply.contains("wait for a later tick"))
+                .singleElement()
+                .asString()
+                .startsWith("HTTP/1.1 429");
+    }
+
+    private static boolean hasReply(Socket socket) {
+        try {
+            return socket.getInputStream().available() > 0;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 }

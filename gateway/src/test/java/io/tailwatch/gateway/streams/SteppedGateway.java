@@ -20,6 +20,7 @@ import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Topic;
+import io.vertx.core.Handler;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -235,6 +236,17 @@ final class SteppedGateway {
         return open(new Subject.Feed(name), from);
     }
 
+    /** Its events are counted and not read. */
+    Client jsonFeed(String name, long from) {
+        Client client = new Client();
+        client.reads = false;
+        client.handle = streams.open(
+                        new Subscription(new Subject.Feed(name), Format.FEED_EVENTS, OptionalLong.of(from), 15_000),
+                        client)
+                .orElseThrow();
+        return client;
+    }
+
     private Client open(Subject subject, long from) {
         Client client = new Client();
         var _ = streams.open(new Subscription(subject, Format.BINARY, OptionalLong.of(from), 15_000), client)
@@ -251,6 +263,11 @@ final class SteppedGateway {
         int writes;
         boolean ended;
         boolean aborted;
+        private Streams.Handle handle = () -> {};
+
+        void leave() {
+            handle.left();
+        }
 
         @Override
         public void write(Write write) {

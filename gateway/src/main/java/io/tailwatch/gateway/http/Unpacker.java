@@ -1,0 +1,103 @@
+package io.tailwatch.gateway.http;
+
+import io.tailwatch.roads.csv.PackedFiles;
+import io.tailwatch.runtime.Platform;
+import io.tailwatch.runtime.Priority;
+import io.tailwatch.transport.Failures;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/**
+ * Unpacks bodies on the live workers, but never on all of them or with a queue there: a few packed bytes can be much work, and paths and
+ * results wait for the same workers. Small bodies have a lane of their own, so that large ones keep no other sender waiting.
+ */
+final class Unpacker {
+    /** About a millisecond's work. */
+    static final int SMALL_BYTES = 1 << 20;
+
+    static final int MOST_LARGE_WAITING = 32;
+
+    /** A body has proved not to be small. */
+    private static final class Outgrown extends RuntimeException {}
+
+    private final Lane small;
+    private final Lane large;
+
+    Unpacker(Platform platform) {
+        Executor workers = platform.workers(Priority.LIVE);
+        int width = platform.width(Priority.LIVE);
+        // Request memory bounds how many small ones wait.
+        small = new Lane(workers, Math.max(1, width / 2), Integer.MAX_VALUE);
+        large = new Lane(workers, Math.max(1, width / 4), MOST_LARGE_WAITING);
+    }
+
+    /** The size that gzip ends with. It is the sender's word, and only of the last member. */
+    static long statedSize(byte[] packed) {
+        return packed.length < Integer.BYTES
+                ? 0
+                : Integer.toUnsignedLong(
+                        ByteBuffer.wrap(packed).order(ByteOrder.LITTLE_ENDIAN).getInt(packed.length - Integer.BYTES));
+    }
+
+    /** {@code growth} starts from nothing again if a body is larger than it said. */
+    CompletableFuture<byte[]> unpack(byte[] packed, PackedFiles.Growth growth) {
+        Supplier<byte[]> whole = () -> PackedFiles.gunzip(packed, growth);
+        if (statedSize(packed) > SMALL_BYTES) {
+            return large.run(whole);
+        }
+        return small.run(() -> PackedFiles.gunzip(packed, (bytes, soFar) -> {
+                    if (bytes > SMALL_BYTES - soFar) {
+                        throw new Outgrown();
+                    }
+                    growth.by(bytes, soFar);
+                }))
+                .exceptionallyCompose(failure -> Failures.cause(failure) instanceof Outgrown
+                        ? large.run(whole)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** Each job goes to the back of the workers' queue when an earlier one has ended. */
+    private static final class Lane {
+        private final Executor workers;
+        private final int mostWaiting;
+        private final Queue<Runnable> waiting = new ArrayDeque<>();
+        private int free;
+
+        Lane(Executor workers, int width, int mostWaiting) {
+            this.workers = workers;
+            this.mostWaiting = mostWaiting;
+            free = width;
+        }
+
+        synchronized CompletableFuture<byte[]> run(Supplier<byte[]> job) {
+            if (waiting.size() >= mostWaiting) {
+                return CompletableFuture.failedFuture(
+                        new Refusal(429, "this server is overloaded: too many large gzip bodies are waiting"));
+            }
+            CompletableFuture<byte[]> done = CompletableFuture.supplyAsync(job, waiting::add);
+            startNext();
+            return done;
+        }
+
+        private synchronized void startNext() {
+            if (free > 0 && !waiting.isEmpty()) {
+                free--;
+                Runnable job = waiting.remove();
+                workers.execute(() -> {
+                    job.run();
+                    ended();
+                });
+            }
+        }
+
+        private synchronized void ended() {
+            free++;
+            startNext();
+        }
+    }
+}

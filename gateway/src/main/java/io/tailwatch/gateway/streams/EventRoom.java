@@ -1,0 +1,84 @@
+package io.tailwatch.gateway.streams;
+
+import io.tailwatch.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Reserves the heap for large events before they are collected and encoded. The {@link Outbox} counts them only afterwards, when
+ * any number may have been begun. On the loop, but for {@link #isTooLarge}.
+ */
+final class EventRoom {
+    /** An event takes about three times its size while it is encoded. */
+    private static final int HEAP_DIVISOR = 8;
+
+    /** Well within what one array holds. */
+    private static final long MOST_EVENT_BYTES = 512L << 20;
+
+    /** After this long a kind of stream is tried again, since its feed may have shrunk. */
+    private static final Duration REFUSED_FOR = Duration.ofSeconds(10);
+
+    private record Turn(long bytes, Runnable start) {}
+
+    private final Outbox outbox;
+    private final Loop loop;
+    private final long mostEventBytes;
+    private final Queue<Turn> turns = new ArrayDeque<>();
+    private final Set<Order.Kind> tooLarge = ConcurrentHashMap.newKeySet();
+    private long reserved;
+
+    EventRoom(Streams.Parts parts, Outbox outbox) {
+        this.outbox = outbox;
+        loop = parts.loop();
+        mostEventBytes = Math.clamp(parts.platform().heapBytes() / HEAP_DIVISOR, Outbox.MAX_BYTES, MOST_EVENT_BYTES);
+    }
+
+    /** Whether no turn would ever have room for it. Streams of its kind are then refused for a while. */
+    boolean refuses(Order.Share share, boolean lost) {
+        if (share.bytes(lost) <= mostEventBytes) {
+            return false;
+        }
+        Order.Kind kind = Order.Kind.of(share.streams().getFirst().subscription);
+        if (tooLarge.add(kind)) {
+            loop.after(REFUSED_FOR, () -> tooLarge.remove(kind));
+        }
+        return true;
+    }
+
+    boolean isTooLarge(Subscription subscription) {
+        return tooLarge.contains(Order.Kind.of(subscription));
+    }
+
+    /** Whether so many bytes can be reserved now, ahead of nobody. */
+    boolean isFreeFor(long bytes) {
+        return turns.isEmpty() && fits(bytes);
+    }
+
+    void reserve(long bytes) {
+        reserved += bytes;
+    }
+
+    void release(long bytes) {
+        reserved -= bytes;
+    }
+
+    /** Runs {@code start} once there is room, which it must reserve at once. */
+    void await(long bytes, Runnable start) {
+        turns.add(new Turn(bytes, start));
+    }
+
+    void review() {
+        while (!turns.isEmpty() && fits(turns.element().bytes)) {
+            turns.remove().start.run();
+        }
+    }
+
+    /** An event that is over the bound by itself goes when it is nearly alone. */
+    private boolean fits(long bytes) {
+        return reserved + outbox.bytes() + bytes <= Outbox.MAX_BYTES
+                || (reserved == 0 && outbox.bytes() <= Outbox.MAX_BYTES / 4);
+    }
+}

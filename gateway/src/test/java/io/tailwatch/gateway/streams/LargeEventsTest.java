@@ -1,0 +1,73 @@
+package io.tailwatch.gateway.streams;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.model.Schedule;
+import io.tailwatch.paths.store.Scratch;
+import io.tailwatch.region.results.ResultSpace;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LargeEventsTest {
+    private static final ResultSpace ON_HEAP = new ResultSpace(1 << 30, Scratch.NONE, _ -> 0);
+    private static final long START = SteppedGateway.START;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void streamsThatResumeALargeFeedTakeTurnsAndARiderPassesThem(boolean manual) {
+        var gateway = new SteppedGateway(manual ? Schedule.MANUAL : Schedule.WALL, ON_HEAP);
+        gateway.add("a", 100, LongStream.range(0, 6000));
+        gateway.begin(8);
+        List<SteppedGateway.Client> feeds = LongStream.rangeClosed(2, 7)
+                .mapToObj(back -> gateway.jsonFeed("a", START - back))
+                .toList();
+        gateway.replyMillis = 100;
+        gateway.pass(300);
+        assertThat(feeds).filteredOn(feed -> feed.writes > 0).hasSize(1);
+
+        SteppedGateway.Client rider = gateway.single(0, START - 7);
+        gateway.replyMillis = 1;
+        gateway.pass(200);
+        assertThat(rider.ticks()).contains(START - 7, START - 1);
+
+        feeds.stream().filter(feed -> feed.writes > 0).forEach(SteppedGateway.Client::leave);
+        gateway.pass(200);
+        assertThat(feeds).filteredOn(feed -> feed.writes > 0).hasSize(2);
+    }
+
+    @Test
+    void aStreamWhoseEventWouldNotFitIsEndedAndRefusedForAWhile() {
+        var gateway = new SteppedGateway(ON_HEAP);
+        gateway.add("a", 100, LongStream.range(0, 60_000));
+        gateway.cluster.book.fix(START + 1);
+        SteppedGateway.Client json = gateway.jsonFeed("a", START);
+        gateway.pass(50);
+        assertThat(json.ended).isTrue();
+        Function<Format, Boolean> isRefused = format -> gateway.streams.isTooLarge(
+                new Subscription(new Subject.Feed("a"), format, OptionalLong.empty(), 15_000));
+        assertThat(isRefused.apply(Format.FEED_EVENTS)).isTrue();
+        assertThat(isRefused.apply(Format.BINARY)).isFalse();
+        gateway.pass(10_000);
+        assertThat(isRefused.apply(Format.FEED_EVENTS)).isFalse();
+    }
+
+    @Test
+    void emptyTicksThatAreSlowToLookUpAreTakenAFewAtATime() {
+        var gateway = new SteppedGateway(ON_HEAP);
+        var subscription = new Subscription(new Subject.Feed("a"), Format.BINARY, OptionalLong.of(0), 15_000);
+        List<Subscriber> stream = List.of(new Subscriber(subscription, gateway.new Client(), 0, 0));
+        AtomicLong nanos = new AtomicLong();
+        assertThat(Order.of(gateway.cluster.book, stream, 0, 512, true, nanos::get)
+                        .ticks())
+                .isEqualTo(512);
+        assertThat(Order.of(gateway.cluster.book, stream, 0, 512, true, () -> nanos.addAndGet(1_000_000))
+                        .ticks())
+                .isBetween(1, 10);
+    }
+}
