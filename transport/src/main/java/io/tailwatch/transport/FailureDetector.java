@@ -50,6 +50,7 @@ public final class FailureDetector implements Liveness {
     private final Stalls stalls;
     private final Announcements announcements;
     private final Verdicts verdicts;
+    private final LinkChecks linkChecks;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private volatile Map<Integer, PeerWatch> byId = Map.of();
     private volatile long majorityUntil;
@@ -72,6 +73,7 @@ public final class FailureDetector implements Liveness {
         time = new Timekeeper(nanos, wall);
         announcements = new Announcements(self, run);
         verdicts = new Verdicts(self, setup.links());
+        linkChecks = new LinkChecks(run);
         majorityUntil = nanos.getAsLong();
         stalls = new Stalls(majorityUntil);
     }
@@ -237,16 +239,12 @@ public final class FailureDetector implements Liveness {
         followMembers(now);
         boolean askAll = time.step(now, !peers.isEmpty());
         BitSet accused = readReports();
-        boolean changed = judge();
+        boolean changed = judge(accused);
         changed |= countMajority(now, turn, accused);
         if (changed) {
             Neighbours.choose(self, peers);
         }
-        if (steps % (2 * STEPS_PER_TURN) == 0 && !peers.isEmpty()) {
-            // Every link, and every clock, is tried now and then.
-            peers.get((int) ((self + steps / (2 * STEPS_PER_TURN)) % peers.size()))
-                    .doubt();
-        }
+        linkChecks.step(peers, accused.get(self), awake);
         boolean tellAll = takeNews();
         boolean beats = turn || (peers.size() <= STEPS_PER_TURN && steps % 2 == 0);
         for (PeerWatch peer : peers) {
@@ -300,7 +298,7 @@ public final class FailureDetector implements Liveness {
         return accused;
     }
 
-    private boolean judge() {
+    private boolean judge(BitSet accused) {
         boolean changed = false;
         boolean hasMajority = hasMajority();
         long awake = stalls.awake();
@@ -309,6 +307,9 @@ public final class FailureDetector implements Liveness {
             Verdict verdict =
                     lostWithZone.contains(peer.id) ? Verdict.LOST : verdicts.next(peer, peers, hasMajority, awake);
             if (verdict != peer.verdict) {
+                if (peer.verdict == Verdict.UP && !peer.ended && peer.report.hasMajority() && !accused.get(peer.id)) {
+                    linkChecks.foundBroken();
+                }
                 peer.verdict = verdict;
                 changed = true;
                 switch (verdict) {
@@ -341,7 +342,7 @@ public final class FailureDetector implements Liveness {
             time.update(now, peers, list.majority(), turn || !report.hasMajority());
         }
         enough &= !setup.needsTime() || time.isKnown(now);
-        boolean aside = verdicts.mustStandAside(peers, list.majority(), awake) && enough;
+        boolean aside = verdicts.mustStandAside(peers, awake) && enough;
         enough &= !aside;
         // A cluster of one needs no lease.
         majorityUntil = enough ? now - age + (peers.isEmpty() ? Long.MAX_VALUE / 2 : LEASE) : now;
@@ -356,7 +357,7 @@ public final class FailureDetector implements Liveness {
         if (changed && enough) {
             LOG.info("Reached a majority of the {} servers", ages.length);
         } else if (changed && aside) {
-            LOG.warn("Standing aside: this server cannot reach one that the others can");
+            LOG.warn("Standing aside: this server cannot reach some that others can");
         } else if (changed) {
             LOG.warn("Cut off from the majority of the {} servers: refusing positions and queries", ages.length);
         }

@@ -7,7 +7,9 @@ import static io.tailwatch.transport.DetectorTimes.PATIENCE;
 import static io.tailwatch.transport.DetectorTimes.SILENCE;
 
 import io.tailwatch.transport.Liveness.Verdict;
+import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Every transition between {@link Verdict}s, and the one that a server passes on itself. Times are awake times. */
 final class Verdicts {
@@ -75,39 +77,40 @@ final class Verdicts {
                 && peers.stream()
                         .noneMatch(
                                 other -> other.id != peer.id && other.verdict != Verdict.LOST && other.isFading(awake))
-                && missers(peer, peers) > 0;
+                && missers(peer, peers).findAny().isPresent();
     }
 
     /**
-     * Every server needs every other for each tick. So of two that cannot reach each other while the majority reaches
-     * both, one gives way: the one with more broken links, or else the higher id. The others then miss it too, and the
-     * one that stays has nothing to give way to. It waits far longer than it takes everyone to notice a crash.
+     * Every server needs every other for each tick. So of two sets that cannot reach each other while both have a majority, one gives
+     * way: the smaller, or else the one without the lowest id. The others then miss its servers too, and the
+     * set that stays has nothing to give way to. It waits far longer than it takes everyone to notice a crash.
      */
-    boolean mustStandAside(List<PeerWatch> peers, int majority, long awake) {
-        int up = 0;
-        for (PeerWatch peer : peers) {
-            up += peer.verdict == Verdict.UP ? 1 : 0;
-        }
-        if (up == peers.size() || !shouldGiveWay(peers, up, majority)) {
+    boolean mustStandAside(List<PeerWatch> peers, long awake) {
+        // Two majorities share a server, which vouches for the far end: only a server with a majority counts as up.
+        List<PeerWatch> farEnd = peers.stream()
+                .filter(peer -> peer.verdict != Verdict.UP
+                        && peers.stream()
+                                .anyMatch(other -> other.verdict == Verdict.UP
+                                        && !other.report.missed().get(peer.id)))
+                .toList();
+        if (farEnd.stream().noneMatch(peer -> givesWay(peer, farEnd, peers))) {
             wholeAwake = awake;
         }
         return awake - wholeAwake > 2 * LEASE;
     }
 
-    private boolean shouldGiveWay(List<PeerWatch> peers, int up, int majority) {
-        List<PeerWatch> unreached = peers.stream()
-                .filter(peer -> peer.verdict != Verdict.UP && up - missers(peer, peers) + 1 >= majority)
-                .toList();
-        return unreached.stream().anyMatch(other -> {
-            long more = unreached.size() - (1 + missers(other, peers));
-            return more > 0 || (more == 0 && self > other.id);
-        });
+    /** This server's own end is all who miss that peer. */
+    private boolean givesWay(PeerWatch unreached, List<PeerWatch> farEnd, List<PeerWatch> peers) {
+        IntSummaryStatistics near =
+                IntStream.concat(IntStream.of(self), missers(unreached, peers)).summaryStatistics();
+        IntSummaryStatistics far = farEnd.stream().mapToInt(peer -> peer.id).summaryStatistics();
+        return near.getCount() < far.getCount() || (near.getCount() == far.getCount() && near.getMin() > far.getMin());
     }
 
-    private static long missers(PeerWatch peer, List<PeerWatch> peers) {
+    private static IntStream missers(PeerWatch peer, List<PeerWatch> peers) {
         return peers.stream()
                 .filter(other ->
                         other.verdict == Verdict.UP && other.report.missed().get(peer.id))
-                .count();
+                .mapToInt(other -> other.id);
     }
 }

@@ -4,7 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.transport.Liveness.Verdict;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -150,5 +156,63 @@ class FailureDetectorTest {
         assertThat(cluster.all.get(1).isUp(0)).isTrue();
         cluster.cut = (_, _) -> false;
         assertThat(cluster.millisUntil(cluster::allUp)).isLessThan(1_000);
+    }
+
+    @Test
+    void ofTwoSetsThatAreCutFromEachOtherOneStandsAside() {
+        int most = (servers - 1) / 2;
+        for (int[] sizes : new int[][] {{servers / 3, servers / 3}, {most, most}, {1, most}}) {
+            List<Integer> ids = shuffledIds();
+            Set<Integer> one = Set.copyOf(ids.subList(0, sizes[0]));
+            Set<Integer> other = Set.copyOf(ids.subList(sizes[0], sizes[0] + sizes[1]));
+            cluster.cut = (from, to) ->
+                    (one.contains(from) && other.contains(to)) || (other.contains(from) && one.contains(to));
+            // As an overdue call would.
+            cluster.all.get(ids.getFirst()).doubt(ids.get(sizes[0]));
+            cluster.time.advance(Duration.ofSeconds(4));
+            Set<Integer> aside = withoutMajority();
+            assertThat(aside).isIn(one, other).hasSize(sizes[0]);
+            for (int look = 0; look < 8; look++) {
+                cluster.time.advance(Duration.ofMillis(500));
+                assertThat(withoutMajority()).isEqualTo(aside);
+            }
+            cluster.cut = (_, _) -> false;
+            assertThat(cluster.millisUntil(cluster::allUp)).isLessThan(1_000);
+        }
+    }
+
+    @Test
+    void aServerThatKeepsOnlyAMinorityOfItsLinksLosesItsMajorityWithinTwoSeconds() {
+        for (int server : shuffledIds().subList(0, 3)) {
+            // It keeps those that it talks to most, which are its neighbours, and the nearest ids.
+            int[] notes = new int[servers];
+            cluster.cut = (from, to) -> from == server && ++notes[to] < 0;
+            cluster.time.advance(Duration.ofSeconds(2));
+            Set<Integer> kept = IntStream.range(0, servers)
+                    .boxed()
+                    .filter(id -> id != server)
+                    .sorted(Comparator.comparing(id -> notes[id] < 10))
+                    .limit(servers / 2 - 1)
+                    .collect(Collectors.toSet());
+            cluster.cut =
+                    (from, to) -> (from == server && !kept.contains(to)) || (to == server && !kept.contains(from));
+            cluster.time.advance(Duration.ofSeconds(2));
+            assertThat(withoutMajority()).containsExactly(server);
+            cluster.cut = (_, _) -> false;
+            assertThat(cluster.millisUntil(cluster::allUp)).isLessThan(1_000);
+        }
+    }
+
+    private List<Integer> shuffledIds() {
+        List<Integer> ids = new ArrayList<>(IntStream.range(0, servers).boxed().toList());
+        Collections.shuffle(ids, cluster.random);
+        return ids;
+    }
+
+    private Set<Integer> withoutMajority() {
+        return IntStream.range(0, servers)
+                .filter(id -> !cluster.all.get(id).hasMajority())
+                .boxed()
+                .collect(Collectors.toSet());
     }
 }
