@@ -32,7 +32,7 @@ final class QueryTable {
             (a, b) -> a.id() != b.id() ? Long.compare(a.id(), b.id()) : Integer.compare(a.generation(), b.generation());
     private static final Comparator<StoredQuery> BY_FEED = (a, b) -> thenById(compareFeeds(a.feed(), b.feed()), a, b);
     private static final Comparator<StoredQuery> BY_RIDER =
-            (a, b) -> thenById(Long.compare(a.rider(), b.rider()), a, b);
+            (a, b) -> thenById(a.rider() != b.rider() ? Long.compare(a.rider(), b.rider()) : Long.compare(a.lastTick(), b.lastTick()), a, b);
     private static final Comparator<StoredQuery> BY_START =
             (a, b) -> thenById(Long.compare(a.firstTick(), b.firstTick()), a, b);
     private static final Comparator<StoredQuery> BY_END =
@@ -188,9 +188,11 @@ final class QueryTable {
         return found;
     }
 
-    boolean hasRider(long rider) {
-        return byRider.lastIn(query -> Long.compare(query.rider(), rider)) != null;
-    }
+    /** Of a query that stands, or whose last tick is the one under way. */
+boolean hasRider(long rider) {
+StoredQuery lastToEnd = byRider.lastIn(query -> Long.compare(query.rider(), rider));
+return lastToEnd != null && (lastToEnd.lastTick() > fixedThrough || lastToEnd.covers(fixedThrough));
+}
 
     /** A rider may come more than once. */
     void forEachRider(long tick, LongConsumer riders) {
@@ -244,6 +246,7 @@ final class QueryTable {
     QueryTable deleting(StoredQuery query, long tick) {
         QueryTable next = new QueryTable(this);
         next.byEnd = query.hasAnEnd() ? byEnd.without(query) : byEnd;
+next.byRider = byRider.without(query);
         next.count(query, -1);
         next.put(query.deletedAfter(tick));
         return next;

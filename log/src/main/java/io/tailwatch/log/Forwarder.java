@@ -1,5 +1,6 @@
 package io.tailwatch.log;
 
+import java.util.function.BooleanSupplier;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.runtime.Futures;
 import java.util.Comparator;
@@ -38,17 +39,8 @@ final class Forwarder {
     /** From any thread. */
     CompletableFuture<Outcomes> save(Save save) {
         if (parts.clock().isEarly(save.tick())) {
-            // To a server that has just woken from a suspend, every position seems early.
-            if (parts.liveness().mayBeBehind()) {
-                if (!parts.liveness().hasMajority()) {
-                    return CompletableFuture.failedFuture(new PositionLog.TimeInDoubtException());
-                }
-                var later = new CompletableFuture<Save>();
-                parts.loop().after(Rounds.POLL, () -> later.complete(save));
-                return later.thenCompose(this::save);
-            }
-            return CompletableFuture.completedFuture(Outcomes.all(Outcome.EARLY.code()));
-        }
+            return refuseAsEarly(save, parts.liveness().checkTime());
+}
         if (!parts.liveness().hasMajority()) {
             return CompletableFuture.completedFuture(Outcomes.NOT_PROPOSED);
         }
@@ -62,7 +54,24 @@ final class Forwarder {
         return held.outcomes;
     }
 
-    /** Requests that leave together. */
+    /** To a server that has just woken from a suspend or a freeze, every position seems early. So it first makes sure of the time. */
+private CompletableFuture<Outcomes> refuseAsEarly(Save save, BooleanSupplier timeIsRight) {
+boolean sure = timeIsRight.getAsBoolean() && !parts.liveness().mayBeBehind();
+if (!parts.clock().isEarly(save.tick())) {
+return save(save);
+}
+if (sure) {
+return CompletableFuture.completedFuture(Outcomes.all(Outcome.EARLY.code()));
+}
+if (!parts.liveness().hasMajority()) {
+return CompletableFuture.failedFuture(new PositionLog.TimeInDoubtException());
+}
+var later = new CompletableFuture<Save>();
+parts.loop().after(Rounds.POLL, () -> later.complete(save));
+return later.thenCompose(held -> refuseAsEarly(held, timeIsRight));
+}
+
+/** Requests that leave together. */
     private final class Holding {
         private final Gathering<Held> held = new Gathering<>(parts.loop(), this::send);
         private final boolean isTimely;

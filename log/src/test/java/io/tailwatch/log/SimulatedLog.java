@@ -1,5 +1,8 @@
 package io.tailwatch.log;
 
+import io.vertx.core.Handler;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine;
 import io.tailwatch.model.Schedule;
@@ -283,7 +286,18 @@ final class SimulatedLog {
             return (now < stalledUntil ? stalledFrom : now) + clockError;
         }
 
-        @Override
+        /** The check finds any error, and takes a round of heartbeats. */
+@Override
+public BooleanSupplier checkTime() {
+var checked = new AtomicBoolean();
+world.after(Duration.ofMillis(100), () -> {
+clockError = 0;
+checked.set(true);
+});
+return checked::get;
+}
+
+@Override
         public void announce(String subject, byte[] value) {}
 
         @Override

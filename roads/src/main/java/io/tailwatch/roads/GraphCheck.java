@@ -26,6 +26,9 @@ public enum GraphCheck {
     private static final String ACCEPTED = "accept.txt";
     private static final int SAMPLE_EDGES = 4096;
 
+/** No distance is longer than all roads together, and 3,600 of them must stay under 2^59 for the search's bounds. */
+private static final long MOST_TOTAL_DM = 100_000_000_000_000L;
+
     /** A position this far from its road's straight line may be nearer to another road. */
     private static final double MAX_BEND_METRES = 10;
 
@@ -40,12 +43,13 @@ public enum GraphCheck {
     }
 
     /**
-     * The folder's graph, marked if coordinates cannot be snapped to it. On an ordinary one this reads a sample of edges
+     * The folder's graph, marked if coordinates cannot be snapped to it. On an ordinary one this reads the lengths, a sample of edges
      * and one line of the file.
      */
     public static RoadGraph checked(Path folder, RoadGraph graph) {
         Path edges = GraphFolder.file(folder, GraphFolder.EDGES);
-        if (OsmnxTables.isEdgeTable(edges)) {
+requireScoresToFit(edges, graph);
+if (OsmnxTables.isEdgeTable(edges)) {
             return graph;
         }
         List<String> waived = waived(folder.resolve(ACCEPTED));
@@ -60,7 +64,14 @@ public enum GraphCheck {
         return new RoadGraph(graph.image(), complaint.apply(GEOMETRY));
     }
 
-    private static List<String> waived(Path file) {
+    /** This one cannot be waived. */
+private static void requireScoresToFit(Path edges, RoadGraph graph) {
+if (IntStream.range(0, graph.edgeCount()).mapToLong(graph::lengthDm).sum() > MOST_TOTAL_DM) {
+throw new BadInputException(edges + ": the lengths add up to over 10 billion km, which is more than scores can hold");
+}
+}
+
+private static List<String> waived(Path file) {
         try {
             return Files.exists(file) ? List.of(Files.readString(file).split("\\s+")) : List.of();
         } catch (IOException e) {

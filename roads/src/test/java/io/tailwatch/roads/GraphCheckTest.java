@@ -132,4 +132,17 @@ class GraphCheckTest {
         saveEdges(",osmid", edge -> row(edge, metres(edge) + 0.2) + (edge == 7 ? ",1" + mirror(edge) + ",2" : ",3"));
         assertThat(GraphFolder.read(folder).edgeCount()).isEqualTo(TOWN.edgeCount() + 1);
     }
+
+    @Test
+void roadsThatAreTooLongForAScoreAreRefused() {
+    GraphBuilder road = new GraphBuilder();
+    road.addNode(0, 0, 0);
+    for (int edge = 0; edge < 50_000; edge++) {
+        road.addNode(edge + 1, 0, 0);
+        road.addEdge(edge, edge, edge + 1, Integer.MAX_VALUE);
+    }
+    assertThatThrownBy(() -> GraphCheck.checked(folder, road.build()))
+            .isInstanceOf(BadInputException.class)
+            .hasMessageContaining("more than scores can hold");
+}
 }

@@ -24,7 +24,7 @@ final class Connection {
         void closed(Connection connection);
     }
 
-    static final int MAX_BODY_BYTES = 1 << 30;
+    static final int MAX_BODY_BYTES = Peers.MAX_BODY_BYTES;
 
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
     private static final int MAX_HELLO_BYTES = 4096;

@@ -1,5 +1,6 @@
 package io.tailwatch.transport;
 
+import java.util.function.BooleanSupplier;
 import static io.tailwatch.transport.DetectorTimes.LEASE;
 import static io.tailwatch.transport.DetectorTimes.MILLI;
 import static io.tailwatch.transport.DetectorTimes.SILENCE;
@@ -149,6 +150,11 @@ public final class FailureDetector implements Liveness {
     }
 
     @Override
+public BooleanSupplier checkTime() {
+return time.check();
+}
+
+@Override
     public long latestMillis() {
         return time.latestMillis();
     }

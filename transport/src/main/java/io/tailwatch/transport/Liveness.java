@@ -1,5 +1,6 @@
 package io.tailwatch.transport;
 
+import java.util.function.BooleanSupplier;
 import java.util.List;
 import java.util.Optional;
 
@@ -56,7 +57,15 @@ public interface Liveness {
         return false;
     }
 
-    /** {@link #nowMillis()}, or a later time if the machine may just have been suspended. Lateness is judged by this. */
+    /**
+ * Gives a test that passes once a round trip which began after this call has shown that the time is right. Nothing else can tell a
+ * machine that was frozen with all its clocks. It takes a few heartbeats.
+ */
+default BooleanSupplier checkTime() {
+return () -> true;
+}
+
+/** {@link #nowMillis()}, or a later time if the machine may just have been suspended. Lateness is judged by this. */
     default long latestMillis() {
         return nowMillis();
     }

@@ -102,7 +102,11 @@ final class PeerWatch {
         return latest != null && clock.takeSlip(latest.sent(), received);
     }
 
-    /** Whether a round trip that began then or later has ended. */
+    long roundTripStart() {
+return roundTripStart;
+}
+
+/** Whether a round trip that began then or later has ended. */
     boolean hasAnsweredSince(long time) {
         return echoed && roundTripStart - time >= 0;
     }

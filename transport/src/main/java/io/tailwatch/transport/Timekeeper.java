@@ -1,5 +1,6 @@
 package io.tailwatch.transport;
 
+import java.util.function.BooleanSupplier;
 import static io.tailwatch.transport.DetectorTimes.CLOCK_SLIP;
 import static io.tailwatch.transport.DetectorTimes.LEASE;
 import static io.tailwatch.transport.DetectorTimes.MILLI;
@@ -36,6 +37,9 @@ final class Timekeeper {
     private long sureAt;
     private boolean mustAsk;
 
+/** When the latest round trip that has ended began. */
+private volatile long checkedFrom;
+
     /** What this server adds to its monotonic clock to get its wall clock: now, and when the time was last certain. */
     private long wallOffset;
 
@@ -47,6 +51,7 @@ final class Timekeeper {
         heardAt = nanos.getAsLong();
         doubtedAt = heardAt;
         sureAt = heardAt;
+checkedFrom = heardAt - 1;
         wallOffset = clock.ownOffset();
         sureWallOffset = wallOffset;
     }
@@ -70,7 +75,13 @@ final class Timekeeper {
         return Math.abs(clock.ownOffset() - sureWallOffset) > CLOCK_SLIP || doubtful;
     }
 
-    /** Whether this server knows the majority's time, or did a moment ago. */
+    /** See {@link Liveness#checkTime}. */
+BooleanSupplier check() {
+long now = nanos.getAsLong();
+return () -> (alone || checkedFrom - now > 0) && !isInDoubt();
+}
+
+/** Whether this server knows the majority's time, or did a moment ago. */
     boolean isKnown(long now) {
         return clock.agreedOffset().isPresent() && !clock.isDisputed() && now - sureAt < LEASE;
     }
@@ -99,6 +110,10 @@ final class Timekeeper {
         } else if (unchecked && peer.verdict == Liveness.Verdict.UP && peer.hasAnsweredSince(silenceEndedAt)) {
             unchecked = false;
         }
+// After any doubt that this beat has raised.
+if (peer.verdict == Liveness.Verdict.UP && peer.hasAnsweredSince(checkedFrom)) {
+checkedFrom = peer.roundTripStart();
+}
         heardAt = now;
     }
 

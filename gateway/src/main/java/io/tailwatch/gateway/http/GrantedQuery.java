@@ -1,5 +1,7 @@
 package io.tailwatch.gateway.http;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import io.tailwatch.gateway.http.QueryTokens.Grant;
 import io.tailwatch.gateway.streams.Format;
 import io.tailwatch.gateway.streams.Sink;
@@ -22,7 +24,11 @@ final class GrantedQuery {
 
     private static final long PATIENCE_MILLIS = 5000;
 
-    private final Gateway.Parts parts;
+    /** Room for a few phones, and for streams that a lost network has left open. */
+static final int MOST_STREAMS = 32;
+
+private final Gateway.Parts parts;
+private final Map<String, Integer> streamsByQuery = new ConcurrentHashMap<>();
     private final QueryRoutes queries;
 
     GrantedQuery(Gateway.Parts parts, QueryRoutes queries) {
@@ -30,7 +36,16 @@ final class GrantedQuery {
         this.queries = queries;
     }
 
-    CompletableFuture<Subject.Single> subject(Grant grant) {
+    /** Counts a stream until its request ends. A phone is not trusted, so it gets only a few of the server's. */
+void countStream(Grant grant, RoutingContext request) {
+int open = streamsByQuery.merge(grant.query(), 1, Integer::sum);
+request.addEndHandler(_ -> streamsByQuery.computeIfPresent(grant.query(), (_, count) -> count == 1 ? null : count - 1));
+if (open > MOST_STREAMS) {
+throw new Refusal(429, "this query's tokens already have " + MOST_STREAMS + " streams open on this server");
+}
+}
+
+CompletableFuture<Subject.Single> subject(Grant grant) {
         return known(grant)
                 .map(CompletableFuture::completedFuture)
                 .orElseGet(() -> queries.sync()

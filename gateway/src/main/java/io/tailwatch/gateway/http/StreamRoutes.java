@@ -87,7 +87,8 @@ final class StreamRoutes {
         if (!grant.query().equals(Long.toString(named.id()))) {
             throw new Refusal(403, "this token is for query " + grant.query());
         }
-        Replies.whenDone(request, granted.subject(grant), subject -> {
+        granted.countStream(grant, request);
+Replies.whenDone(request, granted.subject(grant), subject -> {
             if (subject.addedVersion() != named.addedVersion().orElse(subject.addedVersion())) {
                 throw new Refusal(403, "this token is for another query with that id");
             }
@@ -137,7 +138,10 @@ final class StreamRoutes {
             closeAfterReply(context);
             throw new Refusal(429, "this server has too many open streams; use a feed, or another server");
         }
-        if (response.closed()) {
+        if (parts.streams().isTooLarge(subscription)) {
+throw new Refusal(429, "one event of this feed would take too much of this server's memory; ask for the binary form, or divide the queries among feeds");
+}
+if (response.closed()) {
             return;
         }
         if (subscription.subject() instanceof Subject.Single single) {

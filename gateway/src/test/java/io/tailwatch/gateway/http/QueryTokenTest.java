@@ -1,5 +1,7 @@
 package io.tailwatch.gateway.http;
 
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import static io.tailwatch.gateway.http.TestGateway.secretFor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -221,4 +223,20 @@ class QueryTokenTest {
         assertThat(old.verify(token("")).orElseThrow().grant().isFor(there, "old"))
                 .isTrue();
     }
+
+    @Test
+void holdsOnlyAFewOfTheServersStreams() throws IOException {
+    String path = "/v1/queries/7/results?access_token=" + token("");
+    List<EventStream> streams = new ArrayList<>();
+    while (streams.size() < GrantedQuery.MOST_STREAMS) {
+        streams.add(api.stream(path));
+    }
+    api.get(path).assertRefused(429, "streams open");
+    for (EventStream stream : streams) {
+        stream.close();
+    }
+    // A query that has ended gives its last events at once.
+api.send("DELETE", "/v1/queries/7", "", as(Right.QUERY));
+TestGateway.await("room again", () -> api.get(path + "&from=4").status() == 200);
+}
 }

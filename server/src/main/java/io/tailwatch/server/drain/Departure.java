@@ -1,5 +1,6 @@
 package io.tailwatch.server.drain;
 
+import java.util.List;
 import io.tailwatch.consensus.HandoverTime;
 import io.tailwatch.consensus.HostedGroups;
 import io.tailwatch.transport.Drain;
@@ -68,11 +69,19 @@ final class Departure {
                                 .usesRegionOf(parts.self(), parts.clock().published()));
     }
 
-    /** A replica that is catching up, as after the restart before this one, cannot yet stand in for the one here. */
+    /**
+ * A replica that is catching up, as after the restart before this one, cannot yet stand in for the one here. One that is down may
+ * return or be replaced in time, which matters if the others are no majority.
+ */
     private boolean isNeededBy(int group) {
         HostedGroups groups = parts.groups();
         return groups.leads(group)
                 || (groups.replicas(group).contains(parts.self())
-                        && groups.absentFrom(group).stream().anyMatch(parts.liveness()::isUp));
-    }
+                        && (groups.absentFrom(group).stream().anyMatch(parts.liveness()::isUp) || isInEveryMajorityOf(groups.replicas(group), groups.absentFrom(group))));
+}
+
+private boolean isInEveryMajorityOf(List<Integer> replicas, List<Integer> absent) {
+long others = replicas.stream().filter(server -> server != parts.self() && !absent.contains(server)).count();
+return !absent.isEmpty() && 2 * others <= replicas.size();
+}
 }

@@ -37,7 +37,7 @@ public final class MemoryAccount {
     private static final double KEPT_FOR_VEHICLES = 0.3;
     static final int USUAL_K = 10;
 
-    /** A server's warm-up holds about this many paths, counting the room that its regions take in advance. */
+    /** A region takes its room some thousands of paths at a time, and a smaller heap would be all overhead. */
     private static final int LEAST_PATHS = 45_000;
 
     /** A refusal is a problem for so long, which is longer than the usual interval between scrapes. */
@@ -130,7 +130,7 @@ public final class MemoryAccount {
         QueryLimit queryLimit =
                 new QueryLimit((long) Math.max(0, forQueries), footprint.bytesPerQuery(), footprint.bytesPerK());
         double forVehicles = pool - Math.max(KEPT_FOR_QUERIES * pool, (double) queryLimit.bytesOf(queries));
-        double withReserve = Math.max(0, forVehicles) / (double) footprint.bytesPerVehicle();
+        double withReserve = Math.min(Math.max(0, forVehicles) / (double) footprint.bytesPerVehicle(), (double) footprint.mostPathsInReplies() / footprint.regionShare());
         long vehicleLimit = (long) (withReserve / (1 + VehicleRoom.RESERVE)) / config.shards() * config.shards();
         long regionPaths = (long) (withReserve * footprint.regionShare());
         double leftHere = pool(heapBytes, footprint)
@@ -139,7 +139,7 @@ public final class MemoryAccount {
         return new Limits(
                 vehicleLimit / config.shards(),
                 regionPaths,
-                Math.max(regionPaths, (long) (leftHere / PredictingEngine.mostBytesPerPath(config.window()))),
+                Math.max(regionPaths, Math.min(footprint.mostPathsInReplies(), (long) (leftHere / PredictingEngine.mostBytesPerPath(config.window())))),
                 (long) (PredictingEngine.HEAP_SHARE * (double) heapBytes)
                         + Math.min(footprint.keptBytes(queries), queryLimit.maxBytes()),
                 queryLimit,

@@ -47,13 +47,7 @@ public record SimulatedGateway(
         long[] points = IntStream.range(0, batch.size())
                 .mapToLong(i -> graph.point(batch.edgeIds()[i], batch.offsetsDm()[i]))
                 .toArray();
-        if (!schedule.manual() && !liveness.mayBeBehind() && tick > schedule.tickAt(liveness.nowMillis()) + 2) {
-            byte[] outcomes = new byte[points.length];
-            for (int i = 0; i < outcomes.length; i++) {
-                outcomes[i] = (points[i] == Point.NONE ? Outcome.INVALID : Outcome.EARLY).code();
-            }
-            return CompletableFuture.completedFuture(receipt(tick, outcomes));
-        }
+        
         CompletableFuture<Void> named = schedule.manual() && book.currentTick().isEmpty()
                 ? Refusal.unavailableIfFails(book.nameTick(tick), "start the manual clock")
                 : CompletableFuture.completedFuture(null);
