@@ -31,8 +31,10 @@ final class QueryTable {
     private static final Comparator<StoredQuery> BY_ID =
             (a, b) -> a.id() != b.id() ? Long.compare(a.id(), b.id()) : Integer.compare(a.generation(), b.generation());
     private static final Comparator<StoredQuery> BY_FEED = (a, b) -> thenById(compareFeeds(a.feed(), b.feed()), a, b);
-    private static final Comparator<StoredQuery> BY_RIDER =
-            (a, b) -> thenById(a.rider() != b.rider() ? Long.compare(a.rider(), b.rider()) : Long.compare(a.lastTick(), b.lastTick()), a, b);
+    private static final Comparator<StoredQuery> BY_RIDER = (a, b) -> thenById(
+            a.rider() != b.rider() ? Long.compare(a.rider(), b.rider()) : Long.compare(a.lastTick(), b.lastTick()),
+            a,
+            b);
     private static final Comparator<StoredQuery> BY_START =
             (a, b) -> thenById(Long.compare(a.firstTick(), b.firstTick()), a, b);
     private static final Comparator<StoredQuery> BY_END =
@@ -185,14 +187,15 @@ final class QueryTable {
                 found.add(query.query());
             }
         });
+found.sort(Comparator.comparingLong(Query::id));
         return found;
     }
 
     /** Of a query that stands, or whose last tick is the one under way. */
-boolean hasRider(long rider) {
-StoredQuery lastToEnd = byRider.lastIn(query -> Long.compare(query.rider(), rider));
-return lastToEnd != null && (lastToEnd.lastTick() > fixedThrough || lastToEnd.covers(fixedThrough));
-}
+    boolean hasRider(long rider) {
+        StoredQuery lastToEnd = byRider.lastIn(query -> Long.compare(query.rider(), rider));
+        return lastToEnd != null && (lastToEnd.lastTick() > fixedThrough || lastToEnd.covers(fixedThrough));
+    }
 
     /** A rider may come more than once. */
     void forEachRider(long tick, LongConsumer riders) {
@@ -246,7 +249,7 @@ return lastToEnd != null && (lastToEnd.lastTick() > fixedThrough || lastToEnd.co
     QueryTable deleting(StoredQuery query, long tick) {
         QueryTable next = new QueryTable(this);
         next.byEnd = query.hasAnEnd() ? byEnd.without(query) : byEnd;
-next.byRider = byRider.without(query);
+        next.byRider = byRider.without(query);
         next.count(query, -1);
         next.put(query.deletedAfter(tick));
         return next;

@@ -155,15 +155,16 @@ class QueryTableTest {
     }
 
     @Test
-void aRiderCountsOnlyUntilItsLastQueryHasEnded() {
-    log.apply(log.adding(100, new Query(1, 7, 1, "app", List.of(), Query.AT_ONCE, 105), Query.of(2, 7, 1), Query.of(3, 8, 1)));
-    log.apply(log.ending(101, 2));
-    log.apply(log.ending(101, 3));
-    log.apply(new Command.Fix(105));
-    assertThat(log.state.queries().hasRider(7)).isTrue();
-    assertThat(log.state.queries().hasRider(8)).isFalse();
-    log.apply(new Command.Fix(106));
-    assertThat(log.state.queries().hasRider(7)).isFalse();
-    assertThat(log.state.queries().lives(1)).hasSize(1);
-}
+    void aRiderCountsOnlyUntilItsLastQueryHasEnded() {
+        log.apply(log.adding(
+                100, new Query(1, 7, 1, "app", List.of(), Query.AT_ONCE, 105), Query.of(2, 7, 1), Query.of(3, 8, 1)));
+        log.apply(log.ending(101, 2));
+        log.apply(log.ending(101, 3));
+        log.apply(new Command.Fix(105));
+        assertThat(log.state.queries().hasRider(7)).isTrue();
+        assertThat(log.state.queries().hasRider(8)).isFalse();
+        log.apply(new Command.Fix(106));
+        assertThat(log.state.queries().hasRider(7)).isFalse();
+        assertThat(log.state.queries().lives(1)).hasSize(1);
+    }
 }

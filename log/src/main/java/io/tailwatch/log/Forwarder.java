@@ -1,11 +1,11 @@
 package io.tailwatch.log;
 
-import java.util.function.BooleanSupplier;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.runtime.Futures;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /** A gateway's side of saving. It holds requests until their round ends, and sends each shard's leader one message. */
@@ -40,7 +40,7 @@ final class Forwarder {
     CompletableFuture<Outcomes> save(Save save) {
         if (parts.clock().isEarly(save.tick())) {
             return refuseAsEarly(save, parts.liveness().checkTime());
-}
+        }
         if (!parts.liveness().hasMajority()) {
             return CompletableFuture.completedFuture(Outcomes.NOT_PROPOSED);
         }
@@ -55,23 +55,23 @@ final class Forwarder {
     }
 
     /** To a server that has just woken from a suspend or a freeze, every position seems early. So it first makes sure of the time. */
-private CompletableFuture<Outcomes> refuseAsEarly(Save save, BooleanSupplier timeIsRight) {
-boolean sure = timeIsRight.getAsBoolean() && !parts.liveness().mayBeBehind();
-if (!parts.clock().isEarly(save.tick())) {
-return save(save);
-}
-if (sure) {
-return CompletableFuture.completedFuture(Outcomes.all(Outcome.EARLY.code()));
-}
-if (!parts.liveness().hasMajority()) {
-return CompletableFuture.failedFuture(new PositionLog.TimeInDoubtException());
-}
-var later = new CompletableFuture<Save>();
-parts.loop().after(Rounds.POLL, () -> later.complete(save));
-return later.thenCompose(held -> refuseAsEarly(held, timeIsRight));
-}
+    private CompletableFuture<Outcomes> refuseAsEarly(Save save, BooleanSupplier timeIsRight) {
+        boolean sure = timeIsRight.getAsBoolean() && !parts.liveness().mayBeBehind();
+        if (!parts.clock().isEarly(save.tick())) {
+            return save(save);
+        }
+        if (sure) {
+            return CompletableFuture.completedFuture(Outcomes.all(Outcome.EARLY.code()));
+        }
+        if (!parts.liveness().hasMajority()) {
+            return CompletableFuture.failedFuture(new PositionLog.TimeInDoubtException());
+        }
+        var later = new CompletableFuture<Save>();
+        parts.loop().after(Rounds.POLL, () -> later.complete(save));
+        return later.thenCompose(held -> refuseAsEarly(held, timeIsRight));
+    }
 
-/** Requests that leave together. */
+    /** Requests that leave together. */
     private final class Holding {
         private final Gathering<Held> held = new Gathering<>(parts.loop(), this::send);
         private final boolean isTimely;

@@ -1,10 +1,12 @@
 package io.tailwatch.log;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Schedule;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class EarlyPositionsTest {
     private final SimulatedLog cluster = new SimulatedLog(1, 3, 1, Schedule.WALL);
 

@@ -1,8 +1,5 @@
 package io.tailwatch.log;
 
-import io.vertx.core.Handler;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine;
 import io.tailwatch.model.Schedule;
@@ -14,6 +11,7 @@ import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Topic;
+import io.vertx.core.Handler;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
@@ -30,6 +28,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /** The log's real write path on every server of a cluster, over a simulated network and consensus. */
@@ -287,17 +287,17 @@ final class SimulatedLog {
         }
 
         /** The check finds any error, and takes a round of heartbeats. */
-@Override
-public BooleanSupplier checkTime() {
-var checked = new AtomicBoolean();
-world.after(Duration.ofMillis(100), () -> {
-clockError = 0;
-checked.set(true);
-});
-return checked::get;
-}
+        @Override
+        public BooleanSupplier checkTime() {
+            var checked = new AtomicBoolean();
+            world.after(Duration.ofMillis(100), () -> {
+                clockError = 0;
+                checked.set(true);
+            });
+            return checked::get;
+        }
 
-@Override
+        @Override
         public void announce(String subject, byte[] value) {}
 
         @Override

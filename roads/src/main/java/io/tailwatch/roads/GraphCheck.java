@@ -26,8 +26,8 @@ public enum GraphCheck {
     private static final String ACCEPTED = "accept.txt";
     private static final int SAMPLE_EDGES = 4096;
 
-/** No distance is longer than all roads together, and 3,600 of them must stay under 2^59 for the search's bounds. */
-private static final long MOST_TOTAL_DM = 100_000_000_000_000L;
+    /** No distance is longer than all roads together, and 3,600 of them must stay under 2^59 for the search's bounds. */
+    private static final long MOST_TOTAL_DM = 100_000_000_000_000L;
 
     /** A position this far from its road's straight line may be nearer to another road. */
     private static final double MAX_BEND_METRES = 10;
@@ -48,8 +48,8 @@ private static final long MOST_TOTAL_DM = 100_000_000_000_000L;
      */
     public static RoadGraph checked(Path folder, RoadGraph graph) {
         Path edges = GraphFolder.file(folder, GraphFolder.EDGES);
-requireScoresToFit(edges, graph);
-if (OsmnxTables.isEdgeTable(edges)) {
+        requireScoresToFit(edges, graph);
+        if (OsmnxTables.isEdgeTable(edges)) {
             return graph;
         }
         List<String> waived = waived(folder.resolve(ACCEPTED));
@@ -65,13 +65,14 @@ if (OsmnxTables.isEdgeTable(edges)) {
     }
 
     /** This one cannot be waived. */
-private static void requireScoresToFit(Path edges, RoadGraph graph) {
-if (IntStream.range(0, graph.edgeCount()).mapToLong(graph::lengthDm).sum() > MOST_TOTAL_DM) {
-throw new BadInputException(edges + ": the lengths add up to over 10 billion km, which is more than scores can hold");
-}
-}
+    private static void requireScoresToFit(Path edges, RoadGraph graph) {
+        if (IntStream.range(0, graph.edgeCount()).mapToLong(graph::lengthDm).sum() > MOST_TOTAL_DM) {
+            throw new BadInputException(
+                    edges + ": the lengths add up to over 10 billion km, which is more than scores can hold");
+        }
+    }
 
-private static List<String> waived(Path file) {
+    private static List<String> waived(Path file) {
         try {
             return Files.exists(file) ? List.of(Files.readString(file).split("\\s+")) : List.of();
         } catch (IOException e) {

@@ -134,15 +134,15 @@ class GraphCheckTest {
     }
 
     @Test
-void roadsThatAreTooLongForAScoreAreRefused() {
-    GraphBuilder road = new GraphBuilder();
-    road.addNode(0, 0, 0);
-    for (int edge = 0; edge < 50_000; edge++) {
-        road.addNode(edge + 1, 0, 0);
-        road.addEdge(edge, edge, edge + 1, Integer.MAX_VALUE);
+    void roadsThatAreTooLongForAScoreAreRefused() {
+        GraphBuilder road = new GraphBuilder();
+        road.addNode(0, 0, 0);
+        for (int edge = 0; edge < 50_000; edge++) {
+            road.addNode(edge + 1, 0, 0);
+            road.addEdge(edge, edge, edge + 1, Integer.MAX_VALUE);
+        }
+        assertThatThrownBy(() -> GraphCheck.checked(folder, road.build()))
+                .isInstanceOf(BadInputException.class)
+                .hasMessageContaining("more than scores can hold");
     }
-    assertThatThrownBy(() -> GraphCheck.checked(folder, road.build()))
-            .isInstanceOf(BadInputException.class)
-            .hasMessageContaining("more than scores can hold");
-}
 }

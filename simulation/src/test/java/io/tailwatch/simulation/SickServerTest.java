@@ -180,21 +180,23 @@ class SickServerTest {
     }
 
     @Test
-void aStoppingServerWaitsForTheReturnOfAReplicaWithoutWhichItsShardWouldStop() {
-Simulation.pass(new Scenario(1, 7, 3, 12, false, 20, (crew, injector) -> {
-crew.world.run(10_000);
-List<SimulatedServer> replicas = crew.cluster.consensus.votersOf(1).stream().map(crew.cluster::server).toList();
-SimulatedServer.Running stopping = replicas.get(1).running();
-injector.inject(Fault.CRASH, replicas.get(0), 14_000);
-crew.world.run(1000);
-injector.inject(Fault.STOP, replicas.get(1), 5000);
-crew.world.run(12_500);
-assertThat(stopping.jvm().isAlive()).isTrue();
-crew.world.run(15_000);
-}));
-}
+    void aStoppingServerWaitsForTheReturnOfAReplicaWithoutWhichItsShardWouldStop() {
+        Simulation.pass(new Scenario(1, 7, 3, 12, false, 20, (crew, injector) -> {
+            crew.world.run(10_000);
+            List<SimulatedServer> replicas = crew.cluster.consensus.votersOf(1).stream()
+                    .map(crew.cluster::server)
+                    .toList();
+            SimulatedServer.Running stopping = replicas.get(1).running();
+            injector.inject(Fault.CRASH, replicas.get(0), 14_000);
+            crew.world.run(1000);
+            injector.inject(Fault.STOP, replicas.get(1), 5000);
+            crew.world.run(12_500);
+            assertThat(stopping.jvm().isAlive()).isTrue();
+            crew.world.run(15_000);
+        }));
+    }
 
-@Test
+    @Test
     void whenAllAreStoppedNoneWaits() {
         Simulation.pass(new Scenario(1, 5, 3, 12, false, 20, (crew, injector) -> {
             crew.world.run(10_000);

@@ -1,6 +1,5 @@
 package io.tailwatch.transport;
 
-import java.util.function.BooleanSupplier;
 import static io.tailwatch.transport.DetectorTimes.LEASE;
 import static io.tailwatch.transport.DetectorTimes.MILLI;
 import static io.tailwatch.transport.DetectorTimes.SILENCE;
@@ -21,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -150,11 +150,11 @@ public final class FailureDetector implements Liveness {
     }
 
     @Override
-public BooleanSupplier checkTime() {
-return time.check();
-}
+    public BooleanSupplier checkTime() {
+        return time.check();
+    }
 
-@Override
+    @Override
     public long latestMillis() {
         return time.latestMillis();
     }

@@ -1,8 +1,8 @@
 package io.tailwatch.transport;
 
-import java.util.function.BooleanSupplier;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /** What heartbeats tell this server. Thread-safe and cheap to ask. */
 public interface Liveness {
@@ -58,14 +58,14 @@ public interface Liveness {
     }
 
     /**
- * Gives a test that passes once a round trip which began after this call has shown that the time is right. Nothing else can tell a
- * machine that was frozen with all its clocks. It takes a few heartbeats.
- */
-default BooleanSupplier checkTime() {
-return () -> true;
-}
+     * Gives a test that passes once a round trip which began after this call has shown that the time is right. Nothing else can tell a
+     * machine that was frozen with all its clocks. It takes a few heartbeats.
+     */
+    default BooleanSupplier checkTime() {
+        return () -> true;
+    }
 
-/** {@link #nowMillis()}, or a later time if the machine may just have been suspended. Lateness is judged by this. */
+    /** {@link #nowMillis()}, or a later time if the machine may just have been suspended. Lateness is judged by this. */
     default long latestMillis() {
         return nowMillis();
     }

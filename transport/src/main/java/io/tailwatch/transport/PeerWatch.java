@@ -103,10 +103,10 @@ final class PeerWatch {
     }
 
     long roundTripStart() {
-return roundTripStart;
-}
+        return roundTripStart;
+    }
 
-/** Whether a round trip that began then or later has ended. */
+    /** Whether a round trip that began then or later has ended. */
     boolean hasAnsweredSince(long time) {
         return echoed && roundTripStart - time >= 0;
     }

@@ -5,8 +5,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Requests and replies between servers. A call to oneself skips the network. */
 public interface Peers {
-/** Of a request or a reply. */
-int MAX_BODY_BYTES = 1 << 30;
+    /** Of a request or a reply. */
+    int MAX_BODY_BYTES = 1 << 30;
     /** Runs on a network thread, so it must not block. A failed future fails the caller's. */
     interface Handler {
         CompletableFuture<byte[]> handle(int caller, byte[] request);

@@ -1,6 +1,5 @@
 package io.tailwatch.transport;
 
-import java.util.function.BooleanSupplier;
 import static io.tailwatch.transport.DetectorTimes.CLOCK_SLIP;
 import static io.tailwatch.transport.DetectorTimes.LEASE;
 import static io.tailwatch.transport.DetectorTimes.MILLI;
@@ -11,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -37,8 +37,8 @@ final class Timekeeper {
     private long sureAt;
     private boolean mustAsk;
 
-/** When the latest round trip that has ended began. */
-private volatile long checkedFrom;
+    /** When the latest round trip that has ended began. */
+    private volatile long checkedFrom;
 
     /** What this server adds to its monotonic clock to get its wall clock: now, and when the time was last certain. */
     private long wallOffset;
@@ -51,7 +51,7 @@ private volatile long checkedFrom;
         heardAt = nanos.getAsLong();
         doubtedAt = heardAt;
         sureAt = heardAt;
-checkedFrom = heardAt - 1;
+        checkedFrom = heardAt - 1;
         wallOffset = clock.ownOffset();
         sureWallOffset = wallOffset;
     }
@@ -76,12 +76,12 @@ checkedFrom = heardAt - 1;
     }
 
     /** See {@link Liveness#checkTime}. */
-BooleanSupplier check() {
-long now = nanos.getAsLong();
-return () -> (alone || checkedFrom - now > 0) && !isInDoubt();
-}
+    BooleanSupplier check() {
+        long now = nanos.getAsLong();
+        return () -> (alone || checkedFrom - now > 0) && !isInDoubt();
+    }
 
-/** Whether this server knows the majority's time, or did a moment ago. */
+    /** Whether this server knows the majority's time, or did a moment ago. */
     boolean isKnown(long now) {
         return clock.agreedOffset().isPresent() && !clock.isDisputed() && now - sureAt < LEASE;
     }
@@ -110,10 +110,10 @@ return () -> (alone || checkedFrom - now > 0) && !isInDoubt();
         } else if (unchecked && peer.verdict == Liveness.Verdict.UP && peer.hasAnsweredSince(silenceEndedAt)) {
             unchecked = false;
         }
-// After any doubt that this beat has raised.
-if (peer.verdict == Liveness.Verdict.UP && peer.hasAnsweredSince(checkedFrom)) {
-checkedFrom = peer.roundTripStart();
-}
+        // After any doubt that this beat has raised.
+        if (peer.verdict == Liveness.Verdict.UP && peer.hasAnsweredSince(checkedFrom)) {
+            checkedFrom = peer.roundTripStart();
+        }
         heardAt = now;
     }
 

@@ -70,7 +70,8 @@ class LivenessTest {
                     "0 cut off",
                     () -> !liveness(0).hasMajority()
                             && !liveness(0).isUp(1)
-                            && !liveness(1).isUp(0) && liveness(1).isUp(2));
+                            && !liveness(1).isUp(0)
+                            && liveness(1).isUp(2));
             relays.heal();
         }
         networks.awaitAllUp();
@@ -81,7 +82,12 @@ class LivenessTest {
         config.members().forEach(member -> networks.start(relays.seenBy(member.id(), config), member));
         networks.awaitAllUp();
         relays.cut(0, 2);
-        await("2 aside", () -> !liveness(2).hasMajority() && !liveness(1).isUp(2) && liveness(0).hasMajority() && liveness(1).isUp(0));
+        await(
+                "2 aside",
+                () -> !liveness(2).hasMajority()
+                        && !liveness(1).isUp(2)
+                        && liveness(0).hasMajority()
+                        && liveness(1).isUp(0));
         relays.heal();
         networks.awaitAllUp();
     }
@@ -161,13 +167,14 @@ class LivenessTest {
                             .filter(heard -> Arrays.equals(heard, mark))
                             .isPresent());
             for (int id = 0; id < 2; id++) {
-                // A slow round trip blurs the time until a quicker one. WrongClockTest bounds the error at every moment.
-Liveness server = liveness(id);
-await("the right time", () -> {
-long before = System.currentTimeMillis();
-long time = server.nowMillis();
-return time >= before - 100 && time <= System.currentTimeMillis() + 100;
-});
+                // A slow round trip blurs the time until a quicker one. WrongClockTest bounds the error at every
+                // moment.
+                Liveness server = liveness(id);
+                await("the right time", () -> {
+                    long before = System.currentTimeMillis();
+                    long time = server.nowMillis();
+                    return time >= before - 100 && time <= System.currentTimeMillis() + 100;
+                });
             }
         }
     }

@@ -1,14 +1,14 @@
 package io.tailwatch.transport;
 
-import java.util.function.BooleanSupplier;
 import static io.tailwatch.transport.DetectorTimes.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Server 1's monotonic clock goes wrong, with or without its wall clock. All times are simulated. */
 @ParameterizedClass
@@ -46,37 +46,42 @@ class WrongClockTest {
     }
 
     /** Both clocks stand still, and what was sent to it meanwhile is lost. */
-private Liveness thawAfterThreeSeconds() {
-cluster.cut = (from, to) -> from == 1 || to == 1;
-cluster.time.advance(Duration.ofMillis(10));
-cluster.pause(1, 3_000);
-cluster.time.advance(Duration.ofSeconds(3).minusNanos(1));
-cluster.monotonicErrors[1] -= 3_000 * MILLI;
-cluster.wallErrors[1] -= 3_000 * MILLI;
-return cluster.all.get(1);
-}
+    private Liveness thawAfterThreeSeconds() {
+        cluster.cut = (from, to) -> from == 1 || to == 1;
+        cluster.time.advance(Duration.ofMillis(10));
+        cluster.pause(1, 3_000);
+        cluster.time.advance(Duration.ofSeconds(3).minusNanos(1));
+        cluster.monotonicErrors[1] -= 3_000 * MILLI;
+        cluster.wallErrors[1] -= 3_000 * MILLI;
+        return cluster.all.get(1);
+    }
 
-@Test
-void aCheckOfTheTimePassesSoonButNeverOnAFrozenMachinesOldTime() {
-assertThat(cluster.millisUntil(cluster.all.get(1).checkTime())).isBetween(1L, 250L);
+    @Test
+    void aCheckOfTheTimePassesSoonButNeverOnAFrozenMachinesOldTime() {
+        assertThat(cluster.millisUntil(cluster.all.get(1).checkTime())).isBetween(1L, 250L);
 
-Liveness thawed = thawAfterThreeSeconds();
-BooleanSupplier check = thawed.checkTime();
-cluster.time.advance(Duration.ofMillis(100));
-assertThat(check.getAsBoolean()).isFalse();
-cluster.cut = (_, _) -> false;
-cluster.millisUntil(() -> check.getAsBoolean() || !thawed.hasMajority());
-assertThat(!thawed.hasMajority() || Math.abs(thawed.nowMillis() - cluster.time.wall().millis()) <= TOLERANCE_MILLIS).isTrue();
-}
+        Liveness thawed = thawAfterThreeSeconds();
+        BooleanSupplier check = thawed.checkTime();
+        cluster.time.advance(Duration.ofMillis(100));
+        assertThat(check.getAsBoolean()).isFalse();
+        cluster.cut = (_, _) -> false;
+        cluster.millisUntil(() -> check.getAsBoolean() || !thawed.hasMajority());
+        assertThat(!thawed.hasMajority()
+                        || Math.abs(thawed.nowMillis() - cluster.time.wall().millis()) <= TOLERANCE_MILLIS)
+                .isTrue();
+    }
 
-@Test
-@ExpectedToFail(value = "a frozen machine can write a late event as on time", withExceptions = AssertionError.class)
-void aMachineThatHasJustThawedJudgesNoEventByItsOldTime() {
-Liveness thawed = thawAfterThreeSeconds();
-assertThat(!thawed.hasMajority() || thawed.mayBeBehind() || cluster.time.wall().millis() - thawed.latestMillis() <= TOLERANCE_MILLIS).isTrue();
-}
+    @Test
+    @ExpectedToFail(value = "a frozen machine can write a late event as on time", withExceptions = AssertionError.class)
+    void aMachineThatHasJustThawedJudgesNoEventByItsOldTime() {
+        Liveness thawed = thawAfterThreeSeconds();
+        assertThat(!thawed.hasMajority()
+                        || thawed.mayBeBehind()
+                        || cluster.time.wall().millis() - thawed.latestMillis() <= TOLERANCE_MILLIS)
+                .isTrue();
+    }
 
-@Test
+    @Test
     void aClockThatLeapsClosesNothingEarly() {
         for (long millis : new long[] {400, 1_000, 60_000}) {
             shift(millis);
@@ -86,17 +91,20 @@ assertThat(!thawed.hasMajority() || thawed.mayBeBehind() || cluster.time.wall().
     }
 
     @Test
-void stepsOfAWallClockAloneNeverMoveAnybodysTime() {
-for (long millis : new long[] {5_000, -5_000, 5_000}) {
-cluster.wallErrors[1] = millis * MILLI;
-for (int look = 0; look < 200; look++) {
-cluster.time.advance(Duration.ofMillis(5));
-assertThat(cluster.all.subList(0, 2)).allMatch(liveness -> Math.abs(liveness.nowMillis() - cluster.time.wall().millis()) <= 100);
-}
-}
-}
+    void stepsOfAWallClockAloneNeverMoveAnybodysTime() {
+        for (long millis : new long[] {5_000, -5_000, 5_000}) {
+            cluster.wallErrors[1] = millis * MILLI;
+            for (int look = 0; look < 200; look++) {
+                cluster.time.advance(Duration.ofMillis(5));
+                assertThat(cluster.all.subList(0, 2))
+                        .allMatch(liveness -> Math.abs(liveness.nowMillis()
+                                        - cluster.time.wall().millis())
+                                <= 100);
+            }
+        }
+    }
 
-@Test
+    @Test
     void norDoesOneThatDrifts() {
         for (int step = 0; step < 2_000; step++) {
             shift(1);

@@ -1,7 +1,5 @@
 package io.tailwatch.gateway.http;
 
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import io.tailwatch.gateway.http.QueryTokens.Grant;
 import io.tailwatch.gateway.streams.Format;
 import io.tailwatch.gateway.streams.Sink;
@@ -13,9 +11,11 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.FeedCodec;
 import io.vertx.ext.web.RoutingContext;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** What a token for one query reaches: that query, and the vehicles that it lists. */
 final class GrantedQuery {
@@ -25,10 +25,10 @@ final class GrantedQuery {
     private static final long PATIENCE_MILLIS = 5000;
 
     /** Room for a few phones, and for streams that a lost network has left open. */
-static final int MOST_STREAMS = 32;
+    static final int MOST_STREAMS = 32;
 
-private final Gateway.Parts parts;
-private final Map<String, Integer> streamsByQuery = new ConcurrentHashMap<>();
+    private final Gateway.Parts parts;
+    private final Map<String, Integer> streamsByQuery = new ConcurrentHashMap<>();
     private final QueryRoutes queries;
 
     GrantedQuery(Gateway.Parts parts, QueryRoutes queries) {
@@ -37,15 +37,16 @@ private final Map<String, Integer> streamsByQuery = new ConcurrentHashMap<>();
     }
 
     /** Counts a stream until its request ends. A phone is not trusted, so it gets only a few of the server's. */
-void countStream(Grant grant, RoutingContext request) {
-int open = streamsByQuery.merge(grant.query(), 1, Integer::sum);
-request.addEndHandler(_ -> streamsByQuery.computeIfPresent(grant.query(), (_, count) -> count == 1 ? null : count - 1));
-if (open > MOST_STREAMS) {
-throw new Refusal(429, "this query's tokens already have " + MOST_STREAMS + " streams open on this server");
-}
-}
+    void countStream(Grant grant, RoutingContext request) {
+        int open = streamsByQuery.merge(grant.query(), 1, Integer::sum);
+        request.addEndHandler(
+                _ -> streamsByQuery.computeIfPresent(grant.query(), (_, count) -> count == 1 ? null : count - 1));
+        if (open > MOST_STREAMS) {
+            throw new Refusal(429, "this query's tokens already have " + MOST_STREAMS + " streams open on this server");
+        }
+    }
 
-CompletableFuture<Subject.Single> subject(Grant grant) {
+    CompletableFuture<Subject.Single> subject(Grant grant) {
         return known(grant)
                 .map(CompletableFuture::completedFuture)
                 .orElseGet(() -> queries.sync()

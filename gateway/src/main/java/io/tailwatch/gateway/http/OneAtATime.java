@@ -27,6 +27,9 @@ final class OneAtATime extends ChannelDuplexHandler {
     private RequestMemory.@Nullable Share pipelinedShare;
     private boolean answering;
 
+/** A reply can be written before its request's last part is passed on. */
+private boolean owesReply;
+
     // The reply that has been written and not flushed yet.
     private @Nullable ChannelPromise reply;
     private int replyBytes;
@@ -59,6 +62,7 @@ final class OneAtATime extends ChannelDuplexHandler {
             taken = promise.unvoid().addListener(_ -> connection.executor().execute(() -> startNext(connection)));
             reply = taken;
             replyBytes = contentBytes(message);
+owesReply = false;
             idle.add(connection.channel());
         }
         var _ = connection.write(message, taken);
@@ -108,7 +112,8 @@ final class OneAtATime extends ChannelDuplexHandler {
 
     private void pass(ChannelHandlerContext connection, Object message) {
         answering |= message instanceof HttpRequest;
-        if (answering && message instanceof LastHttpContent) {
+        owesReply |= message instanceof HttpRequest;
+if (owesReply && message instanceof LastHttpContent) {
             idle.remove(connection.channel());
         } else {
             idle.add(connection.channel());

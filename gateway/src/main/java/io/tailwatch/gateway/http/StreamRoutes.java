@@ -88,7 +88,7 @@ final class StreamRoutes {
             throw new Refusal(403, "this token is for query " + grant.query());
         }
         granted.countStream(grant, request);
-Replies.whenDone(request, granted.subject(grant), subject -> {
+        Replies.whenDone(request, granted.subject(grant), subject -> {
             if (subject.addedVersion() != named.addedVersion().orElse(subject.addedVersion())) {
                 throw new Refusal(403, "this token is for another query with that id");
             }
@@ -139,9 +139,11 @@ Replies.whenDone(request, granted.subject(grant), subject -> {
             throw new Refusal(429, "this server has too many open streams; use a feed, or another server");
         }
         if (parts.streams().isTooLarge(subscription)) {
-throw new Refusal(429, "one event of this feed would take too much of this server's memory; ask for the binary form, or divide the queries among feeds");
-}
-if (response.closed()) {
+            throw new Refusal(
+                    429,
+                    "one event of this feed would take too much of this server's memory; ask for the binary form, or divide the queries among feeds");
+        }
+        if (response.closed()) {
             return;
         }
         if (subscription.subject() instanceof Subject.Single single) {

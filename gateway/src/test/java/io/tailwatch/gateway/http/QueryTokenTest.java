@@ -1,7 +1,5 @@
 package io.tailwatch.gateway.http;
 
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import static io.tailwatch.gateway.http.TestGateway.secretFor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +17,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
@@ -225,18 +224,18 @@ class QueryTokenTest {
     }
 
     @Test
-void holdsOnlyAFewOfTheServersStreams() throws IOException {
-    String path = "/v1/queries/7/results?access_token=" + token("");
-    List<EventStream> streams = new ArrayList<>();
-    while (streams.size() < GrantedQuery.MOST_STREAMS) {
-        streams.add(api.stream(path));
+    void holdsOnlyAFewOfTheServersStreams() throws IOException {
+        String path = "/v1/queries/7/results?access_token=" + token("");
+        List<EventStream> streams = new ArrayList<>();
+        while (streams.size() < GrantedQuery.MOST_STREAMS) {
+            streams.add(api.stream(path));
+        }
+        api.get(path).assertRefused(429, "streams open");
+        for (EventStream stream : streams) {
+            stream.close();
+        }
+        // So that the next request ends by itself.
+        api.send("DELETE", "/v1/queries/7", "", as(Right.QUERY));
+        TestGateway.await("room again", () -> api.get(path + "&from=99").status() == 204);
     }
-    api.get(path).assertRefused(429, "streams open");
-    for (EventStream stream : streams) {
-        stream.close();
-    }
-    // A query that has ended gives its last events at once.
-api.send("DELETE", "/v1/queries/7", "", as(Right.QUERY));
-TestGateway.await("room again", () -> api.get(path + "&from=4").status() == 200);
-}
 }

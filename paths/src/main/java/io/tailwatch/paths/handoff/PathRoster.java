@@ -59,11 +59,11 @@ public final class PathRoster {
     }
 
     /** How many paths surely fit in a reply of that size: each with its id, and its whole window or its steps. */
-public static long mostPathsIn(int replyBytes, int window) {
-return replyBytes / ((1L + Long.BYTES) * (Math.max(window, MOST_STEPS) + 2));
-}
+    public static long mostPathsIn(int replyBytes, int window) {
+        return replyBytes / ((1L + Long.BYTES) * (Math.max(window, MOST_STEPS) + 2));
+    }
 
-/** Later requests allow each shard to send so many paths. Replies whose {@link PathCount} is withheld cannot be applied. */
+    /** Later requests allow each shard to send so many paths. Replies whose {@link PathCount} is withheld cannot be applied. */
     public void allowEachShard(int arrivals) {
         mostArrivals = arrivals;
     }

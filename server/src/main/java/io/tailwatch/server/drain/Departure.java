@@ -1,6 +1,5 @@
 package io.tailwatch.server.drain;
 
-import java.util.List;
 import io.tailwatch.consensus.HandoverTime;
 import io.tailwatch.consensus.HostedGroups;
 import io.tailwatch.transport.Drain;
@@ -10,6 +9,7 @@ import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -70,18 +70,21 @@ final class Departure {
     }
 
     /**
- * A replica that is catching up, as after the restart before this one, cannot yet stand in for the one here. One that is down may
- * return or be replaced in time, which matters if the others are no majority.
- */
+     * A replica that is catching up, as after the restart before this one, cannot yet stand in for the one here. One that is down may
+     * return or be replaced in time, which matters if the others are no majority.
+     */
     private boolean isNeededBy(int group) {
         HostedGroups groups = parts.groups();
         return groups.leads(group)
                 || (groups.replicas(group).contains(parts.self())
-                        && (groups.absentFrom(group).stream().anyMatch(parts.liveness()::isUp) || isInEveryMajorityOf(groups.replicas(group), groups.absentFrom(group))));
-}
+                        && (groups.absentFrom(group).stream().anyMatch(parts.liveness()::isUp)
+                                || isInEveryMajorityOf(groups.replicas(group), groups.absentFrom(group))));
+    }
 
-private boolean isInEveryMajorityOf(List<Integer> replicas, List<Integer> absent) {
-long others = replicas.stream().filter(server -> server != parts.self() && !absent.contains(server)).count();
-return !absent.isEmpty() && 2 * others <= replicas.size();
-}
+    private boolean isInEveryMajorityOf(List<Integer> replicas, List<Integer> absent) {
+        long others = replicas.stream()
+                .filter(server -> server != parts.self() && !absent.contains(server))
+                .count();
+        return !absent.isEmpty() && 2 * others <= replicas.size();
+    }
 }

@@ -1,13 +1,13 @@
 package io.tailwatch.server.memory;
 
-import io.tailwatch.paths.handoff.PathRoster;
-import io.tailwatch.transport.Peers;
 import io.tailwatch.control.QueryLoad;
 import io.tailwatch.engine.search.PredictingEngine;
 import io.tailwatch.log.VehicleRoom;
+import io.tailwatch.paths.handoff.PathRoster;
 import io.tailwatch.region.results.ResultSpace;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
+import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Zones;
 import java.util.List;
 
@@ -27,9 +27,9 @@ record Footprint(List<Integer> servers, Zones zones, int shards, int window, boo
     private static final int WATCH_BYTES_PER_K = PredictingEngine.usualBytesPerWatch(1) - WATCH_BYTES;
 
     /** A probe carries its rider's packed path, and is copied once on its way. */
-private static final int PROBE_BYTES_PER_TICK = 4;
+    private static final int PROBE_BYTES_PER_TICK = 4;
 
-/** With this many servers the control group outlives two of them, and the regions of both are shared out. */
+    /** With this many servers the control group outlives two of them, and the regions of both are shared out. */
     private static final int OUTLIVE_TWO = 5;
 
     /** A packed match, in each of the parts that a store keeps on the heap whatever their size. Half are copies. */
@@ -66,7 +66,10 @@ private static final int PROBE_BYTES_PER_TICK = 4;
 
     /** Any query may probe every region, and leaves a watch there. Its rider gets in however full the log is. */
     long bytesPerQuery() {
-        return PredictingEngine.EMPTY_WATCH_BYTES + (long) PROBE_BYTES_PER_TICK * window + inRegions(WATCH_BYTES) + bytesPerVehicle();
+        return PredictingEngine.EMPTY_WATCH_BYTES
+                + (long) PROBE_BYTES_PER_TICK * window
+                + inRegions(WATCH_BYTES)
+                + bytesPerVehicle();
     }
 
     /** The part of the queries' charge that a region's watches may keep between ticks. */
@@ -84,11 +87,11 @@ private static final int PROBE_BYTES_PER_TICK = 4;
     }
 
     /** However large its heap, a region takes a shard's paths in one message. */
-long mostPathsInReplies() {
-return shards * PathRoster.mostPathsIn(Peers.MAX_BODY_BYTES, window);
-}
+    long mostPathsInReplies() {
+        return shards * PathRoster.mostPathsIn(Peers.MAX_BODY_BYTES, window);
+    }
 
-private double inWholeShards(double share) {
+    private double inWholeShards(double share) {
         return Math.ceil(share * shards) / shards;
     }
 

@@ -130,7 +130,9 @@ public final class MemoryAccount {
         QueryLimit queryLimit =
                 new QueryLimit((long) Math.max(0, forQueries), footprint.bytesPerQuery(), footprint.bytesPerK());
         double forVehicles = pool - Math.max(KEPT_FOR_QUERIES * pool, (double) queryLimit.bytesOf(queries));
-        double withReserve = Math.min(Math.max(0, forVehicles) / (double) footprint.bytesPerVehicle(), (double) footprint.mostPathsInReplies() / footprint.regionShare());
+        double withReserve = Math.min(
+                Math.max(0, forVehicles) / (double) footprint.bytesPerVehicle(),
+                (double) footprint.mostPathsInReplies() / footprint.regionShare());
         long vehicleLimit = (long) (withReserve / (1 + VehicleRoom.RESERVE)) / config.shards() * config.shards();
         long regionPaths = (long) (withReserve * footprint.regionShare());
         double leftHere = pool(heapBytes, footprint)
@@ -139,7 +141,8 @@ public final class MemoryAccount {
         return new Limits(
                 vehicleLimit / config.shards(),
                 regionPaths,
-                Math.max(regionPaths, Math.min(footprint.mostPathsInReplies(), (long) (leftHere / PredictingEngine.mostBytesPerPath(config.window())))),
+                Math.max(regionPaths, Math.min(footprint.mostPathsInReplies(), (long)
+                        (leftHere / PredictingEngine.mostBytesPerPath(config.window())))),
                 (long) (PredictingEngine.HEAP_SHARE * (double) heapBytes)
                         + Math.min(footprint.keptBytes(queries), queryLimit.maxBytes()),
                 queryLimit,

@@ -1,16 +1,16 @@
 package io.tailwatch.server.memory;
 
-import io.tailwatch.engine.search.PredictingEngine;
-import io.tailwatch.transport.Peers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.tailwatch.control.QueryLoad;
+import io.tailwatch.engine.search.PredictingEngine;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.testkit.SimulatedTime;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
+import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.SteppedNetwork;
 import java.time.Duration;
 import java.time.Instant;
@@ -133,22 +133,23 @@ class MemoryAccountTest {
     }
 
     private MemoryAccount withLongWindow(int shards, long heap) {
-    var config = new ClusterConfig(ClusterConfig.FORMAT, "c", network.members.subList(0, 3), shards, 3600, Schedule.WALL, "cost");
-    return new MemoryAccount(network.ends.getFirst(), config, CITY_EDGES, heap);
-}
+        var config = new ClusterConfig(
+                ClusterConfig.FORMAT, "c", network.members.subList(0, 3), shards, 3600, Schedule.WALL, "cost");
+        return new MemoryAccount(network.ends.getFirst(), config, CITY_EDGES, heap);
+    }
 
-@Test
-void theRidersOfAllAdmittedQueriesFitBesideAFullLog() {
-    MemoryAccount account = withLongWindow(SHARDS, SMALL_MACHINE);
-    long most = account.queryLimit().roomFor(1, QueryLoad.NONE);
-    account.update(0, new QueryLoad(most, most, most), Set.of());
-    long vehicles = SHARDS * account.shardVehicles() + most;
-    // Two servers are left after a loss.
-    assertThat(vehicles / 2 * PredictingEngine.mostBytesPerPath(3600)).isLessThan(SMALL_MACHINE * 3 / 4);
-}
+    @Test
+    void theRidersOfAllAdmittedQueriesFitBesideAFullLog() {
+        MemoryAccount account = withLongWindow(SHARDS, SMALL_MACHINE);
+        long most = account.queryLimit().roomFor(1, QueryLoad.NONE);
+        account.update(0, new QueryLoad(most, most, most), Set.of());
+        long vehicles = SHARDS * account.shardVehicles() + most;
+        // Two servers are left after a loss.
+        assertThat(vehicles / 2 * PredictingEngine.mostBytesPerPath(3600)).isLessThan(SMALL_MACHINE * 3 / 4);
+    }
 
-@Test
-void noRegionNeedsMoreFromAShardThanOneMessageHolds() {
-    assertThat(withLongWindow(1, 64L << 30).mostRegionPaths() * 9 * 3600).isLessThan(Peers.MAX_BODY_BYTES);
-}
+    @Test
+    void noRegionNeedsMoreFromAShardThanOneMessageHolds() {
+        assertThat(withLongWindow(1, 64L << 30).mostRegionPaths() * 9 * 3600).isLessThan(Peers.MAX_BODY_BYTES);
+    }
 }

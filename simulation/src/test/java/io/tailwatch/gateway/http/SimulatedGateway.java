@@ -13,7 +13,6 @@ import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
-import io.tailwatch.roads.Point;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.simulation.clients.Crew;
 import io.tailwatch.transport.Failures;
@@ -47,7 +46,7 @@ public record SimulatedGateway(
         long[] points = IntStream.range(0, batch.size())
                 .mapToLong(i -> graph.point(batch.edgeIds()[i], batch.offsetsDm()[i]))
                 .toArray();
-        
+
         CompletableFuture<Void> named = schedule.manual() && book.currentTick().isEmpty()
                 ? Refusal.unavailableIfFails(book.nameTick(tick), "start the manual clock")
                 : CompletableFuture.completedFuture(null);
