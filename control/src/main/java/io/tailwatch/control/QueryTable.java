@@ -187,7 +187,7 @@ final class QueryTable {
                 found.add(query.query());
             }
         });
-found.sort(Comparator.comparingLong(Query::id));
+        found.sort(Comparator.comparingLong(Query::id));
         return found;
     }
 

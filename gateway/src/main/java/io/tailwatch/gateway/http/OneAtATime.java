@@ -27,8 +27,8 @@ final class OneAtATime extends ChannelDuplexHandler {
     private RequestMemory.@Nullable Share pipelinedShare;
     private boolean answering;
 
-/** A reply can be written before its request's last part is passed on. */
-private boolean owesReply;
+    /** A reply can be written before its request's last part is passed on. */
+    private boolean owesReply;
 
     // The reply that has been written and not flushed yet.
     private @Nullable ChannelPromise reply;
@@ -62,7 +62,7 @@ private boolean owesReply;
             taken = promise.unvoid().addListener(_ -> connection.executor().execute(() -> startNext(connection)));
             reply = taken;
             replyBytes = contentBytes(message);
-owesReply = false;
+            owesReply = false;
             idle.add(connection.channel());
         }
         var _ = connection.write(message, taken);
@@ -113,7 +113,7 @@ owesReply = false;
     private void pass(ChannelHandlerContext connection, Object message) {
         answering |= message instanceof HttpRequest;
         owesReply |= message instanceof HttpRequest;
-if (owesReply && message instanceof LastHttpContent) {
+        if (owesReply && message instanceof LastHttpContent) {
             idle.remove(connection.channel());
         } else {
             idle.add(connection.channel());
