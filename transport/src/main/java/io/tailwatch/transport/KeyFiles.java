@@ -61,6 +61,11 @@ public final class KeyFiles {
             }
         }
 
+        private List<List<X509Certificate>> chains() {
+            return List.of(
+                    authorities, own.chain(), https.map(Credential::chain).orElse(List.of()));
+        }
+
         List<Summary> summaries() {
             List<Summary> all = new ArrayList<>(List.of(Summary.of("server", own.certificate())));
             for (X509Certificate authority : authorities) {
@@ -118,7 +123,7 @@ public final class KeyFiles {
         faults = contents.equals(lastContents) ? List.copyOf(found) : List.of();
         lastContents = contents;
         lastFaults = found;
-        if (!read.summaries().equals(summaries)) {
+        if (!read.chains().equals(loaded.chains())) {
             loaded = read;
             listeners.forEach(listener -> listener.accept(read));
             summaries = read.summaries();

@@ -11,14 +11,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -27,14 +24,14 @@ import java.util.stream.Stream;
 
 /**
  * One kind of the audit log's files. Each writer, which is usually a token, has files of its own, named for it and for
- * when they began. They are deleted by age, and beyond the kind's room those of the writer that takes the most. So a
- * writer loses no line to another while it takes no more than an equal share. One thread's.
+ * when they began. They are deleted by age, and beyond the writer's own room. So a writer loses no line to another.
+ * One thread's.
  */
 final class AuditFiles {
     /** No line is kept for longer. They name riders. */
     static final Duration KEPT = Duration.ofDays(30);
 
-    /** The log shares its disk with the positions, so a kind has room for this many full files, and those being written. */
+    /** The log shares its disk with the positions, so a writer has room for this many full files, and those being written. */
     static final int FULL_FILES = 32;
 
     /** A file takes lines for this long, and old ones are looked for as often. */
@@ -141,26 +138,12 @@ final class AuditFiles {
 
     private void deleteOld(Instant now) throws IOException {
         String oldestKept = TIME.format(now.minus(KEPT).plus(PERIOD));
-        Map<String, ArrayDeque<ClosedFile>> oldestFirst = new HashMap<>();
         Map<String, Long> taken = new HashMap<>();
-        for (ClosedFile file : closedFiles()) {
-            if (file.began.compareTo(oldestKept) < 0) {
+        for (ClosedFile file : closedFiles().reversed()) {
+            if (file.began.compareTo(oldestKept) < 0
+                    || taken.merge(file.writer, file.bytes, Long::sum) > FULL_FILES * fileBytes) {
                 Files.delete(file.path);
-            } else {
-                oldestFirst
-                        .computeIfAbsent(file.writer, _ -> new ArrayDeque<>())
-                        .add(file);
-                taken.merge(file.writer, file.bytes, Long::sum);
             }
-        }
-        long total = taken.values().stream().mapToLong(Long::longValue).sum();
-        while (total > FULL_FILES * fileBytes) {
-            String largest = Collections.max(taken.entrySet(), Map.Entry.comparingByValue())
-                    .getKey();
-            ClosedFile oldest = Objects.requireNonNull(oldestFirst.get(largest)).remove();
-            Files.delete(oldest.path);
-            taken.merge(largest, -oldest.bytes, Long::sum);
-            total -= oldest.bytes;
         }
     }
 

@@ -67,6 +67,15 @@ public final class Gateway implements AutoCloseable {
             @Nullable KeyFiles keys,
             @Nullable TokenSource tokens,
             Path auditFolder) {
+        /** The host of {@code self} is where it listens. */
+        String calledHost() {
+            return liveness.members().stream()
+                    .filter(member -> member.id() == self.id())
+                    .findFirst()
+                    .orElse(self)
+                    .host();
+        }
+
         boolean isStopping() {
             Drain drain = Drain.of(liveness, self.id());
             return drain.cause() == Drain.Cause.STOPPING && drain.givesUp(Drain.Work.CLIENTS);
@@ -180,8 +189,7 @@ public final class Gateway implements AutoCloseable {
             options.setSsl(true)
                     .setSslHandshakeTimeout(HANDSHAKE_SECONDS)
                     .setSslEngineOptions(Keys.engine())
-                    .setKeyCertOptions(KeyCertOptions.wrap(
-                            new HttpsCertificates(keys, parts.self().host())));
+                    .setKeyCertOptions(KeyCertOptions.wrap(new HttpsCertificates(keys, parts::calledHost)));
         }
         return eventLoop
                 .owner()

@@ -11,6 +11,7 @@ import java.security.cert.X509Certificate;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.ExtendedSSLSession;
 import javax.net.ssl.SSLEngine;
@@ -23,12 +24,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class HttpsCertificates extends X509ExtendedKeyManager {
     private final KeyFiles keys;
-    private final String host;
+    private final Supplier<String> host;
 
-    /** By serial number. A handshake asks for the key after it has chosen, so replaced ones stay: a few kB a renewal. */
+    /** By serial number and chain. A handshake asks for the key after it has chosen, so replaced ones stay: a few kB a renewal. */
     private final Map<String, Credential> chosen = new ConcurrentHashMap<>();
 
-    HttpsCertificates(KeyFiles keys, String host) {
+    /** @param host the one that clients call, which need not be where the server listens */
+    HttpsCertificates(KeyFiles keys, Supplier<String> host) {
         this.keys = keys;
         this.host = host;
     }
@@ -37,12 +39,13 @@ final class HttpsCertificates extends X509ExtendedKeyManager {
     public @Nullable String chooseEngineServerAlias(String keyType, Principal @Nullable [] issuers, SSLEngine engine) {
         KeyFiles.Loaded now = keys.loaded();
         Credential credential = now.https()
-                .filter(https -> https.covers(host) || namesCalled(engine).anyMatch(https::covers))
+                .filter(https -> https.covers(host.get()) || namesCalled(engine).anyMatch(https::covers))
                 .orElse(now.own());
         if (!keyType.equals(credential.key().getAlgorithm())) {
             return null;
         }
-        String alias = credential.certificate().getSerialNumber().toString(16);
+        String alias = credential.certificate().getSerialNumber().toString(16) + "-"
+                + credential.chain().hashCode();
         chosen.put(alias, credential);
         return alias;
     }

@@ -241,6 +241,20 @@ class AuditLogTest {
     }
 
     @Test
+    void aFloodPushesOutNothingOfATokenThatHasNearlyFilledItsRoom() throws IOException {
+        AuditFiles files = new AuditFiles(folder, ".jsonl", 100);
+        for (int line = 1000; line < 3000; line++) {
+            files.append(
+                    line < 1600 ? "desk" : "flood",
+                    START.plusMillis(line),
+                    Integer.toString(line).getBytes(UTF_8));
+        }
+        files.close();
+
+        assertThat(lines(folder)).contains("1000", "1599", "2999").doesNotContain("1600");
+    }
+
+    @Test
     void aBusyPhoneTakesNoRoomFromQuietOnes() {
         Tokens tokens = Tokens.create(folder.resolve("tokens.json"));
         String[] asBackend = {"Authorization", "Bearer " + secretFor(tokens, Right.QUERY)};

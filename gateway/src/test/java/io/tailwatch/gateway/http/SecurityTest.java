@@ -24,6 +24,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
@@ -398,8 +399,27 @@ class SecurityTest {
         }
     }
 
-    /** Fails unless the certificate that comes for the name is from that authority. */
-    private static void shakeHands(TestGateway api, Keys trusted, String name) throws Exception {
+    @Test
+    void aPublicCertificateGoesByTheHostThatClientsCallAndFollowsItsChain() throws Exception {
+        Keys keys = CertificateAuthority.create(folder, "test")
+                .issue(new Member(0, "127.0.0.1", 0, 0), folder.resolve("0.pem"), folder.resolve("0.key"));
+        try (TestGateway api = new TestGateway(Schedule.MANUAL, TestGateway.TWO_ROADS, keys, null, trusting(keys))) {
+            Member behindNat = new Member(0, "192.0.2.7", api.parts.self().httpPort(), 1);
+            api.cluster.members.set(0, behindNat);
+            Keys outside = CertificateAuthority.create(folder.resolve("public"), "public")
+                    .issue(behindNat, folder.resolve(KeyFiles.HTTPS_CERT), folder.resolve(KeyFiles.HTTPS_KEY));
+            api.parts.keys().reread();
+            int links = shakeHands(api, outside, "other.example");
+
+            Files.write(outside.cert(), Files.readAllBytes(outside.caCert()), StandardOpenOption.APPEND);
+            api.parts.keys().reread();
+
+            assertThat(shakeHands(api, outside, "other.example")).isEqualTo(links + 1);
+        }
+    }
+
+    /** Fails unless the certificate that comes for the name is from that authority. Gives the length of its chain. */
+    private static int shakeHands(TestGateway api, Keys trusted, String name) throws Exception {
         try (HttpClient client = trusting(trusted).build();
                 SSLSocket socket = (SSLSocket) client.sslContext()
                         .getSocketFactory()
@@ -408,6 +428,7 @@ class SecurityTest {
             parameters.setServerNames(List.of(new SNIHostName(name)));
             socket.setSSLParameters(parameters);
             socket.startHandshake();
+            return socket.getSession().getPeerCertificates().length;
         }
     }
 }
