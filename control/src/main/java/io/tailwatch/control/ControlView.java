@@ -77,7 +77,7 @@ public final class ControlView {
         return shown.queries().load();
     }
 
-    /** Of any query that is still stored, whatever its ticks. */
+    /** Of a query that has not ended. */
     public boolean isRider(long vehicle) {
         return shown.queries().hasRider(vehicle);
     }

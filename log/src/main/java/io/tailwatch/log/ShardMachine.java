@@ -1,6 +1,7 @@
 package io.tailwatch.log;
 
 import io.tailwatch.consensus.Machine;
+import io.tailwatch.model.Outcome;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.Window;
@@ -24,6 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,8 +114,10 @@ final class ShardMachine implements Machine {
         var verdicts = new ArrayList<Outcomes>(entry.batches().size());
         for (PackedPositions batch : entry.batches()) {
             if (batch.tick() - STRAY_TICKS > table.sealed()) {
-                strays.add(new Stray(index, batch.copy()));
-            } else if (batch.tick() > table.sealed() && batch.tick() >= TickSpans.startOf(retention.keepFrom())) {
+                verdicts.add(storeStray(index, batch));
+                continue;
+            }
+            if (batch.tick() > table.sealed() && batch.tick() >= TickSpans.startOf(retention.keepFrom())) {
                 markOfSpan.putIfAbsent(TickSpans.startOf(batch.tick()), before);
             }
             verdicts.add(NumberedPositions.store(batch, table));
@@ -127,6 +131,20 @@ final class ShardMachine implements Machine {
     public void expireAsOf(long millis) {
         retention.expireAsOf(millis);
         dropExpired();
+    }
+
+    /** Only what is new to the table is kept. That is charged as part of its open tick, and repeats have no bound. */
+    private Outcomes storeStray(long index, PackedPositions batch) {
+        Outcomes outcomes = batch.storeIn(table);
+        int[] stored = IntStream.range(0, batch.count())
+                .filter(i -> outcomes.outcome(i) == Outcome.ACCEPTED.code())
+                .toArray();
+        if (stored.length > 0) {
+            strays.add(new Stray(
+                    index,
+                    (stored.length == batch.count() ? batch : Save.unpack(batch).pack(stored)).copy()));
+        }
+        return outcomes;
     }
 
     private void seal(long tick) {
@@ -169,8 +187,7 @@ final class ShardMachine implements Machine {
         retention.read(in);
         dropExpired();
         for (PackedPositions stray : PackedPositions.readAll(in)) {
-            strays.add(new Stray(applied, stray.copy()));
-            stray.storeIn(table);
+            var _ = storeStray(applied, stray);
         }
         table.seal(sealed);
     }

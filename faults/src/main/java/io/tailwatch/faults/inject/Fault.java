@@ -32,6 +32,7 @@ public record Fault(Kind kind, Target target) {
         CLOCK_LEAP,
         ZONE_CUT,
         ZONE_DOWN,
+        ZONES_APART,
         EMPTY_DISK,
         OLD_DISK,
         ROLLED_BACK_DISK,
@@ -63,6 +64,7 @@ public record Fault(Kind kind, Target target) {
                         SLOW_LINK,
                         ZONE_CUT,
                         ZONE_DOWN,
+                        ZONES_APART,
                         ROLLED_BACK_MAJORITY,
                         ISOLATE,
                         MUTE,
@@ -81,7 +83,7 @@ public record Fault(Kind kind, Target target) {
         }
 
         boolean needsZones() {
-            return this == ZONE_CUT || this == ZONE_DOWN;
+            return this == ZONE_CUT || this == ZONE_DOWN || this == ZONES_APART;
         }
 
         /** The most ticks that it may cost any one query, from its start to the next fault. Null for no limit. */
@@ -91,13 +93,15 @@ public record Fault(Kind kind, Target target) {
                 case STOP, ROLLING_RESTART -> 0;
                 case SLOW_DISK, HUNG_DISK, FLAPPING_DISK, SLOW_CORES -> 1;
                 case SLOW_LINK, ZONE_CUT, ZONE_DOWN -> 2;
+                // One zone stands aside after about 3 s, and is then lost like any other.
+                case ZONES_APART -> 5;
                 default -> null;
             };
         }
 
         boolean suits(int servers) {
             return switch (this) {
-                case CUT_REPLICAS, TWO_SLOW_DISKS, ZONE_CUT, ZONE_DOWN -> servers >= 5;
+                case CUT_REPLICAS, TWO_SLOW_DISKS, ZONE_CUT, ZONE_DOWN, ZONES_APART -> servers >= 5;
                 case EVEN_SPLIT -> servers % 2 == 0;
                 case CUT_VOTERS -> servers >= 7;
                 case RETIRE_SERVER -> servers >= 4;
@@ -141,12 +145,12 @@ public record Fault(Kind kind, Target target) {
         return plan;
     }
 
-    /** Faults drawn from a seed, which leave the number of servers as it is. */
+    /** Faults drawn from a seed, which leave the number of servers as it is. Drawing {@code zones-apart} too would change every recorded seed's plan. */
     public static List<Fault> random(int count, int servers, long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         List<Kind> kinds = Arrays.stream(Kind.values())
                 .filter(kind -> kind.suits(servers)
-                        && !Set.of(Kind.NONE, Kind.ADD_SERVER, Kind.RETIRE_SERVER)
+                        && !Set.of(Kind.NONE, Kind.ADD_SERVER, Kind.RETIRE_SERVER, Kind.ZONES_APART)
                                 .contains(kind))
                 .toList();
         Target[] targets = Target.values();

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Carries out faults one after another. Each is undone, and the cluster left to recover, before the next. */
 public final class Injector {
@@ -96,6 +97,7 @@ public final class Injector {
             case CLOCK_LEAP -> slowdowns.leap(server);
             case ZONE_CUT -> split(bed.zoneOf(server, roles.servers()), roles);
             case ZONE_DOWN -> cutPower(bed.zoneOf(server, roles.servers()), roles);
+            case ZONES_APART -> cutApart(bed.zoneOf(server, roles.servers()), roles);
             case EMPTY_DISK -> restartEmpty(server);
             case OLD_DISK -> restartOld(server, false);
             case ROLLED_BACK_DISK -> restartOld(server, true);
@@ -265,6 +267,15 @@ public final class Injector {
         List<Integer> cutOff = new ArrayList<>(withoutMajority(side, roles));
         cutOff.addAll(withoutMajority(rest, roles));
         cut(side, rest, true, cutOff);
+    }
+
+    /** From one other zone, while the third reaches both. Either may be the one that stands aside. */
+    private void cutApart(List<Integer> zone, Roles roles) throws IOException, InterruptedException {
+        List<Integer> other = bed.zoneOf(roles.allBut(zone).getFirst(), roles.servers());
+        long fromMs = System.currentTimeMillis();
+        cut(zone, other, true, List.of());
+        history.accept(new Event.Outage(
+                Stream.concat(zone.stream(), other.stream()).toList(), fromMs, System.currentTimeMillis()));
     }
 
     private static List<Integer> withoutMajority(List<Integer> side, Roles roles) {

@@ -164,6 +164,8 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
         for (int i = 0; i < points.length; i++) {
             if (points[i] == Point.NONE) {
                 outcomes[i] = Outcome.INVALID.code();
+            } else if (!schedule.manual() && tick > schedule.tickAt(now) + 2) {
+                outcomes[i] = Outcome.EARLY.code();
             } else if (vehicles[i] == noRoomFor) {
                 outcomes[i] = Overload.NO_MEMORY.code();
             } else {

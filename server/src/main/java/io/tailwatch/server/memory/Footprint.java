@@ -3,6 +3,7 @@ package io.tailwatch.server.memory;
 import io.tailwatch.control.QueryLoad;
 import io.tailwatch.engine.search.PredictingEngine;
 import io.tailwatch.log.VehicleRoom;
+import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.handoff.PathRoster;
 import io.tailwatch.region.results.ResultSpace;
 import io.tailwatch.transport.ClusterConfig;
@@ -14,12 +15,15 @@ import java.util.List;
 /**
  * The heap that a load takes on the fullest server, after a server or a zone has been lost. The figures are measured, and journal/memory-account.md has the method.
  */
-record Footprint(List<Integer> servers, Zones zones, int shards, int window, boolean manual, int edges) {
+record Footprint(List<Integer> servers, Zones zones, int shards, int window, Schedule schedule, int edges) {
     /** A region is sure of room for this many times its even share of the paths. */
     private static final double UNEVEN = 1.25;
 
     private static final int REPLICAS = 3;
     private static final int REPLICA_BYTES = 100;
+    /** A position is on the heap until its tick closes: in a list with room to grow, and in an index if it is repeated. */
+    private static final int OPEN_POSITION_BYTES = 20;
+
     /** What a leader keeps to serve the regions. */
     private static final int SERVING_BYTES = 100;
 
@@ -46,7 +50,7 @@ record Footprint(List<Integer> servers, Zones zones, int shards, int window, boo
                 Zones.of(members),
                 config.shards(),
                 config.window(),
-                config.schedule().manual(),
+                config.schedule(),
                 edges);
     }
 
@@ -60,7 +64,7 @@ record Footprint(List<Integer> servers, Zones zones, int shards, int window, boo
     }
 
     long logBytesPerVehicle() {
-        int onReplica = REPLICA_BYTES + (manual ? VehicleRoom.OPEN_TICK_BYTES : 0);
+        long onReplica = REPLICA_BYTES + openTickBytes();
         return (long) Math.ceil(onReplica * inWholeShards(replicaShare()) + SERVING_BYTES * inWholeShards(share(1)));
     }
 
@@ -89,6 +93,14 @@ record Footprint(List<Integer> servers, Zones zones, int shards, int window, boo
     /** However large its heap, a region takes a shard's paths in one message. */
     long mostPathsInReplies() {
         return shards * PathRoster.mostPathsIn(Peers.MAX_BODY_BYTES, window);
+    }
+
+    /** The usual close delay, of up to one tick, is in {@link #REPLICA_BYTES}. */
+    private long openTickBytes() {
+        return schedule.manual()
+                ? VehicleRoom.OPEN_TICK_BYTES
+                : OPEN_POSITION_BYTES
+                        * Math.max(0, Math.ceilDiv(schedule.closeDelayMillis(), schedule.tickMillis()) - 1);
     }
 
     private double inWholeShards(double share) {

@@ -152,4 +152,19 @@ class MemoryAccountTest {
     void noRegionNeedsMoreFromAShardThanOneMessageHolds() {
         assertThat(withLongWindow(1, 64L << 30).mostRegionPaths() * 9 * 3600).isLessThan(Peers.MAX_BODY_BYTES);
     }
+
+    @Test
+    void theTicksThatALongCloseDelayKeepsOpenFitTheHeap() {
+        var config = new ClusterConfig(
+                ClusterConfig.FORMAT,
+                "c",
+                network.members.subList(0, 3),
+                SHARDS,
+                60,
+                new Schedule(false, 1000, 180_000),
+                "cost");
+        long vehicles =
+                SHARDS * new MemoryAccount(network.ends.getFirst(), config, CITY_EDGES, SMALL_MACHINE).shardVehicles();
+        assertThat(vehicles * 183 * (Integer.BYTES + Long.BYTES)).isLessThan(SMALL_MACHINE / 2);
+    }
 }
