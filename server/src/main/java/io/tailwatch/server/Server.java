@@ -139,6 +139,7 @@ public final class Server implements AutoCloseable {
                 parts.streams(),
                 () -> warm.isDone()
                         && parts.ready()
+                        && (isNew || parts.isHome())
                         && !Drain.of(liveness, self.id()).givesUp(Drain.Work.CLIENTS),
                 status::get,
                 () -> ServerStatus.mapOf(parts.control().view().clusterState()),
