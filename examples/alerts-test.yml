@@ -16,6 +16,19 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations: {summary: 'No tick begins, so no results are being written'}
+  - name: one server neither hides a pause of the ticks nor feigns one
+    interval: 1m
+    input_series:
+      - {series: 'tailwatch_paused_seconds{instance="a"}', values: 60+60x10 0x20}
+      - {series: 'tailwatch_paused_seconds{instance="b"}', values: 0x10 60+60x20}
+      - {series: 'tailwatch_paused_seconds{instance="c"}', values: 0x10 60+60x20}
+    alert_rule_test:
+      - {alertname: TailwatchResultsStopped, eval_time: 10m}
+      - alertname: TailwatchResultsStopped
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: 'No tick begins, so no results are being written'}
   - name: ticks pause as a server dies
     interval: 1m
     input_series:

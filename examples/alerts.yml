@@ -12,7 +12,8 @@ groups:
         annotations: {summary: '{{ $value | humanizePercentage }} of results are stale'}
       - alert: TailwatchResultsStopped
         # While ticks begin, every stream gets its events, and the rule above says if they are stale.
-        expr: min(tailwatch_paused_seconds) > 10
+        # The median, so that no one server can silence this or set it off.
+        expr: quantile(0.5, tailwatch_paused_seconds) > 10
         for: 1m
         labels: {severity: page}
         annotations: {summary: 'No tick begins, so no results are being written'}

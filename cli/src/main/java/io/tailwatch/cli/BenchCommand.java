@@ -19,10 +19,10 @@ import io.tailwatch.tools.bench.Part;
 import io.tailwatch.tools.bench.PartTraffic;
 import io.tailwatch.tools.bench.Workload;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -169,10 +169,12 @@ final class BenchCommand implements Callable<Integer> {
         ClusterSettings settings = matching.settings(servers, null, "wall", tickOptions);
         RoadGraph graph = GraphFolder.read(graphFolder);
         Workload workload = workload(graph);
-        try (OutputStream rows = csv == null ? OutputStream.nullOutputStream() : Outputs.create(csv)) {
+        Outputs.requireApart(csv == null ? List.of() : List.of(csv), graphFolder);
+        try (OutputFile rows = OutputFile.create(csv)) {
             Bench bench = drive(graph, workload, settings);
             bench.figures().forEach(System.out::println);
-            rows.write(bench.csv().getBytes(StandardCharsets.UTF_8));
+            rows.stream().write(bench.csv().getBytes(StandardCharsets.UTF_8));
+            rows.finish();
             bench.check().forEach(System.out::println);
             return bench.isFaultless() ? 0 : Main.FAILED;
         }

@@ -56,10 +56,14 @@ final class GraphCommand {
                             description = "They lead from 20 km to this far away (default: ${DEFAULT-VALUE}).")
                     int countryKm,
             @Option(names = "--out", paramLabel = "DIR", required = true, description = "The folder to write.")
-                    Path out)
+                    Path out,
+            @Option(names = "--force", description = "Replaces another graph in that folder.") boolean force)
             throws IOException {
         Progress.note("Generating the city...");
-        write(CountryRoads.around(CityGenerator.generate(intersections, seed), countryRoads, countryKm, seed), out);
+        RoadGraph city =
+                CountryRoads.around(CityGenerator.generate(intersections, seed), countryRoads, countryKm, seed);
+        Outputs.fill(out, force, draft -> GraphFolder.write(city, draft));
+        announce(city, out);
     }
 
     @Command(
@@ -86,11 +90,20 @@ final class GraphCommand {
                             description =
                                     "Keeps the part nearest to this place, such as an island, instead of the largest.")
                     @Nullable
-                    String around)
+                    String around,
+            @Option(names = "--force", description = "Replaces the graph in --out even if most of its roads are gone.")
+                    boolean force)
             throws IOException {
         Progress.note("Reading " + file + "...");
         var imported = OsmImport.read(file, around == null ? null : place(around));
+        GraphFolder.finishWriting(out);
         EdgeIds ids = new EdgeIds(imported.graph(), earlier == null && GraphFolder.holdsGraph(out) ? out : earlier);
+        if (!force && ids.retiresMost() && (earlier == null || Outputs.areSame(earlier, out))) {
+            throw new BadInputException(
+                    ("%s lacks most roads of the graph in %s, whose ids would be retired for good. If it is"
+                                    + " the right extract, give another folder, or --force")
+                            .formatted(file, out));
+        }
         announce(ids.write(out), out);
         System.out.println(imported.leftOut());
         System.out.println(ids.changes());
@@ -127,9 +140,18 @@ final class GraphCommand {
     void largestPart(
             @Parameters(paramLabel = "DIR", description = "The graph folder.") Path folder,
             @Option(names = "--out", paramLabel = "DIR", required = true, description = "The folder to write.")
-                    Path out)
+                    Path out,
+            @Option(names = "--force", description = "Replaces another graph in that folder.") boolean force)
             throws IOException {
-        write(GraphFolder.readLargestPart(folder), out);
+        if (Outputs.areSame(folder, out)) {
+            throw new BadInputException(out + " is the input, and would be overwritten");
+        }
+        RoadGraph part = GraphFolder.readLargestPart(folder);
+        Outputs.fill(out, force, draft -> {
+            GraphFolder.write(part, draft);
+            GraphFolder.copyNotes(folder, draft);
+        });
+        announce(part, out);
     }
 
     private static Fix place(String text) {
@@ -139,11 +161,6 @@ final class GraphCommand {
             throw new BadInputException("--around is " + text + ", but must be LAT,LON in degrees");
         }
         return new Fix(degrees[0], degrees[1], Double.NaN);
-    }
-
-    private static void write(RoadGraph graph, Path out) throws IOException {
-        GraphFolder.write(graph, out);
-        announce(graph, out);
     }
 
     private static void announce(RoadGraph graph, Path out) {

@@ -42,6 +42,9 @@ final class RecordCommand implements Callable<Integer> {
             description = "The positions' form (default: bin).")
     private String formatName;
 
+    @Option(names = "--force", description = "Replaces another recording in that folder.")
+    private boolean force;
+
     @Mixin
     private TrafficOptions traffic;
 
@@ -60,7 +63,7 @@ final class RecordCommand implements Callable<Integer> {
                 Followers.DEFAULT,
                 0,
                 traffic.wrongPlace());
-        Recorder.write(graph, generated, ticks, traffic.k, format, out);
+        Outputs.fill(out, force, draft -> Recorder.write(graph, generated, ticks, traffic.k, format, draft));
         System.out.println("Wrote " + out.resolve(format.fileName()) + " and " + out.resolve("queries.csv") + ".");
         return 0;
     }

@@ -1,7 +1,6 @@
 package io.tailwatch.cli;
 
 import io.tailwatch.client.TailwatchClient;
-import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.wire.Json;
@@ -14,10 +13,7 @@ import io.tailwatch.tools.recording.QueriesFile;
 import io.tailwatch.tools.recording.RecordingCheck;
 import io.tailwatch.tools.replay.Replay;
 import io.tailwatch.tools.replay.ReplaySize;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
@@ -57,7 +53,8 @@ final class ReplayCommand implements Callable<Integer> {
             names = "--accept",
             paramLabel = "CHECK",
             split = ",",
-            description = "Insists on a recording that a check refuses: ticks, offsets, gaps or invalid.")
+            description =
+                    "Insists on a recording that a check refuses: ticks, offsets, places, bearings, gaps or invalid.")
     private Set<RecordingCheck.Doubt> accepted = new HashSet<>();
 
     @Mixin
@@ -69,6 +66,11 @@ final class ReplayCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         ClusterSettings settings = matching.settings(servers, null, "manual", new TickOptions());
+        Outputs.requireApart(
+                report == null ? List.of(out) : List.of(out, report),
+                recording.graph,
+                recording.positions,
+                recording.queries);
         List<Query> queries = QueriesFile.read(recording.queries);
         RoadGraph graph = RoadIndexes.openGraph(recording.graph);
         try (Positions positions = recording.open(graph)) {
@@ -90,13 +92,15 @@ final class ReplayCommand implements Callable<Integer> {
     private long replay(ClusterSettings settings, Positions positions, List<Query> queries)
             throws IOException, InterruptedException {
         Replay.Summary summary;
-        try (OutputStream results = new BufferedOutputStream(create(out), 1 << 16);
-                OutputStream costs = report == null ? OutputStream.nullOutputStream() : create(report);
+        try (OutputFile results = OutputFile.create(out);
+                OutputFile costs = OutputFile.create(report);
                 LocalCluster cluster = start(settings, ReplaySize.of(positions, queries, report != null));
                 TailwatchClient client =
                         new TailwatchClient(cluster.clientOptions().withPatience(PATIENCE))) {
-            summary = new Replay(client, positions, queries, results).run();
-            costs.write(Json.write(Map.of("ticks", summary.ticks())));
+            summary = new Replay(client, positions, queries, results.stream()).run();
+            costs.stream().write(Json.write(Map.of("ticks", summary.ticks())));
+            results.finish();
+            costs.finish();
         }
         System.out.printf(
                 Locale.ROOT,
@@ -119,13 +123,5 @@ final class ReplayCommand implements Callable<Integer> {
     private LocalCluster start(ClusterSettings settings, ReplaySize size) throws IOException, InterruptedException {
         ClusterSettings fitted = size.fit(settings, Runtime.getRuntime().availableProcessors());
         return LocalCluster.startTemporary(recording.graph, fitted, threads.orElse(0), size.stint(settings));
-    }
-
-    private OutputStream create(Path file) throws IOException {
-        if (Files.exists(file)
-                && (Files.isSameFile(file, recording.positions) || Files.isSameFile(file, recording.queries))) {
-            throw new BadInputException(file + " is one of the inputs, and would be overwritten");
-        }
-        return Outputs.create(file);
     }
 }

@@ -4,13 +4,15 @@ import java.math.BigDecimal;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
+import java.time.format.ResolverStyle;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
 /** Times as recordings state them. */
 public final class Ticks {
-    private static final DateTimeFormatter ISO_8601 =
-            DateTimeFormatter.ofPattern("[uuuu-MM-dd][uuuuMMdd]['T'][ ]HH[:]mm[[:]ss][ ][XXX][X]", Locale.ROOT);
+    private static final DateTimeFormatter ISO_8601 = DateTimeFormatter.ofPattern(
+                    "[uuuu-MM-dd][uuuuMMdd]['T'][ ]HH[:]mm[[:]ss][ ][XXX][X]", Locale.ROOT)
+            .withResolverStyle(ResolverStyle.STRICT);
 
     /** Fractions of a second change no tick, and a zone's name adds nothing to its offset. */
     private static final Pattern NEEDLESS = Pattern.compile("[.,]\\d+|\\[.*\\]$");

@@ -63,11 +63,23 @@ public final class Components {
             return this::inLargest;
         }
         int nearest = IntStream.range(0, graph.edgeCount())
-                .flatMap(edge -> IntStream.of(graph.from(edge), graph.to(edge)))
                 .boxed()
-                .min(Comparator.comparingDouble(
-                        node -> Earth.metres(around.lat(), around.lon(), graph.lat(node), graph.lon(node))))
+                .min(Comparator.comparingDouble(edge -> metresTo(edge, around)))
                 .orElseThrow();
-        return node -> partOf[node] == partOf[nearest];
+        return node -> partOf[node] == partOf[graph.from(nearest)];
+    }
+
+    /** To the straight line between the edge's nodes, on a flat map that is centred on the place. */
+    private double metresTo(int edge, Fix place) {
+        int from = graph.from(edge);
+        int to = graph.to(edge);
+        double east = Earth.metresPerDegreeEast(place.lat());
+        double x = Math.IEEEremainder(graph.lon(from) - place.lon(), 360) * east;
+        double y = (graph.lat(from) - place.lat()) * Earth.METRES_PER_DEGREE;
+        double alongX = Math.IEEEremainder(graph.lon(to) - graph.lon(from), 360) * east;
+        double alongY = (graph.lat(to) - graph.lat(from)) * Earth.METRES_PER_DEGREE;
+        double squaredLength = alongX * alongX + alongY * alongY;
+        double share = squaredLength == 0 ? 0 : Math.clamp(-(x * alongX + y * alongY) / squaredLength, 0, 1);
+        return Math.hypot(x + share * alongX, y + share * alongY);
     }
 }

@@ -11,7 +11,11 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +25,16 @@ import org.jspecify.annotations.Nullable;
  * their ids, and no id that it or its forerunners issued goes to another road.
  */
 public final class EdgeIds {
-    private static final String ISSUED = "issued-ids.csv";
+    static final String ISSUED = "issued-ids.csv";
 
     /** Other graphs count their edges from 0. Such ids must be unknown here. */
     private static final int FIRST_ID = 1 << 27;
+
+    private record Ends(long lower, long higher) {
+        static Ends of(long place, long other) {
+            return new Ends(Math.min(place, other), Math.max(place, other));
+        }
+    }
 
     private final RoadGraph roads;
     private final GraphBuilder numbered = new GraphBuilder();
@@ -52,6 +62,7 @@ public final class EdgeIds {
         RoadGraph earlier = GraphFolder.read(folder);
         readIssued(folder.resolve(ISSUED));
         int[] now = Places.successors(earlier, roads);
+        IntArrayList unmatched = new IntArrayList();
         for (int old = 0; old < earlier.edgeCount(); old++) {
             issued.add(earlier.edgeId(old));
             int from = now[earlier.from(old)];
@@ -60,9 +71,32 @@ public final class EdgeIds {
             if (edge >= 0) {
                 named[edge] = true;
                 add(earlier.edgeId(old), edge, from);
+            } else {
+                unmatched.add(old);
             }
         }
+        keepByPlaces(earlier, unmatched, now, named);
         return earlier.edgeCount();
+    }
+
+    /** The two sides of a barrier are nodes in one place, and their ids do not say which side each is. */
+    private void keepByPlaces(RoadGraph earlier, IntArrayList unmatched, int[] now, boolean[] named) {
+        Map<Ends, List<Integer>> free = IntStream.range(0, roads.edgeCount())
+                .filter(edge -> !named[edge] && edge == shortestBetween(roads.from(edge), roads.to(edge)))
+                .boxed()
+                .collect(Collectors.groupingBy(
+                        edge -> Ends.of(Places.of(roads, roads.from(edge)), Places.of(roads, roads.to(edge)))));
+        IntToLongFunction placeNow = old -> now[old] < 0 ? Places.of(earlier, old) : Places.of(roads, now[old]);
+        for (int old : unmatched) {
+            long start = placeNow.applyAsLong(earlier.from(old));
+            List<Integer> there = free.remove(Ends.of(start, placeNow.applyAsLong(earlier.to(old))));
+            if (there != null && there.size() == 1) {
+                int edge = there.getFirst();
+                named[edge] = true;
+                int from = roads.from(edge);
+                add(earlier.edgeId(old), edge, Places.of(roads, from) == start ? from : roads.to(edge));
+            }
+        }
     }
 
     private void readIssued(Path file) {
@@ -154,10 +188,16 @@ public final class EdgeIds {
                 out.write(id + "\n");
             }
         }
+        GraphFolder.sync(partial);
         Files.move(partial, folder.resolve(ISSUED), StandardCopyOption.ATOMIC_MOVE);
         RoadGraph graph = graph();
         GraphFolder.write(graph, folder);
         return graph;
+    }
+
+    /** Whether most of the earlier graph's roads are gone, as when the extract is of another place. */
+    public boolean retiresMost() {
+        return retired > kept;
     }
 
     /** A sentence for the user. */

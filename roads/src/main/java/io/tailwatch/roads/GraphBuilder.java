@@ -44,6 +44,10 @@ public final class GraphBuilder {
         return Earth.metres(lats.getDouble(from), lons.getDouble(from), lats.getDouble(to), lons.getDouble(to));
     }
 
+    double metresTo(int node, Fix place) {
+        return Earth.metres(lats.getDouble(node), lons.getDouble(node), place.lat(), place.lon());
+    }
+
     /** The kept nodes, with their ids, and the edges between them, with new ids counted from 0. */
     public static RoadGraph subgraph(RoadGraph graph, IntPredicate kept) {
         return part(graph, kept).build();

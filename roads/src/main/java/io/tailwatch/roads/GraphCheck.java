@@ -23,7 +23,7 @@ public enum GraphCheck {
     MIRRORS,
     GEOMETRY;
 
-    private static final String ACCEPTED = "accept.txt";
+    static final String ACCEPTED = "accept.txt";
     private static final int SAMPLE_EDGES = 4096;
 
     /** No distance is longer than all roads together, and 3,600 of them must stay under 2^59 for the search's bounds. */
@@ -83,7 +83,10 @@ public enum GraphCheck {
     private Optional<String> failure(Path edges, RoadGraph graph) {
         try (CsvTable table = CsvTable.open(edges)) {
             return switch (this) {
-                case LENGTHS -> otherUnit(table, graph);
+                case LENGTHS ->
+                    table.hasCommas()
+                            ? otherUnit(table, graph)
+                            : thousands(edges, graph).or(() -> otherUnit(table, graph));
                 case MIRRORS -> mirroredRows(table, graph);
                 case GEOMETRY -> ignoredBends(table, graph);
             };
@@ -95,6 +98,23 @@ public enum GraphCheck {
         return IntStream.range(0, size)
                 .map(i -> (int) ((long) i * graph.edgeCount() / size))
                 .toArray();
+    }
+
+    /** Where the column leaves it open whether 1,250 is a fraction, the straight lines must show that it is. */
+    private static Optional<String> thousands(Path edges, RoadGraph graph) {
+        try (CsvTable table = CsvTable.open(edges)) {
+            int id = table.column("id");
+            int length = table.column("length_m");
+            long leadOfFractions = 0;
+            while (table.next()) {
+                double metres = table.decimal(length, -1, Double.MAX_VALUE);
+                if (table.mayPartThousands(length)) {
+                    double straight = graph.straightMetres(edgeOf(table, id, graph));
+                    leadOfFractions += straight > 0 && metres > straight / 10 ? 1 : -1;
+                }
+            }
+            return leadOfFractions > 0 ? Optional.empty() : table.thousandsDoubt(length);
+        }
     }
 
     /** Reads the lengths again, because degrees and kilometres lose their digits when rounded to decimetres. */

@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -28,6 +29,7 @@ import java.util.stream.Stream;
 public final class GraphFolder {
     private static final String NODES = "nodes.csv";
     static final String EDGES = "edges.csv";
+    private static final List<String> NOTES = List.of(GraphCheck.ACCEPTED, EdgeIds.ISSUED);
 
     private GraphFolder() {}
 
@@ -38,9 +40,31 @@ public final class GraphFolder {
         return GraphCheck.checked(folder, graph);
     }
 
-    /** The connected part that has the most nodes, unchecked. Its edges keep their ids. */
+    /** Every file that a graph folder may have. */
+    public static List<Path> files(Path folder) {
+        return Stream.concat(Stream.of(NODES, EDGES, NODES + ".gz", EDGES + ".gz"), NOTES.stream())
+                .map(folder::resolve)
+                .toList();
+    }
+
+    /** Copies what its owner has insisted on, and the ids that have been issued. */
+    public static void copyNotes(Path folder, Path to) throws IOException {
+        for (String name : NOTES) {
+            if (Files.exists(folder.resolve(name))) {
+                Files.copy(folder.resolve(name), to.resolve(name));
+            }
+        }
+    }
+
+    /**
+     * The connected part that has the most nodes. Its edges keep their ids. Every check must pass here, since what they
+     * look at is lost when the part is written.
+     */
     public static RoadGraph readLargestPart(Path folder) {
-        RoadGraph graph = readRoads(folder);
+        RoadGraph graph = GraphCheck.checked(folder, readRoads(folder));
+        graph.whyNoSnapping().ifPresent(cause -> {
+            throw new BadInputException(cause);
+        });
         return GraphBuilder.only(graph, new Components(graph)::inLargest);
     }
 
@@ -161,11 +185,31 @@ public final class GraphFolder {
             Path edges = folder.resolve(EDGES + ".part");
             writeNodes(graph, nodes);
             writeEdges(graph, edges);
+            sync(nodes);
+            sync(edges);
             Files.deleteIfExists(folder.resolve(EDGES));
             Files.move(nodes, folder.resolve(NODES), StandardCopyOption.ATOMIC_MOVE);
             Files.move(edges, folder.resolve(EDGES), StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException | UncheckedIOException e) {
             throw new BadInputException(folder + ": cannot write the graph: " + e, e);
+        }
+    }
+
+    /** Completes a {@link #write} that stopped between its last steps, when both files were whole. */
+    public static void finishWriting(Path folder) throws IOException {
+        if (!holdsGraph(folder) && Files.exists(folder.resolve(NODES))) {
+            for (String name : List.of(NODES, EDGES)) {
+                Path part = folder.resolve(name + ".part");
+                if (Files.exists(part)) {
+                    Files.move(part, folder.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+                }
+            }
+        }
+    }
+
+    static void sync(Path file) throws IOException {
+        try (FileChannel channel = FileChannel.open(file)) {
+            channel.force(true);
         }
     }
 

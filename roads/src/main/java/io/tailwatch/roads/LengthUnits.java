@@ -26,6 +26,13 @@ final class LengthUnits {
     /** Among fewer edges a loose fit may be chance, as roads can wind to any length. */
     private static final int MANY_EDGES = 20;
 
+    /** Travel times in seconds give the speeds of traffic, in metres a second. */
+    private static final double SLOWEST = 4;
+
+    private static final double FASTEST = 37;
+    private static final int FEWEST_TIMES = 5;
+
+    private long likeSeconds;
     private final long[] loose = new long[UNITS.size()];
     private final long[] close = new long[UNITS.size()];
     private long edges;
@@ -35,6 +42,7 @@ final class LengthUnits {
             return;
         }
         edges++;
+        likeSeconds += straightMetres >= SLOWEST * length && straightMetres <= FASTEST * length ? 1 : 0;
         for (int i = 0; i < UNITS.size(); i++) {
             Unit unit = UNITS.get(i);
             double winding = length * unit.metres() / straightMetres;
@@ -54,6 +62,8 @@ final class LengthUnits {
                         || UNITS.get(i).equals(DEGREES))
                 .boxed()
                 .max((one, other) -> Long.compare(loose[one] + close[one], loose[other] + close[other]))
-                .map(i -> UNITS.get(i).name());
+                .map(i -> UNITS.get(i).name())
+                .or(() -> Optional.of("travel times in seconds")
+                        .filter(_ -> edges >= FEWEST_TIMES && 10 * likeSeconds >= 9 * edges));
     }
 }

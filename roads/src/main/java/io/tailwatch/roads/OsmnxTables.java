@@ -22,7 +22,7 @@ final class OsmnxTables {
 
     static boolean isEdgeTable(Path file) {
         try (CsvTable table = CsvTable.open(file)) {
-            return table.has("u") && table.has("v") && !table.has("from");
+            return table.has("u") && table.has("v") && !(table.has("from") && table.has("length_m"));
         }
     }
 
@@ -32,14 +32,15 @@ final class OsmnxTables {
             int to = table.column("v");
             int length = table.column("length");
             while (table.next()) {
-                int[] bends = table.has("geometry") ? bends(table, nodeById, builder) : new int[0];
-                int[] nodes = new int[bends.length + 2];
-                System.arraycopy(bends, 0, nodes, 1, bends.length);
-                nodes[0] = GraphFolder.node(table, from, nodeById);
-                nodes[nodes.length - 1] = GraphFolder.node(table, to, nodeById);
+                int[] nodes = nodesAlong(
+                        table,
+                        GraphFolder.node(table, from, nodeById),
+                        GraphFolder.node(table, to, nodeById),
+                        nodeById,
+                        builder);
                 for (int i = 1; i < nodes.length; i++) {
                     // OSMnx sums the same great circles for its length.
-                    int lengthDm = bends.length == 0
+                    int lengthDm = nodes.length == 2
                             ? GraphFolder.lengthDm(table, length)
                             : (int) Math.round(10 * builder.straightMetres(nodes[i - 1], nodes[i]));
                     builder.addEdge(builder.edgeCount(), nodes[i - 1], nodes[i], lengthDm, GraphFolder.oneWay(table));
@@ -48,28 +49,50 @@ final class OsmnxTables {
         }
     }
 
-    /** A bend's id is its place, so the two rows of a street share their bends. */
-    private static int[] bends(CsvTable table, Long2IntOpenHashMap nodeById, GraphBuilder builder) {
+    /**
+     * The row's nodes in the order of its line, which in an undirected graph may run from v to u. A bend's id is its
+     * place, so the two rows of a street share their bends.
+     */
+    private static int[] nodesAlong(CsvTable table, int u, int v, Long2IntOpenHashMap nodeById, GraphBuilder builder) {
+        List<Fix> line = table.has("geometry") ? line(table) : List.of();
+        if (line.size() < 2) {
+            return new int[] {u, v};
+        }
+        double forwards = Math.max(builder.metresTo(u, line.getFirst()), builder.metresTo(v, line.getLast()));
+        double backwards = Math.max(builder.metresTo(v, line.getFirst()), builder.metresTo(u, line.getLast()));
+        if (line.size() > 2 && Math.min(forwards, backwards) > Snapper.REACH_METRES) {
+            throw table.badField(table.column("geometry"), "a line between the nodes u and v");
+        }
+        int[] nodes = new int[line.size()];
+        nodes[0] = backwards < forwards ? v : u;
+        nodes[nodes.length - 1] = backwards < forwards ? u : v;
+        for (int i = 1; i < nodes.length - 1; i++) {
+            Fix bend = line.get(i);
+            long id = Places.of(bend.lat(), bend.lon());
+            nodes[i] = nodeById.computeIfAbsent(id, _ -> builder.addNode(id, bend.lat(), bend.lon()));
+        }
+        return nodes;
+    }
+
+    private static List<Fix> line(CsvTable table) {
         int column = table.column("geometry");
         if (table.text(column).isEmpty()) {
-            return new int[0];
+            return List.of();
         }
         Matcher line = LINE.matcher(table.text(column));
         if (!line.matches()) {
             throw table.badField(column, "a LINESTRING");
         }
-        String[] points = line.group(1).split(",", -1);
-        int[] bends = new int[Math.max(0, points.length - 2)];
-        for (int i = 0; i < bends.length; i++) {
-            double[] lonLat = Arrays.stream(points[i + 1].strip().split(" +", -1))
-                    .mapToDouble(Decimals::parse)
-                    .toArray();
-            if (lonLat.length != 2 || !(Math.abs(lonLat[0]) <= 180 && Math.abs(lonLat[1]) <= 90)) {
-                throw table.badField(column, "in degrees of longitude and latitude, not projected");
-            }
-            long id = Places.of(lonLat[1], lonLat[0]);
-            bends[i] = nodeById.computeIfAbsent(id, _ -> builder.addNode(id, lonLat[1], lonLat[0]));
-        }
-        return bends;
+        return Arrays.stream(line.group(1).split(",", -1))
+                .map(point -> {
+                    double[] lonLat = Arrays.stream(point.strip().split(" +", -1))
+                            .mapToDouble(Decimals::parse)
+                            .toArray();
+                    if (lonLat.length != 2 || !(Math.abs(lonLat[0]) <= 180 && Math.abs(lonLat[1]) <= 90)) {
+                        throw table.badField(column, "in degrees of longitude and latitude, not projected");
+                    }
+                    return new Fix(lonLat[1], lonLat[0], Double.NaN);
+                })
+                .toList();
     }
 }

@@ -157,7 +157,7 @@ public final class PositionFields {
 
     public Fix fix() {
         // For a bearing that they do not know, some devices give -1. Others give 0, as they all must when at rest.
-        boolean known = bearing >= 0 && bearing <= 360 && !(bearing == 0 && speed < 1);
-        return new Fix(lat, lon, known ? bearing : Double.NaN);
+        boolean known = bearing >= -180 && bearing <= 360 && bearing != -1 && !(bearing == 0 && speed < 1);
+        return new Fix(lat, lon, known ? bearing + (bearing < 0 ? 360 : 0) : Double.NaN);
     }
 }

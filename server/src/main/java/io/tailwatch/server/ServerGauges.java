@@ -9,6 +9,7 @@ import io.tailwatch.runtime.Build;
 import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.KeyFiles;
 import io.tailwatch.transport.Liveness;
+import java.time.Duration;
 import java.util.EnumSet;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
@@ -21,9 +22,18 @@ final class ServerGauges {
     private final MeterRegistry registry;
     private final Supplier<ServerStatus> status;
 
+    private final long startNanos = System.nanoTime();
+
     private ServerGauges(MeterRegistry registry, Supplier<ServerStatus> status) {
         this.registry = registry;
         this.status = status;
+    }
+
+    /** A server that has not heard of any tick has waited since its start. */
+    private long pausedMillis(ServerStatus now) {
+        return now.fixedThrough() < 0
+                ? Duration.ofNanos(System.nanoTime() - startNanos).toMillis()
+                : Math.max(0, now.nowMs() - (now.fixedThrough() + 1) * now.tickMs());
     }
 
     static void register(
@@ -42,9 +52,7 @@ final class ServerGauges {
         gauges.add(
                 "paused.seconds",
                 "How long streams have waited for the control group to begin a tick; 0 on the manual clock",
-                now -> now.clock().equals("manual") || now.fixedThrough() < 0
-                        ? 0
-                        : Math.max(0, now.nowMs() - (now.fixedThrough() + 1) * now.tickMs()) / 1000.0);
+                now -> now.clock().equals("manual") ? 0 : gauges.pausedMillis(now) / 1000.0);
         gauges.add(
                 "problems",
                 "Lines in the problems list of /v1/status",

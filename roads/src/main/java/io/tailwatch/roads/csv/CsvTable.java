@@ -19,6 +19,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,17 +30,22 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CsvTable implements AutoCloseable {
     private static final char[] SEPARATORS = {',', ';', '\t'};
+    private static final Pattern ROW_START = Pattern.compile("\n\\d[-+\\d:.TZ]*,");
 
     private final Path file;
     private final char separator;
     private final CloseableIterator<CsvRecord> rows;
     private final List<String> names;
     private final long headerLine;
-    /** For each column, the decimal mark that it has used so far, or 0. */
-    private final char[] decimalMarks;
+    private final List<Marks> marks;
 
     private @Nullable CsvRecord row;
     private long line;
+
+    /** The latest row with blank fields past the header's, and whether one without them has its last field blank. */
+    private long longerLine;
+
+    private boolean lastMayBeBlank;
 
     private CsvTable(Path file, char separator) {
         this.file = file;
@@ -57,7 +65,7 @@ public final class CsvTable implements AutoCloseable {
             throw new BadInputException(file + ": cannot be read: " + PackedFiles.cause(e), e);
         }
         try {
-            if (!advance()) {
+            if (!nextRecord()) {
                 throw new BadInputException(file + ": the file is empty, but needs a line that names its columns");
             }
         } catch (BadInputException e) {
@@ -68,7 +76,7 @@ public final class CsvTable implements AutoCloseable {
                 .map(name -> name.replaceFirst("^#", "").strip().toLowerCase(Locale.ROOT))
                 .toList();
         headerLine = line;
-        decimalMarks = new char[names.size()];
+        marks = Stream.generate(Marks::new).limit(names.size()).toList();
     }
 
     /** Opens the file before its first row, with the separator that splits its header into the most names. */
@@ -133,6 +141,66 @@ public final class CsvTable implements AutoCloseable {
 
     /** Moves to the next row that holds anything, or returns false at the end. */
     public boolean advance() {
+        if (nextRecord()) {
+            requireNoSwallowedRows();
+            requireNoShift();
+            return true;
+        }
+        for (int column = 0; column < names.size(); column++) {
+            if (marks.get(column).holdsTicks) {
+                thousandsDoubt(column).ifPresent(cause -> {
+                    throw new BadInputException(cause);
+                });
+            }
+        }
+        return false;
+    }
+
+    /** Programs that never quote write a lone quote as it is, and two of those enclose all the rows between. */
+    private void requireNoSwallowedRows() {
+        CsvRecord fields = Objects.requireNonNull(row);
+        for (int i = 0; i < fields.getFieldCount(); i++) {
+            String field = fields.getField(i);
+            if (field.indexOf('\n') >= 0
+                    && field.chars().filter(c -> c == separator).count() >= Math.max(1, names.size() - 1)
+                    && (separator != ',' || ROW_START.matcher(field).find())) {
+                throw errorAt(line, "a quote that opens here is closed only in a later row; double it, or remove it");
+            }
+        }
+    }
+
+    /** A comma in a number moves the rest of its row along, which an empty last column hides. */
+    private void requireNoShift() {
+        CsvRecord fields = Objects.requireNonNull(row);
+        if (fields.getFieldCount() > names.size() && isBlankFrom(fields, names.size())) {
+            longerLine = line;
+        }
+        lastMayBeBlank |= fields.getFieldCount() == names.size() && isBlankFrom(fields, names.size() - 1);
+        if (separator == ',' && longerLine > 0 && lastMayBeBlank) {
+            throw errorAt(
+                    longerLine, "more fields than the header and other rows have; a number may have a comma in it");
+        }
+    }
+
+    /** Whether this row's field may be a fraction, or a whole number with a thousands separator. */
+    public boolean mayPartThousands(int column) {
+        return separator != ',' && Marks.mayPartThousands(text(column));
+    }
+
+    /** A complaint if some of the column's numbers so far are such, and none of the others shows which. */
+    public Optional<String> thousandsDoubt(int column) {
+        return Optional.ofNullable(marks.get(column).doubtful())
+                .map(value ->
+                        "%s, line %d: %s is %s, which may have a thousands separator; write it without, or with another number of decimals"
+                                .formatted(file, value.line(), names.get(column), quote(value.text())));
+    }
+
+    /** Whether commas part the fields, so that a point in a number is decimal. */
+    public boolean hasCommas() {
+        return separator == ',';
+    }
+
+    private boolean nextRecord() {
         try {
             while (rows.hasNext()) {
                 CsvRecord next = rows.next();
@@ -185,8 +253,10 @@ public final class CsvTable implements AutoCloseable {
     /** The tick that holds a time, as {@link Ticks} reads it. */
     public long tick(int column, long min, long max) {
         String text = number(column);
+        marks.get(column).holdsTicks = true;
         try {
-            long tick = Ticks.parse(text);
+            // The column as a whole decides about such a mark, so here it is made plainly decimal.
+            long tick = Ticks.parse(text.indexOf('.') > 0 && Marks.mayPartThousands(text) ? text + "0" : text);
             if (tick >= min && tick <= max) {
                 return tick;
             }
@@ -229,17 +299,21 @@ public final class CsvTable implements AutoCloseable {
      */
     public String number(int column) {
         String text = text(column);
+        Marks seen = marks.get(column);
+        if (separator != ',') {
+            seen.note(text, line);
+        }
         char mark = text.indexOf(',') >= 0 ? ',' : '.';
         if (separator == ',' || text.indexOf(mark) < 0 || Double.isNaN(Decimals.parse(text.replace(',', '.')))) {
             return text;
         }
-        if (decimalMarks[column] != 0 && decimalMarks[column] != mark) {
+        if (seen.used != 0 && seen.used != mark) {
             throw errorAt(
                     line,
                     "%s is %s, but must have the decimal mark '%c' of earlier lines"
-                            .formatted(names.get(column), quote(text), decimalMarks[column]));
+                            .formatted(names.get(column), quote(text), seen.used));
         }
-        decimalMarks[column] = mark;
+        seen.used = mark;
         return text.replace(',', '.');
     }
 

@@ -10,6 +10,8 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
+import org.apache.commons.compress.compressors.CompressorException;
+import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
@@ -29,11 +31,24 @@ public final class PackedFiles {
             if (name.endsWith(".gz")) {
                 return gunzip(bytes);
             }
-            return name.endsWith(".bz2") ? new BZip2CompressorInputStream(bytes, true) : bytes;
+            return name.endsWith(".bz2") ? new BZip2CompressorInputStream(bytes, true) : plain(bytes);
         } catch (IOException e) {
             bytes.close();
             throw e;
         }
+    }
+
+    private static InputStream plain(InputStream bytes) throws IOException {
+        String packing;
+        try {
+            packing = CompressorStreamFactory.detect(bytes);
+        } catch (CompressorException _) {
+            return bytes;
+        }
+        throw new IOException(
+                packing.equals(CompressorStreamFactory.GZIP)
+                        ? "it is gzipped; unpack it, or end its name in .gz"
+                        : "it is compressed with " + packing + "; unpack it");
     }
 
     /** Unpacks gzip data. Before each piece is kept, {@code growth} hears of it and may throw. */

@@ -9,7 +9,8 @@ import java.util.Set;
 
 /** Decides from its tags whether a way is a road that cars or taxis may use, and whether a node stops them. */
 final class CarRoads {
-    private static final Set<String> KINDS = Set.of(
+    /** The greatest first. */
+    private static final List<String> KINDS = List.of(
             "motorway",
             "motorway_link",
             "trunk",
@@ -25,11 +26,12 @@ final class CarRoads {
             "living_street",
             "service",
             "road");
-    /** These are closed unless a tag lets taxis in. */
-    private static final Set<String> KINDS_FOR_TAXIS = Set.of("busway", "pedestrian");
+    /** These are closed unless a tag lets cars or taxis in. One for all traffic may be meant for walkers. */
+    private static final Set<String> CLOSED_KINDS = Set.of("busway", "pedestrian", "track");
 
     // Access keys, narrowest first.
     private static final List<String> CAR_KEYS = List.of("motorcar", "motor_vehicle", "vehicle", "access");
+    private static final List<String> VEHICLE_KEYS = CAR_KEYS.subList(0, CAR_KEYS.indexOf("access"));
     private static final List<String> TAXI_KEYS = List.of("taxi", "psv");
 
     /** Private roads are not among these: residents and taxis drive there, and their positions need a road. */
@@ -64,7 +66,9 @@ final class CarRoads {
             return false;
         }
         boolean fixed = FIXED_BARRIERS.contains(barrier) && !"rising".equals(nodeTags.get("bollard"));
-        return !isOpen(nodeTags, CAR_KEYS).orElse(!fixed && !"yes".equals(nodeTags.get("locked")));
+        boolean locked = "yes".equals(nodeTags.get("locked"));
+        return (locked && CAR_KEYS.stream().anyMatch(key -> "private".equals(nodeTags.get(key))))
+                || !isOpen(nodeTags, CAR_KEYS).orElse(!fixed && !locked);
     }
 
     static boolean includes(Map<String, String> tags) {
@@ -72,8 +76,15 @@ final class CarRoads {
         boolean forTaxis = isOpen(tags, TAXI_KEYS).orElse(false);
         boolean open = KINDS.contains(kind)
                 ? forTaxis || isOpen(tags, CAR_KEYS).orElse(true)
-                : forTaxis && KINDS_FOR_TAXIS.contains(kind);
+                : CLOSED_KINDS.contains(kind)
+                        && (forTaxis || isOpen(tags, VEHICLE_KEYS).orElse(false));
         return open && !"yes".equals(tags.get("area"));
+    }
+
+    /** A number that is lower for greater roads. */
+    static int rank(Map<String, String> tags) {
+        int rank = KINDS.indexOf(tags.getOrDefault("highway", ""));
+        return rank < 0 ? KINDS.size() : rank;
     }
 
     /** As {@link RoadGraph#oneWay}, in the order of the way's nodes. A lane for taxis against the flow makes it two-way. */
@@ -96,7 +107,7 @@ final class CarRoads {
                 }
             }
             if (tags.containsKey(key)) {
-                return Optional.of(!CLOSED.contains(tags.get(key)));
+                return Optional.of(!CLOSED.containsAll(List.of(tags.get(key).split(" *; *", -1))));
             }
         }
         return Optional.empty();

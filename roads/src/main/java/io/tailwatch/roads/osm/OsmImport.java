@@ -6,6 +6,7 @@ import io.tailwatch.roads.Earth;
 import io.tailwatch.roads.Fix;
 import io.tailwatch.roads.GraphBuilder;
 import io.tailwatch.roads.RoadGraph;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -38,7 +39,7 @@ public record OsmImport(
         return read(file, null);
     }
 
-    /** Given a place, keeps the part that has the nearest node instead. */
+    /** Given a place, keeps the part that has the nearest road instead. */
     public static OsmImport read(Path file, @Nullable Fix around) {
         // Ways come after nodes, so two passes let all the nodes that are not on roads go by unkept.
         Ways ways = new Ways();
@@ -47,6 +48,7 @@ public record OsmImport(
         Nodes nodes = new Nodes(file, ways, builder);
         pass(file, nodes);
         int cutSegments = 0;
+        IntArrayList ranks = new IntArrayList();
         for (Way road : ways.roads) {
             long[] way = road.nodeIds();
             for (int i = 1; i < way.length; i++) {
@@ -55,6 +57,7 @@ public record OsmImport(
                 if (from == MISSING || to == MISSING) {
                     cutSegments++;
                 } else if (from != to) {
+                    ranks.add(road.rank());
                     builder.addEdge(
                             builder.edgeCount(),
                             from,
@@ -68,8 +71,9 @@ public record OsmImport(
             throw new BadInputException(file + ": it holds no roads that are open to cars");
         }
         nodes.joinAcrossAntimeridian();
+        ranks.size(builder.edgeCount());
         RoadGraph uncut = builder.build();
-        RoadGraph all = Barriers.cut(uncut, node -> ways.barriers.contains(uncut.nodeId(node)));
+        RoadGraph all = Barriers.cut(uncut, node -> ways.barriers.contains(uncut.nodeId(node)), ranks::getInt);
         Components parts = new Components(all);
         RoadGraph kept = GraphBuilder.subgraph(all, parts.keep(around));
         return new OsmImport(
@@ -108,7 +112,7 @@ public record OsmImport(
                 islands == 0 ? "" : " To keep one of those parts instead, add --around LAT,LON.");
     }
 
-    private record Way(long[] nodeIds, int oneWay) {}
+    private record Way(long[] nodeIds, int oneWay, int rank) {}
 
     private static final class Ways implements OsmVisitor {
         final List<Way> roads = new ArrayList<>();
@@ -125,7 +129,7 @@ public record OsmImport(
         @Override
         public void way(Map<String, String> tags, long[] nodeIds) {
             if (CarRoads.includes(tags)) {
-                roads.add(new Way(nodeIds, CarRoads.oneWay(tags)));
+                roads.add(new Way(nodeIds, CarRoads.oneWay(tags), CarRoads.rank(tags)));
             } else if (tags.containsKey("highway")) {
                 others++;
             }

@@ -1,13 +1,17 @@
 package io.tailwatch.roads.osm;
 
 import crosby.binary.BinaryParser;
+import crosby.binary.Fileformat;
 import crosby.binary.Osmformat;
 import crosby.binary.file.BlockInputStream;
 import crosby.binary.file.FileBlock;
 import crosby.binary.file.FileBlockPosition;
 import io.tailwatch.model.BadInputException;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -15,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.zip.InflaterInputStream;
 
 /** One pass over an OpenStreetMap PBF file. */
 final class PbfFile extends BinaryParser {
@@ -56,7 +61,27 @@ final class PbfFile extends BinaryParser {
 
     @Override
     public boolean skipBlock(FileBlockPosition block) {
+        try {
+            requireUndamaged(block.getDatasize());
+        } catch (IOException e) {
+            throw new UncheckedIOException("a block is damaged or cut off: " + e.getMessage(), e);
+        }
         return false;
+    }
+
+    /** The library unpacks only as many bytes as it expects, and so can stop short of the block's checksum. */
+    private void requireUndamaged(int bytes) throws IOException {
+        if (bytes > channel.size() - channel.position()) {
+            return;
+        }
+        ByteBuffer stored = ByteBuffer.allocate(bytes);
+        channel.read(stored, channel.position());
+        Fileformat.Blob blob = Fileformat.Blob.parseFrom(stored.flip());
+        if (blob.hasZlibData()) {
+            try (InputStream plain = new InflaterInputStream(blob.getZlibData().newInput())) {
+                plain.transferTo(OutputStream.nullOutputStream());
+            }
+        }
     }
 
     @Override

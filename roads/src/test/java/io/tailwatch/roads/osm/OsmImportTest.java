@@ -13,14 +13,18 @@ import io.tailwatch.roads.EdgeIds;
 import io.tailwatch.roads.Fix;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.zip.DeflaterOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,6 +77,10 @@ class OsmImportTest {
         "highway=service access=no psv=yes taxi=no, false",
         "highway=service access=no bus=yes, false",
         "highway=service access=no motorcar:conditional=no@wet, false",
+        "highway=pedestrian motor_vehicle=destination, true",
+        "highway=track motorcar=yes, true",
+        "highway=track motor_vehicle=agricultural;forestry, false",
+        "highway=track access=yes, false",
         "highway=busway, false"
     })
     void keepsStreetsThatTaxisMayUse(String tags, boolean kept) throws IOException {
@@ -191,6 +199,52 @@ class OsmImportTest {
             out.write(FileBlock.newInstance("OSMHeader", header.build().toByteString(), null));
             out.write(FileBlock.newInstance("OSMData", block.build().toByteString(), null));
         }
+    }
+
+    @Test
+    void aBlockThatHoldsMoreThanItSaysIsStillChecked() throws IOException {
+        way("highway=residential", 1, 2);
+        save("DenseNodes");
+        var packed = new ByteArrayOutputStream();
+        byte[] header = Osmformat.HeaderBlock.getDefaultInstance().toBuilder()
+                .setSource("survey")
+                .build()
+                .toByteArray();
+        try (var out = new DeflaterOutputStream(packed)) {
+            out.write(header);
+            out.write(header);
+        }
+        byte[] damaged = packed.toByteArray();
+        damaged[damaged.length - 1] ^= 1;
+        byte[] blob = Fileformat.Blob.newBuilder()
+                .setRawSize(header.length)
+                .setZlibData(ByteString.copyFrom(damaged))
+                .build()
+                .toByteArray();
+        byte[] envelope = Fileformat.BlobHeader.newBuilder()
+                .setType("OSMHeader")
+                .setDatasize(blob.length)
+                .build()
+                .toByteArray();
+        try (var out = new DataOutputStream(Files.newOutputStream(file, StandardOpenOption.APPEND))) {
+            out.writeInt(envelope.length);
+            out.write(envelope);
+            out.write(blob);
+        }
+
+        assertThatThrownBy(() -> OsmImport.read(file)).hasMessageContaining("a block is damaged");
+    }
+
+    @Test
+    void aPlaceOnALongRoadKeepsThatRoadAndNotANearerNode() throws IOException {
+        Path xml = Files.writeString(file.resolveSibling("town.osm"), """
+                <osm>
+                  <node id='1' lat='10' lon='20'/><node id='2' lat='10.004' lon='20'/>
+                  <node id='3' lat='10.002' lon='20.0004'/><node id='4' lat='10.002' lon='20.001'/>
+                  <way id='1'><nd ref='1'/><nd ref='2'/><tag k='highway' v='road'/></way>
+                  <way id='2'><nd ref='3'/><nd ref='4'/><tag k='highway' v='service'/></way>
+                </osm>""");
+        assertThat(roads(OsmImport.read(xml, new Fix(10.002, 20, Double.NaN)))).containsExactly("10.0 > 10.004: 0");
     }
 
     @Test

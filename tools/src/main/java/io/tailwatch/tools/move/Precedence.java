@@ -25,7 +25,9 @@ record Precedence(MoveRecord record, long oldTick) {
         }
         boolean ranTogether = onNew.firstTick() < onOld.lastTick();
         boolean beganTogether = onNew.firstTick() <= Math.max(onOld.lastTick(), onOld.firstTick() + APART_TICKS);
-        return onOld.lastTick() <= oldTick && (record.readyTick() == null ? beganTogether : ranTogether);
+        boolean ended =
+                onOld.lastTick() <= oldTick || onOld.lastTick() < onOld.query().untilTick();
+        return ended && (record.readyTick() == null ? beganTogether : ranTogether);
     }
 
     /**

@@ -8,6 +8,7 @@ import io.tailwatch.roads.PositionFields.Field;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.csv.BadRowException;
 import io.tailwatch.roads.csv.CsvTable;
+import io.tailwatch.tools.recording.RecordingCheck.Doubt;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.nio.file.Path;
@@ -15,12 +16,19 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 
 /** Reads {@code positions.csv}. Its rows may come in any order, so all are held in memory. */
 final class CsvPositions implements Positions {
     /** Stands for a place that is on no road. A server refuses it as invalid. */
     private static final int NOWHERE = -1;
 
+    /** What R, pandas, databases and spreadsheets write for an empty field. */
+    private static final Set<String> ABSENT =
+            Set.of("NA", "N/A", "n/a", "#N/A", "<NA>", "NaN", "nan", "NULL", "null", "None", "\\N");
+
+    private final Map<Doubt, String> signs = new EnumMap<>(Doubt.class);
     private final Long2ObjectMap<PositionBatch> byTick = new Long2ObjectOpenHashMap<>();
     private final long[] ticks;
     private final String whyOffRoad;
@@ -35,6 +43,9 @@ final class CsvPositions implements Positions {
         final Long2ObjectMap<PositionBatch.Builder> byTick = new Long2ObjectOpenHashMap<>();
         final Fixes fixes = new Fixes();
         final PositionFields fields = new PositionFields();
+
+        /** Whether an offset with decimals would be off its edge if its mark parted thousands. */
+        boolean markIsDecimal;
     }
 
     CsvPositions(Path file, RoadGraph graph, Snapping snapping) {
@@ -46,11 +57,14 @@ final class CsvPositions implements Positions {
                 count++;
                 try {
                     table.requireAllFields();
-                    add(table, table.tick(tick, 0, MAX_TICK), columns, rows);
+                    add(table, table.tick(tick, 0, MAX_TICK), columns, rows, graph);
                 } catch (BadRowException fault) {
                     anonymous++;
                     note(fault);
                 }
+            }
+            if (columns.containsKey(Field.OFFSET_M) && !rows.markIsDecimal) {
+                table.thousandsDoubt(table.column("offset_m")).ifPresent(cause -> signs.put(Doubt.OFFSETS, cause));
             }
         }
         if (unreadable > 0 && unreadable == count) {
@@ -61,6 +75,8 @@ final class CsvPositions implements Positions {
             byTick.put(tick, rows.byTick.remove(tick).build());
         }
         whyOffRoad = rows.fixes.snapInto(byTick, graph, snapping, count);
+        rows.fixes.travel().whyBesideRoads().ifPresent(cause -> signs.put(Doubt.PLACES, cause));
+        rows.fixes.travel().whyBearingsAreMisread().ifPresent(cause -> signs.put(Doubt.BEARINGS, cause));
     }
 
     private static Map<Field, Integer> columns(CsvTable table) {
@@ -81,10 +97,13 @@ final class CsvPositions implements Positions {
     }
 
     /** As over HTTP, a fault makes only its own position invalid. */
-    private void add(CsvTable table, long tick, Map<Field, Integer> columns, Rows rows) {
+    private void add(CsvTable table, long tick, Map<Field, Integer> columns, Rows rows, RoadGraph graph) {
         PositionFields fields = rows.fields;
         fields.clear();
-        columns.forEach((field, column) -> fields.set(field, table.number(column)));
+        columns.forEach((field, column) -> {
+            String text = table.number(column);
+            fields.set(field, ABSENT.contains(text) ? "" : text);
+        });
         String fault = fields.fault();
         if (fault != null && !fields.hasVehicle()) {
             throw table.error(fault);
@@ -93,6 +112,11 @@ final class CsvPositions implements Positions {
         if (fault == null && fields.isOnEdge()) {
             if (fields.offsetDm() == 0 && Decimals.parse(table.number(table.column("offset_m"))) > 0) {
                 vanishingOffsets++;
+            }
+            if (!rows.markIsDecimal && table.mayPartThousands(table.column("offset_m"))) {
+                int edge = graph.edgeIndex(orNowhere(fields.edgeId()));
+                // The offset has been rounded, by up to half a decimetre.
+                rows.markIsDecimal = edge >= 0 && 1000 * fields.offsetDm() - 500 > graph.lengthDm(edge);
             }
             batch.add(fields.vehicle(), orNowhere(fields.edgeId()), orNowhere(fields.offsetDm()));
             return;
@@ -131,6 +155,11 @@ final class CsvPositions implements Positions {
     @Override
     public long vanishingOffsets() {
         return vanishingOffsets;
+    }
+
+    @Override
+    public Optional<String> sign(Doubt doubt) {
+        return Optional.ofNullable(signs.get(doubt));
     }
 
     @Override

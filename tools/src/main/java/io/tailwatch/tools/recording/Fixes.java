@@ -29,6 +29,12 @@ final class Fixes {
     private final LongAdder offRoad = new LongAdder();
     private final LongAdder swapped = new LongAdder();
 
+    private final Travel travel = new Travel();
+
+    Travel travel() {
+        return travel;
+    }
+
     /** The index is the position's in its tick's batch. */
     void add(long vehicle, long tick, int index, Fix fix) {
         byVehicle
@@ -49,6 +55,7 @@ final class Fixes {
         List.copyOf(byVehicle.values()).parallelStream().forEach(rows -> {
             rows.sort(Comparator.comparingLong(Row::tick));
             List<Fix> fixes = rows.stream().map(Row::fix).toList();
+            travel.add(fixes, graph, snapper);
             long[] points = snapping == Snapping.TRACKS
                     ? tracks.snap(fixes)
                     : fixes.stream().mapToLong(snapper::snap).toArray();

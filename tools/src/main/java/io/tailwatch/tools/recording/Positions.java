@@ -46,6 +46,11 @@ public interface Positions extends AutoCloseable {
         return 0;
     }
 
+    /** What only the file's own text shows of that kind of misreading. */
+    default Optional<String> sign(RecordingCheck.Doubt doubt) {
+        return Optional.empty();
+    }
+
     /** If the file is an export, which marks each whole tick: the first run of ticks between these that it lacks. */
     default Optional<String> gapIn(long fromTick, long untilTick) {
         return Optional.empty();

@@ -23,6 +23,8 @@ public final class RecordingCheck {
     public enum Doubt {
         TICKS,
         OFFSETS,
+        PLACES,
+        BEARINGS,
         GAPS,
         INVALID
     }
@@ -100,6 +102,9 @@ public final class RecordingCheck {
 
     /** Refuses times and offsets that cannot be ticks and metres, and an export that lacks ticks which a query needs. */
     public void requireCredible(Set<Doubt> accepted) {
+        for (Doubt doubt : Doubt.values()) {
+            refuse(doubt, positions.sign(doubt), accepted);
+        }
         refuse(Doubt.OFFSETS, offsetsInAnotherUnit().or(pace::whyOffsetsAreMisread), accepted);
         refuse(
                 Doubt.TICKS,
@@ -171,8 +176,12 @@ public final class RecordingCheck {
         return queries.stream()
                 .flatMap(query -> positions.gapIn(query.fromTick() - 2L * window + 2, query.untilTick()).stream()
                         .map(gap ->
-                                "%s, and query %d needs them. The file is an export, which ends every tick with an empty batch"
-                                        .formatted(gap, query.id())))
+                                "%s, and query %d needs them. The file is an export, which ends every tick with an empty batch: export from=%d&until=%d"
+                                        .formatted(
+                                                gap,
+                                                query.id(),
+                                                Math.max(0, query.fromTick() - 2L * window + 2),
+                                                query.untilTick())))
                 .findFirst();
     }
 

@@ -1,8 +1,10 @@
 package io.tailwatch.tools.recording;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
+import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.ResultJson;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.simulator.oracle.Oracle;
@@ -49,6 +51,9 @@ public final class ResultsCheck {
         try (BufferedReader lines = Files.newBufferedReader(file)) {
             long number = 1;
             for (String line = lines.readLine(); line != null; line = lines.readLine(), number++) {
+                if (line.isBlank()) {
+                    continue;
+                }
                 Result result = parse(line, file, number);
                 Long before = lastTicks.put(result.query(), result.tick());
                 if (before != null && result.tick() <= before) {
@@ -62,8 +67,9 @@ public final class ResultsCheck {
 
     private static Result parse(String line, Path file, long number) {
         try {
+            Json.MAPPER.reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).readTree(line);
             return ResultJson.readResult(line.getBytes(StandardCharsets.UTF_8));
-        } catch (UncheckedIOException | ArithmeticException | NoSuchElementException e) {
+        } catch (IOException | UncheckedIOException | ArithmeticException | NoSuchElementException e) {
             throw new BadInputException(file + ", line " + number + ": not a result", e);
         }
     }

@@ -21,6 +21,7 @@ import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 
@@ -46,6 +47,9 @@ public final class Replay {
 
     private static final Duration COST_PATIENCE = Duration.ofSeconds(20);
 
+    /** A cluster whose room for open ticks is full takes more only when earlier ones are closed. */
+    private static final Duration STRIDE_PATIENCE = Duration.ofMillis(250);
+
     /** One entry of the report. The lists hold one value for each server. */
     public record TickReport(
             long tick, double wallMs, long lookups, long migrated, double[] matchCpuMs, double[] processCpuMs) {}
@@ -53,7 +57,11 @@ public final class Replay {
     public record Summary(Outcomes positions, long results, long staleResults, List<TickReport> ticks) {}
 
     /** Ticks in a row, among which only the first may start a stretch of queries. */
-    private record Stride(long first, long last, CompletableFuture<Void> stored) {}
+    private record Stride(long first, List<CompletableFuture<Void>> stored) {
+        long last() {
+            return first + stored.size() - 1;
+        }
+    }
 
     private final TailwatchClient client;
     private final Positions positions;
@@ -119,7 +127,7 @@ public final class Replay {
                 && count < FULL_STRIDE_POSITIONS
                 && timeline.after(next - 1) == next
                 && timeline.stretchFrom(next).isEmpty());
-        return new Stride(first, next - 1, CompletableFuture.allOf(stored.toArray(CompletableFuture<?>[]::new)));
+        return new Stride(first, stored);
     }
 
     private CompletableFuture<Void> startSending(PositionBatch batch) {
@@ -139,9 +147,24 @@ public final class Replay {
         while (sending.size() > leave) {
             Stride oldest = sending.removeFirst();
             startQueries(oldest.last());
-            oldest.stored().join();
-            close(oldest.first(), oldest.last());
+            for (int closed = 0; closed < oldest.stored().size(); ) {
+                int stored = awaitSome(
+                        oldest.stored().subList(closed, oldest.stored().size()));
+                close(oldest.first() + closed, oldest.first() + closed + stored - 1);
+                closed += stored;
+            }
         }
+    }
+
+    /** Returns how many ticks at the start are stored: all, unless the cluster holds back the later ones. */
+    private static int awaitSome(List<CompletableFuture<Void>> ticks) {
+        ticks.getFirst().join();
+        CompletableFuture.allOf(ticks.toArray(CompletableFuture<?>[]::new))
+                .completeOnTimeout(null, STRIDE_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+        return (int) ticks.stream()
+                .takeWhile(tick -> tick.state() == Future.State.SUCCESS)
+                .count();
     }
 
     private void skipTo(long tick) throws IOException, InterruptedException {

@@ -55,7 +55,8 @@ final class TickSender {
                 throw new ClientException(
                         ClientException.NO_REPLY,
                         "the cluster did not store tick " + receipt.tick() + "; refused so far: "
-                                + outcomes.refusals());
+                                + outcomes.refusals() + ". Its problems: "
+                                + client.status().path("problems"));
             }
         }
     }

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +101,94 @@ class MisreadRecordingTest {
         assertRefused(joined, 30 + 17, "ticks 20 to 29 are missing");
         assertRefused(joined, 59, "ticks 59 to 59 are missing or cut off");
         check(ticks(false), 25);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 100, ticks 82 to 99", "83, 130, ticks 82 to 82", "70, 99, ticks 100 to 100", "82, 100, ''"})
+    void anExportMustReachBothEndsOfWhatAQueryNeeds(int first, int last, String missing) throws IOException {
+        Path file = folder.resolve("positions.bin");
+        try (OutputStream out = Files.newOutputStream(file)) {
+            for (int tick = first; tick <= last; tick++) {
+                out.write(PositionBatchCodec.encode(
+                        new PositionBatch(tick, new long[] {1}, new int[] {0}, new int[] {500})));
+                out.write(PositionBatchCodec.encode(new PositionBatch.Builder(tick).build()));
+            }
+        }
+        if (missing.isEmpty()) {
+            check(file, 100);
+        } else {
+            assertThatThrownBy(() -> check(file, 100)).hasMessageContainingAll(missing, "from=82&until=100");
+        }
+    }
+
+    /** Lines are parted by slashes. */
+    private Path file(String lines) throws IOException {
+        return Files.writeString(folder.resolve("p.csv"), lines.replace('/', '\n'));
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "tick,vehicle,edge,offset_m/1.250,1,0,50 | 500",
+                "tick;vehicle;edge;offset_m/1,250;1;0;50/0,250;2;0;50 | 500",
+                "tick;vehicle;edge;offset_m/1;1;0;50,000 | 500",
+                "tick,vehicle,edge,offset_m,lat,lon/1,1,NA,NA,0,0.00045 | 500",
+                "tick,vehicle,edge,offset_m/1,1,0,50,/1,2,0,50 | 500"
+            })
+    void areReadRightly(String lines, int offsetDm) throws IOException {
+        check(file(lines), 1);
+        try (Positions positions = Positions.open(file(lines), AVENUE)) {
+            assertThat(positions.read(1).offsetsDm()).startsWith(offsetDm);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "tick;vehicle;edge;offset_m/999;1;0;50/1.250;1;0;50 | thousands separator",
+                "tick,vehicle,edge,offset_m,note/1,1,0,1,200,/1,2,0,50, | line 2: more fields",
+                "tick\tvehicle\tedge\toffset_m\tnote/1\t1\t0\t5\t\"/2\t1\t0\t5\t/3\t1\t0\t5\t\" | line 2: a quote",
+                "tick,vehicle,edge,offset_m/2027-02-31T00:00:59Z,1,0,50 | 2027-02-31"
+            })
+    void areRefusedWithTheirCause(String lines, String cause) throws IOException {
+        assertRefused(file(lines), 1, cause);
+    }
+
+    @Test
+    void anOffsetThatFitsItsEdgeAsThousandsIsInDoubt() throws IOException {
+        GraphBuilder bridge = new GraphBuilder();
+        bridge.addEdge(0, bridge.addNode(0, 0, 0), bridge.addNode(1, 0, 0.012), 13_000);
+        try (Positions positions =
+                Positions.open(file("tick;vehicle;edge;offset_m/1;1;0;1.200/1;2;0;900"), bridge.build())) {
+            assertThat(positions.sign(RecordingCheck.Doubt.OFFSETS).orElseThrow())
+                    .contains("line 2", "thousands");
+        }
+    }
+
+    @Test
+    void gzipUnderAPlainNameIsNamed() throws IOException {
+        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(folder.resolve("p.csv")))) {
+            out.write('t');
+        }
+        assertRefused(folder.resolve("p.csv"), 1, "it is gzipped");
+    }
+
+    /** A car goes east along the avenue, so far north of it. */
+    private Path eastwards(double lat, String bearing) throws IOException {
+        return file(IntStream.range(0, 30)
+                .mapToObj(i -> "%d,1,%s,%s,%s".formatted(i, lat, 0.001 + i * 0.0001, bearing))
+                .collect(Collectors.joining("/", "tick,vehicle,lat,lon,bearing/", "")));
+    }
+
+    @Test
+    void bearingsAndPlacesMustFitTheTravel() throws IOException {
+        check(eastwards(0.0001, "92"), 29);
+        check(eastwards(0, "-1"), 29);
+        assertRefused(eastwards(0, "1.571"), 29, "radians");
+        assertRefused(eastwards(0, "-90"), 29, "do not point the way");
+        assertRefused(eastwards(0.0003, "90"), 29, "shifted against the graph");
     }
 
     private Path ticks(boolean marked) throws IOException {

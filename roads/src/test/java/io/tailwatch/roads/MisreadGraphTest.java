@@ -1,0 +1,100 @@
+package io.tailwatch.roads;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MisreadGraphTest {
+    @TempDir
+    Path folder;
+
+    /** A road north, with a node after each of these distances. */
+    private void road(String separator, String metres, String lengths) throws IOException {
+        StringBuilder nodes = new StringBuilder("id,lat,lon\n0,0,0\n90,1,0\n91,1.001,0\n");
+        StringBuilder edges = new StringBuilder(String.join(separator, "id", "from", "to", "length_m\n"));
+        double north = 0;
+        String[] steps = metres.split(" ", -1);
+        for (int i = 0; i < steps.length; i++) {
+            north += Double.parseDouble(steps[i]) / Earth.METRES_PER_DEGREE;
+            nodes.append("%d,%s,0\n".formatted(i + 1, north));
+            edges.append(String.join(separator, "" + i, "" + i, "" + (i + 1), lengths.split(" ", -1)[i] + "\n"));
+        }
+        Files.writeString(folder.resolve("nodes.csv"), nodes);
+        Files.writeString(folder.resolve("edges.csv"), edges);
+    }
+
+    private static int totalDm(RoadGraph graph) {
+        return IntStream.range(0, graph.edgeCount()).map(graph::lengthDm).sum();
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "'\t' | 400 300 1250 | 400 300 1,250 | thousands separator",
+                "; | 400 300 1250 | 400 300 1.250 | thousands separator",
+                ", | 150 150 150 150 150 | 18 18 6 6 11 | travel times in seconds",
+                ", | 111.2 111.2 111.2 | 0.001 0.001 0.001 | degrees"
+            })
+    void misreadLengthsAreRefusedAlsoWhereAPartIsTaken(String separator, String metres, String lengths, String cause)
+            throws IOException {
+        road(separator, metres, lengths);
+        assertThatThrownBy(() -> GraphFolder.read(folder)).hasMessageContaining(cause);
+        assertThatThrownBy(() -> GraphFolder.readLargestPart(folder)).hasMessageContaining(cause);
+    }
+
+    @Test
+    void threeDecimalsAreReadWhereTheNodesBearThemOut() throws IOException {
+        road(";", "400 12.5", "400 12,500");
+        assertThat(totalDm(GraphFolder.read(folder))).isEqualTo(4125);
+    }
+
+    @Test
+    void aPartIsNotTakenOfCurvedRoadsUnlessTheOwnerInsists() throws IOException {
+        road(",", "100", "300");
+        Path edges = folder.resolve("edges.csv");
+        Files.writeString(edges, """
+                id,from,to,length_m,geometry
+                0,0,1,300,"LINESTRING (0 0, 0.001 0, 0 0.0009)"
+                7,90,91,111,
+                """);
+        assertThatThrownBy(() -> GraphFolder.readLargestPart(folder)).hasMessageContaining("curved geometry");
+
+        GraphCheck.GEOMETRY.waive(folder);
+
+        assertThat(GraphFolder.readLargestPart(folder).edgeCount()).isEqualTo(1);
+    }
+
+    private RoadGraph osmnx(String... points) throws IOException {
+        Files.writeString(folder.resolve("nodes.csv"), "osmid,y,x\n1,0,0\n2,0,0.004\n");
+        Files.writeString(
+                folder.resolve("edges.csv"),
+                "u,v,from,to,length,geometry\n1,2,2,1,667,\"LINESTRING (%s)\"\n".formatted(String.join(", ", points)));
+        return GraphFolder.read(folder);
+    }
+
+    @Test
+    void anOsmnxLineMayRunFromEitherEnd() throws IOException {
+        assertThat(totalDm(osmnx("0 0", "0 0.001", "0.004 0.001", "0.004 0"))).isEqualTo(6672);
+        assertThat(totalDm(osmnx("0.004 0", "0.004 0.001", "0 0.001", "0 0"))).isEqualTo(6672);
+        assertThatThrownBy(() -> osmnx("1 0", "1 0.001", "1.004 0")).hasMessageContaining("between the nodes u and v");
+    }
+
+    @Test
+    void aWriteThatWasCutOffBetweenItsRenamesIsFinished() throws IOException {
+        road(",", "100", "100");
+        Files.move(folder.resolve("edges.csv"), folder.resolve("edges.csv.part"));
+
+        GraphFolder.finishWriting(folder);
+
+        assertThat(totalDm(GraphFolder.read(folder))).isEqualTo(1000);
+    }
+}
