@@ -38,7 +38,7 @@ final class Outputs {
     }
 
     static boolean areSame(Path one, Path other) throws IOException {
-        return Files.exists(one) && Files.exists(other)
+        return (Files.exists(one) && Files.exists(other))
                 ? Files.isSameFile(one, other)
                 : one.toFile().getCanonicalFile().equals(other.toFile().getCanonicalFile());
     }

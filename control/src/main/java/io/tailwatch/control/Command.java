@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Command.RemoveMember.class),
     @JsonSubTypes.Type(Command.EndFeed.class),
     @JsonSubTypes.Type(Command.Rewind.class),
+    @JsonSubTypes.Type(Command.KeepEnded.class),
     @JsonSubTypes.Type(Command.SetZones.class)
 })
 public sealed interface Command {
@@ -67,6 +68,9 @@ public sealed interface Command {
 
     /** Fixes the queries of every tick up to this one. On the manual clock, that closes them. */
     record Fix(long tick) implements Command {}
+
+    /** Keeps ended queries for at least this many ticks. It is an entry, so that older ones apply as they did. */
+    record KeepEnded(int ticks) implements Command {}
 
     record Name(long tick) implements Command {}
 

@@ -12,12 +12,14 @@ import java.util.stream.LongStream;
  * What the control log adds up to. Immutable: a {@link Transition} gives the next one, which shares nearly all of it.
  *
  * @param version how many commands have been applied
+ * @param endedKeptTicks see {@link Command.KeepEnded}
  * @param recentlyFixed wall clock: the last few values of {@link ClusterState#fixedThrough}, oldest first
  */
 record ControlState(
         boolean manual,
         long version,
         ClusterState clusterState,
+        int endedKeptTicks,
         List<Long> recentlyFixed,
         RecentChanges changes,
         QueryTable queries) {
@@ -33,6 +35,7 @@ record ControlState(
                 config.schedule().manual(),
                 0,
                 ClusterState.founding(config.members()),
+                0,
                 List.of(),
                 RecentChanges.NONE,
                 QueryTable.EMPTY);
@@ -42,7 +45,8 @@ record ControlState(
         ByteWriter out = new ByteWriter(4096 + 32 * (int) queries.load().held() + 10 * changes.size())
                 .unsigned(FORMAT)
                 .unsigned(version)
-                .block(Json.write(clusterState));
+                .block(Json.write(clusterState))
+                .unsigned(endedKeptTicks);
         out.unsigned(recentlyFixed.size());
         recentlyFixed.forEach(out::signed);
         changes.write(out);
@@ -59,12 +63,13 @@ record ControlState(
         }
         long version = in.unsigned();
         ClusterState clusterState = Json.read(in.block(), ClusterState.class);
+        int endedKeptTicks = format >= FIRST_WITH_ADDED_VERSIONS ? in.unsignedInt() : 0;
         List<Long> recentlyFixed =
                 LongStream.range(0, in.unsignedInt()).mapToObj(_ -> in.signed()).toList();
         RecentChanges changes = format > OLDEST_FORMAT ? RecentChanges.read(in) : RecentChanges.NONE;
         QueryTable queries = format > OLDEST_FORMAT
                 ? QueryTable.read(in, clusterState.fixedThrough(), format >= FIRST_WITH_ADDED_VERSIONS)
                 : QueryTable.readFormat2(in, clusterState.fixedThrough());
-        return new ControlState(manual, version, clusterState, recentlyFixed, changes, queries);
+        return new ControlState(manual, version, clusterState, endedKeptTicks, recentlyFixed, changes, queries);
     }
 }

@@ -22,14 +22,14 @@ import org.jspecify.annotations.Nullable;
 final class Transition {
     record Outcome(ControlState state, CommandReply reply) {}
 
-    /** Ended queries are kept while a resumed stream may need them. Part of the log's format. */
+    /** Changes, and ended queries at least, are kept while a resumed stream may need them. Part of the log's format. */
     private static final int ENDED_KEPT_TICKS = 120;
 
     /** In earlier releases' entries, a query that has run out holds its id for this long. */
     private static final int FORMERLY_HELD_TICKS = 105;
 
-    /** On the wall clock, none is kept this much longer, however few there are: each names a rider. */
-    private static final int SPARE_KEPT_TICKS = 3600 - ENDED_KEPT_TICKS;
+    /** On the wall clock, none is kept longer only because there are few: each names a rider. */
+    private static final int SPARE_KEPT_TICKS = 3600;
 
     /** More than one command can add, so that forgetting keeps up. */
     private static final int MOST_FORGOTTEN = Query.MAX_PER_REQUEST + 1;
@@ -39,6 +39,7 @@ final class Transition {
 
     private final long version;
     private ClusterState clusterState;
+    private int endedKeptTicks;
     private List<Long> recentlyFixed;
     private RecentChanges changes;
     private QueryTable queries;
@@ -46,6 +47,7 @@ final class Transition {
     private Transition(ControlState before) {
         version = before.version() + 1;
         clusterState = before.clusterState();
+        endedKeptTicks = before.endedKeptTicks();
         recentlyFixed = before.recentlyFixed();
         changes = before.changes();
         queries = before.queries();
@@ -65,6 +67,7 @@ final class Transition {
                         before.manual(),
                         step.version,
                         step.clusterState,
+                        step.endedKeptTicks,
                         step.recentlyFixed,
                         step.changes,
                         step.queries),
@@ -88,6 +91,7 @@ final class Transition {
                 return end(end);
             }
             case Command.Fix(long tick) -> fix(tick);
+            case Command.KeepEnded(int ticks) -> endedKeptTicks = ticks;
             case Command.Name(long tick) -> clusterState = clusterState.naming(tick);
             case Command.Publish publish -> clusterState = clusterState.publishing(publish);
             case Command.Rewind(long tick) -> clusterState = clusterState.rewinding(tick);
@@ -213,12 +217,12 @@ final class Transition {
                 && (known.lastTick() >= heldFrom || known.query().equals(against));
     }
 
-    private static void requireRoom(Collection<Query> fresh, QueryTable table, @Nullable QueryLimit limit) {
+    private void requireRoom(Collection<Query> fresh, QueryTable table, @Nullable QueryLimit limit) {
         if (table.ids() + fresh.size() > QueryTable.MAX_IDS) {
             throw new ChangeException(
                     Kind.TOO_MANY,
                     "the query table is full: it holds %d queries, counting those that ended in the last %d ticks"
-                            .formatted(QueryTable.MAX_IDS, ENDED_KEPT_TICKS));
+                            .formatted(QueryTable.MAX_IDS, queriesKeptTicks()));
         }
         QueryLoad load = table.load();
         QueryLoad more = fresh.stream().map(QueryLoad::of).reduce(QueryLoad.NONE, QueryLoad::plus);
@@ -319,20 +323,30 @@ final class Transition {
         return new ChangeException(Kind.OVERTAKEN, what + " may have been changed since version " + since);
     }
 
-    /** On the wall clock an outage counts as one tick, since subscribers are still owed the ticks before it. */
+    private int queriesKeptTicks() {
+        return Math.max(ENDED_KEPT_TICKS, endedKeptTicks);
+    }
+
     private void forget(boolean manual) {
+        int kept = queriesKeptTicks();
         if (!manual && (recentlyFixed.isEmpty() || recentlyFixed.getLast() < clusterState.fixedThrough())) {
             recentlyFixed = Stream.concat(recentlyFixed.stream(), Stream.of(clusterState.fixedThrough()))
-                    .skip(Math.max(0, recentlyFixed.size() - ENDED_KEPT_TICKS))
+                    .skip(Math.max(0, recentlyFixed.size() - kept))
                     .toList();
         }
-        long before = manual
-                ? clusterState.published() - ENDED_KEPT_TICKS
-                : recentlyFixed.size() > ENDED_KEPT_TICKS ? recentlyFixed.getFirst() : Long.MIN_VALUE;
+        long before = ticksAgo(kept, manual);
         queries = queries.forgettingEndedBefore(
                 before,
-                before == Long.MIN_VALUE || manual ? Long.MIN_VALUE : before - SPARE_KEPT_TICKS,
+                before == Long.MIN_VALUE || manual ? Long.MIN_VALUE : before - Math.max(0, SPARE_KEPT_TICKS - kept),
                 MOST_FORGOTTEN);
-        changes = changes.forgettingBefore(before, MOST_FORGOTTEN);
+        changes = changes.forgettingBefore(ticksAgo(ENDED_KEPT_TICKS, manual), MOST_FORGOTTEN);
+    }
+
+    /** On the wall clock an outage counts as one tick, since subscribers are still owed the ticks before it. */
+    private long ticksAgo(int ticks, boolean manual) {
+        if (manual) {
+            return clusterState.published() - ticks;
+        }
+        return recentlyFixed.size() > ticks ? recentlyFixed.get(recentlyFixed.size() - 1 - ticks) : Long.MIN_VALUE;
     }
 }

@@ -8,7 +8,7 @@ import io.tailwatch.transport.ClusterConfig;
 import java.util.ArrayDeque;
 
 /** Decides the oldest tick that a shard keeps, from its log alone, so that all replicas agree. */
-final class Retention {
+public final class Retention {
     /** The promised minute after an outage, and some to spare. */
     private static final long OUTCOME_MILLIS = 65_000;
 
@@ -21,10 +21,17 @@ final class Retention {
     Retention(ClusterConfig config) {
         schedule = config.schedule();
         window = config.window();
-        // A manual clock stands still through an outage, so nothing ages and there is nothing to allow for.
-        sealsRemembered = config.schedule().manual()
-                ? 1
-                : Math.toIntExact(Math.ceilDiv(OUTCOME_MILLIS, config.schedule().tickMillis()) + 1);
+        sealsRemembered = sealsRemembered(schedule);
+    }
+
+    /** A manual clock stands still through an outage, so nothing ages and there is nothing to allow for. */
+    private static int sealsRemembered(Schedule schedule) {
+        return schedule.manual() ? 1 : Math.toIntExact(Math.ceilDiv(OUTCOME_MILLIS, schedule.tickMillis()) + 1);
+    }
+
+    /** At most how many ticks a shard keeps, with some for its lag. An outage counts as one. */
+    public static int ticksKept(Schedule schedule, int window) {
+        return 2 * window + Math.max(Schedule.KEPT_TICKS, sealsRemembered(schedule)) + TickSpans.TICKS;
     }
 
     /** At most how long a vehicle counts after its last position. The manual clock is taken to run at the usual speed. */

@@ -7,6 +7,7 @@ import io.tailwatch.control.Command;
 import io.tailwatch.control.MapPlan;
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.engine.partition.CostProfile;
+import io.tailwatch.log.Retention;
 import io.tailwatch.log.TickClock;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.handoff.Census;
@@ -139,7 +140,9 @@ public final class Steering {
             case FOLLOWING -> {
                 if (busy.isEmpty()) {
                     role = Role.TAKING_OVER;
-                    attend(Duty.TICKS, () -> Optional.of(commit(Command.NOTHING)));
+                    // Any entry would do. An archive needs the queries of every tick that the log still has.
+                    int kept = Retention.ticksKept(parts.clock.schedule(), parts.window.size());
+                    attend(Duty.TICKS, () -> Optional.of(commit(new Command.KeepEnded(kept))));
                 }
             }
             case TAKING_OVER -> {}

@@ -28,9 +28,9 @@ class SteeringTest {
 
     @Test
     void aNewLeaderDecidesNothingUntilItHasSeenWhatEarlierOnesDid() {
-        cluster.stalls = command -> command.equals(Command.NOTHING);
+        cluster.stalls = command -> command instanceof Command.KeepEnded;
         cluster.advance(3000);
-        assertThat(cluster.proposed).containsExactly(Command.NOTHING);
+        assertThat(cluster.proposed).singleElement().isInstanceOf(Command.KeepEnded.class);
 
         cluster.release();
         cluster.advance(50);
