@@ -7,13 +7,13 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -22,8 +22,16 @@ import org.jspecify.annotations.Nullable;
 /** Networks in this process, on real loopback sockets, each with its own thread. */
 public final class LocalNetworks implements AutoCloseable {
     private static final String HOST = "127.0.0.1";
-    private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(ThreadLocalRandom.current().nextInt(12_000, 28_000));
+    /** Below the ports of the tools and of other modules' tests. */
+    private static final int FIRST_PORT = 2000;
+
+    private static final int END_PORT = 10_000;
+    private static final int BLOCK = 100;
+
+    /** Modules are tested side by side. Each process claims blocks of ports by holding their first, so none takes a stopped server's. */
+    private static final Deque<ServerSocket> CLAIMS = new ArrayDeque<>();
+
+    private static final Deque<Integer> UNUSED_PORTS = new ArrayDeque<>();
 
     private final Path folder;
     private final Map<Integer, Vertx> threads = new HashMap<>();
@@ -102,14 +110,30 @@ public final class LocalNetworks implements AutoCloseable {
         threads.values().forEach(vertx -> vertx.close().await());
     }
 
-    static int freePort() {
+    static synchronized int freePort() {
         while (true) {
-            int port = NEXT_PORT.getAndIncrement();
+            if (UNUSED_PORTS.isEmpty()) {
+                claimBlock();
+            }
+            int port = UNUSED_PORTS.remove();
             try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
                 return port;
             } catch (IOException _) {
                 // Taken: try the next.
             }
         }
+    }
+
+    private static void claimBlock() {
+        for (int first = FIRST_PORT; first < END_PORT; first += BLOCK) {
+            try {
+                CLAIMS.add(new ServerSocket(first, 1, InetAddress.getLoopbackAddress()));
+                IntStream.range(first + 1, first + BLOCK).forEach(UNUSED_PORTS::add);
+                return;
+            } catch (IOException _) {
+                // Claimed: try the next.
+            }
+        }
+        throw new IllegalStateException("every block of ports is claimed");
     }
 }

@@ -228,10 +228,10 @@ final class TestGateway implements AutoCloseable {
         }
     }
 
-    /** Below the ports that outgoing connections take, so that none takes it before the gateway does. */
+    /** Between the tools' ports and those that outgoing connections take, so that none takes it before the gateway does. */
     private static int freePort() {
         while (true) {
-            int port = java.util.concurrent.ThreadLocalRandom.current().nextInt(20_000, 30_000);
+            int port = java.util.concurrent.ThreadLocalRandom.current().nextInt(30_000, 32_768);
             try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
                 return socket.getLocalPort();
             } catch (java.net.BindException _) {
