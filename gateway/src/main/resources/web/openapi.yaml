@@ -65,7 +65,7 @@ paths:
     post:
       operationId: addQueries
       summary: Add all of these queries, or none.
-      parameters: [$ref: '#/components/parameters/unchangedSince']
+      parameters: [$ref: '#/components/parameters/unchangedSince', $ref: '#/components/parameters/afterTick']
       security: [{}, token: [query]]
       requestBody:
         required: true
@@ -112,14 +112,21 @@ paths:
       responses:
         '200':
           description: It is no older than any change that has been acknowledged.
-          content: {application/json: {schema: {type: object, required: [version], properties: {version: {type: integer, format: int64}}}}}
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version]
+                properties:
+                  version: {type: integer, format: int64}
+                  tick: {type: integer, format: int64, description: The current tick. Only on the wall clock.}
         default: {$ref: '#/components/responses/Error'}
   /v1/queries/{id}:
     parameters: [$ref: '#/components/parameters/id']
     put:
       operationId: addQuery
       summary: Add a query. The same body again is harmless; a different one is 409.
-      parameters: [$ref: '#/components/parameters/unchangedSince']
+      parameters: [$ref: '#/components/parameters/unchangedSince', $ref: '#/components/parameters/afterTick']
       security: [{}, token: [query]]
       requestBody:
         required: true
@@ -132,6 +139,7 @@ paths:
     get:
       operationId: getQuery
       summary: Show a query. One that has ended stays known while its results can be resumed.
+      parameters: [$ref: '#/components/parameters/addedVersion']
       security: [{}, token: [query]]
       responses:
         '200': {$ref: '#/components/responses/Query'}
@@ -139,7 +147,10 @@ paths:
     delete:
       operationId: endQuery
       summary: End a query. The reply has its last_tick.
-      parameters: [$ref: '#/components/parameters/unchangedSince']
+      parameters:
+        - $ref: '#/components/parameters/addedVersion'
+        - $ref: '#/components/parameters/unchangedSince'
+        - $ref: '#/components/parameters/afterTick'
       security: [{}, token: [query]]
       responses:
         '200': {$ref: '#/components/responses/Query'}
@@ -151,17 +162,18 @@ paths:
       security: [{}, token: [query], queryToken: []]
       parameters:
         - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/addedVersion'
         - $ref: '#/components/parameters/lastEventId'
         - $ref: '#/components/parameters/lastEventIdInAddress'
         - $ref: '#/components/parameters/from'
         - $ref: '#/components/parameters/keepAlive'
-        - name: counted
-          in: query
-          description: With false, the stream is left out of the metrics. That suits a read of past results, which are all late.
-          schema: {type: boolean, default: true}
+        - $ref: '#/components/parameters/counted'
       responses:
         '200':
           description: Each event's id is its tick. The schema is that of its data.
+          headers:
+            Tailwatch-Added-Version: {description: Give it as added_version to reconnect., schema: {$ref: '#/components/schemas/Whole'}}
+            Tailwatch-Rider: {description: The query's rider., schema: {$ref: '#/components/schemas/Whole'}}
           content:
             text/event-stream: {schema: {$ref: '#/components/schemas/QueryEvent'}}
             application/vnd.tailwatch.feed.v2: {schema: {$ref: '#/components/schemas/Frames'}}
@@ -175,6 +187,7 @@ paths:
       security: [{}, token: [query]]
       parameters:
         - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/addedVersion'
         - {name: seconds, in: query, schema: {type: integer, minimum: 1, maximum: 14400, default: 900}}
         - {name: origin, in: query, description: The one site whose pages may use it. Without it any may., schema: {type: string}}
         - name: paths
@@ -202,6 +215,7 @@ paths:
         - $ref: '#/components/parameters/lastEventIdInAddress'
         - $ref: '#/components/parameters/from'
         - $ref: '#/components/parameters/keepAlive'
+        - $ref: '#/components/parameters/counted'
       responses:
         '200':
           description: Each event's id is its tick. The schema is that of its data.
@@ -212,7 +226,7 @@ paths:
         default: {$ref: '#/components/responses/Error'}
   /v1/feeds/{feed}/queries:
     get:
-      operationId: listQueries
+      operationId: listFeedQueries
       summary: A feed's standing queries, lowest id first.
       security: [{}, token: [query]]
       parameters:
@@ -225,9 +239,12 @@ paths:
         default: {$ref: '#/components/responses/Error'}
     delete:
       operationId: endFeed
-      summary: End all of a feed's queries. Those added after unchanged_since are left.
+      summary: End all of a feed's queries, also those that are yet to start. Those added after unchanged_since are left.
       security: [{}, token: [query]]
-      parameters: [$ref: '#/components/parameters/feed', $ref: '#/components/parameters/unchangedSince']
+      parameters:
+        - $ref: '#/components/parameters/feed'
+        - $ref: '#/components/parameters/unchangedSince'
+        - $ref: '#/components/parameters/afterTick'
       responses:
         '200':
           description: How many this request ended, and a tick after which none of them has a result.
@@ -392,6 +409,21 @@ components:
       in: query
       description: From /v1/queries/version. If the query has been changed since, nothing is done, and the reply is 412.
       schema: {type: integer, format: int64, minimum: 0}
+    afterTick:
+      name: after_tick
+      in: query
+      description: Puts the change off until after this tick, by two ticks at most, so that both clusters of a move make it at the same one.
+      schema: {$ref: '#/components/schemas/Whole'}
+    addedVersion:
+      name: added_version
+      in: query
+      description: Means the query with this added_version, and no other that has the id before or after it.
+      schema: {$ref: '#/components/schemas/Whole'}
+    counted:
+      name: counted
+      in: query
+      description: With false, the stream is left out of the metrics. That suits a read of past results, which are all late.
+      schema: {type: boolean, default: true}
     lastEventId:
       {name: Last-Event-ID, in: header, description: Start after this tick., schema: {type: integer, format: int64}}
     lastEventIdInAddress:
@@ -408,14 +440,16 @@ components:
       schema: {type: integer, minimum: 1, maximum: 300000, default: 15000}
   responses:
     Error:
-      description: 400, 401, 403, 404, 408, 409, 413, 429, 503 or 504.
+      description: 400, 401, 403, 404, 405, 408, 409, 412, 413, 429, 503 or 504.
       content:
         application/json:
           schema:
             type: object
             required: [error]
             additionalProperties: false
-            properties: {error: {type: string, minLength: 1}}
+            properties:
+              error: {type: string, minLength: 1}
+              repeated: {const: true, description: 'With 412: an earlier copy added the query, and it has ended since.'}
     Query:
       description: The query.
       content: {application/json: {schema: {$ref: '#/components/schemas/Query'}}}
@@ -425,6 +459,11 @@ components:
       description: From 0 to 2^63-1, as a number or a string.
       oneOf: [$ref: '#/components/schemas/Whole', {type: string, pattern: '^[0-9]+$'}]
     IdText: {type: string, pattern: '^[0-9]+$', description: 'The same id, if it is over 2^53, where JavaScript rounds numbers.'}
+    AddedVersion:
+      description: With its id, a query's identity in one cluster. It is 0 for a query that was added before release 0.4.0.
+      type: integer
+      format: int64
+      minimum: 0
     Positions:
       type: object
       required: [tick, positions]
@@ -478,17 +517,19 @@ components:
         exclude_text: {type: array, maxItems: 16, items: {type: string}, description: Takes the place of exclude.}
         from_tick: {$ref: '#/components/schemas/Id'}
         until_tick: {$ref: '#/components/schemas/Id'}
+        added_version: {$ref: '#/components/schemas/AddedVersion', description: Only in a listing. It is ignored in a request.}
     Added:
       type: object
-      required: [query, first_tick]
+      required: [query, first_tick, added_version]
       additionalProperties: false
       properties:
         query: {$ref: '#/components/schemas/Whole'}
         query_text: {$ref: '#/components/schemas/IdText'}
         first_tick: {$ref: '#/components/schemas/Whole'}
+        added_version: {$ref: '#/components/schemas/AddedVersion'}
     Query:
       type: object
-      required: [query, rider, k, feed, exclude, first_tick]
+      required: [query, rider, k, feed, exclude, first_tick, added_version]
       additionalProperties: false
       properties:
         query: {$ref: '#/components/schemas/Whole'}
@@ -503,6 +544,7 @@ components:
         until_tick: {$ref: '#/components/schemas/Whole'}
         first_tick: {$ref: '#/components/schemas/Whole'}
         last_tick: {type: integer, format: int64, description: Before first_tick if the query never ran.}
+        added_version: {$ref: '#/components/schemas/AddedVersion'}
     Result:
       type: object
       required: [query, tick, status, rider_silent_ticks, matches]

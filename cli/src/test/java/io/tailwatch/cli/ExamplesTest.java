@@ -45,7 +45,7 @@ class ExamplesTest {
     void theWalkThroughAndThenThePythonSubscriberPrintWhatTheyPromise() throws IOException, InterruptedException {
         assertThat(output(start("bash", EXAMPLES.resolve("walkthrough.sh").toString(), url)))
                 .contains(
-                        "{\"query\":7,\"first_tick\":0}",
+                        "{\"query\":7,\"first_tick\":0,\"added_version\":",
                         "\"accepted\":2,\"rejected\":[{\"index\":2,\"reason\":\"invalid\",\"detail\":\"unknown edge 99\"}]",
                         "id: 1\ndata: {\"query\":7,\"tick\":1,\"status\":\"exact\",\"rider_silent_ticks\":0,\"matches\":"
                                 + "[{\"vehicle\":2,\"score_m\":1200.0,\"silent_ticks\":0},"

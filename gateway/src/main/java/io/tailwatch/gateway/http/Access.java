@@ -181,9 +181,9 @@ final class Access {
         return new Refusal(403, message);
     }
 
-    /** Gives out a token for the newest query with the request's id. */
+    /** Gives out a token for the query that the request names. */
     CompletableFuture<?> issue(RoutingContext request, QueryRoutes queries) {
-        long id = QueryRoutes.id(request);
+        NamedQuery named = NamedQuery.of(request);
         long seconds = Numbers.whole(
                 "seconds", request.request().getParam("seconds", Long.toString(DEFAULT_SECONDS)), 1, MAX_SECONDS);
         String origin = request.request().getParam("origin");
@@ -200,7 +200,7 @@ final class Access {
             require(request, caller, new Need(Right.VEHICLES, false));
         }
         return queries.sync().thenApply(_ -> {
-            StandingQuery query = queries.find(id);
+            StandingQuery query = named.newest(parts.book());
             AuditLog.concerns(request, List.of(query.query()));
             Grant grant = Grant.of(query, Math.ceilDiv(parts.liveness().nowMillis(), 1000) + seconds, origin, paths);
             return Map.of(

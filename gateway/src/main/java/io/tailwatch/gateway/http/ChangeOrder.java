@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * version. A client that repeats a change without hanging up is covered if the delay was a pause of this process.
  */
 final class ChangeOrder {
-    static final String PARAMETER = "unchanged_since";
+    private static final String UNCHANGED_SINCE = "unchanged_since";
     private static final String AFTER_TICK = "after_tick";
 
     /** Each attempt that is overtaken lost to another client's change of the same query. */
@@ -37,15 +37,15 @@ final class ChangeOrder {
         this.book = book;
         this.request = request;
         eventLoop = request.vertx().getOrCreateContext();
-        String text = request.request().getParam(PARAMETER);
-        named = text == null ? OptionalLong.empty() : OptionalLong.of(Numbers.id(PARAMETER, text));
+        String text = request.request().getParam(UNCHANGED_SINCE);
+        named = text == null ? OptionalLong.empty() : OptionalLong.of(Numbers.id(UNCHANGED_SINCE, text));
         String tick = request.request().getParam(AFTER_TICK);
         afterTick = tick == null ? QueryBook.AT_ONCE : Numbers.tick(AFTER_TICK, tick);
         beforePause = book.versionBeforePause();
     }
 
     static String[] parameters(String... others) {
-        return Stream.concat(Stream.of(PARAMETER, AFTER_TICK), Stream.of(others))
+        return Stream.concat(Stream.of(UNCHANGED_SINCE, AFTER_TICK), Stream.of(others))
                 .toArray(String[]::new);
     }
 

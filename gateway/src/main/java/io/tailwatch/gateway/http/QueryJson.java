@@ -17,12 +17,19 @@ final class QueryJson {
 
     /** The answer to adding a query. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
-    record Added(long query, @Nullable String queryText, long firstTick) {
+    record Added(long query, @Nullable String queryText, long firstTick, long addedVersion) {
         static Added of(StandingQuery standing) {
             return new Added(
-                    standing.query().id(), LargeIds.text(standing.query().id()), standing.firstTick());
+                    standing.query().id(),
+                    LargeIds.text(standing.query().id()),
+                    standing.firstTick(),
+                    standing.addedVersion());
         }
     }
+
+    /** @param tick the current one, on the wall clock */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record Version(long version, @Nullable Long tick) {}
 
     /** A standing query. A tick that was not given, or is not known yet, is left out. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -38,7 +45,8 @@ final class QueryJson {
             @Nullable Long fromTick,
             @Nullable Long untilTick,
             long firstTick,
-            @Nullable Long lastTick) {
+            @Nullable Long lastTick,
+            long addedVersion) {
         static Shown of(StandingQuery standing) {
             Query query = standing.query();
             return new Shown(
@@ -53,7 +61,8 @@ final class QueryJson {
                     query.fromTick() == Query.AT_ONCE ? null : query.fromTick(),
                     query.untilTick() == Query.FOREVER ? null : query.untilTick(),
                     standing.firstTick(),
-                    standing.lastTick() == Query.FOREVER ? null : standing.lastTick());
+                    standing.lastTick() == Query.FOREVER ? null : standing.lastTick(),
+                    standing.addedVersion());
         }
     }
 
@@ -74,6 +83,7 @@ final class QueryJson {
         if (name == null
                 || name.isEmpty()
                 || name.getBytes(StandardCharsets.UTF_8).length > Query.MAX_FEED_BYTES
+                || !StandardCharsets.UTF_8.newEncoder().canEncode(name)
                 || name.equals(".")
                 || name.equals("..")) {
             throw new Refusal(

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class QueryListing {
     private static final int DEFAULT_LIMIT = 1000;
 
-    /** A query as it was stated, so that it can be posted again. */
+    /** A query as it was stated, and its identity. It can be posted again. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     private record Stated(
             long query,
@@ -29,7 +29,8 @@ final class QueryListing {
             List<Long> exclude,
             @Nullable List<String> excludeText,
             @Nullable Long fromTick,
-            @Nullable Long untilTick) {
+            @Nullable Long untilTick,
+            long addedVersion) {
         static Stated of(StandingQuery standing) {
             QueryJson.Shown shown = QueryJson.Shown.of(standing);
             return new Stated(
@@ -42,7 +43,8 @@ final class QueryListing {
                     shown.exclude(),
                     shown.excludeText(),
                     shown.fromTick(),
-                    shown.untilTick());
+                    shown.untilTick(),
+                    shown.addedVersion());
         }
     }
 

@@ -100,6 +100,8 @@ final class QueryParser {
                 case "exclude_text" -> excludeText = exclude();
                 case "from_tick" -> fromTick = whole(name, 0, Numbers.MAX_TICK, fromTick);
                 case "until_tick" -> untilTick = whole(name, 0, Long.MAX_VALUE, untilTick);
+                // A listed query has it, and can be posted as it is.
+                case "added_version" -> whole(name, 0, Long.MAX_VALUE, 0);
                 default ->
                     throw new Refusal(
                             400,

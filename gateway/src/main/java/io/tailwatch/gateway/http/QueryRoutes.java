@@ -10,7 +10,6 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -70,7 +69,13 @@ final class QueryRoutes {
 
     CompletableFuture<?> version() {
         Refusal.requireMajority(parts.liveness());
-        return book.version().thenApply(version -> Map.of("version", version));
+        Schedule schedule = parts.config().schedule();
+        return book.version()
+                .thenApply(version -> new QueryJson.Version(
+                        version,
+                        schedule.manual()
+                                ? null
+                                : schedule.tickAt(parts.liveness().nowMillis())));
     }
 
     /** The first of the feed's queries that cover the newest tick known. */
@@ -89,10 +94,6 @@ final class QueryRoutes {
     CompletableFuture<Void> sync() {
         Refusal.requireMajority(parts.liveness());
         return Refusal.unavailableIfFails(book.sync(), "read the queries");
-    }
-
-    StandingQuery find(long id) {
-        return book.find(id).orElseThrow(() -> new Refusal(404, "there is no query " + id));
     }
 
     static long id(RoutingContext request) {

@@ -23,6 +23,7 @@ final class QueryTokens {
     /**
      * A token's claims. Ids are text, because JavaScript's numbers cannot hold them.
      *
+     * @param addedVersion a token of an earlier release has none, and reads as 0 like that release's queries
      * @param cluster the id of the cluster that gave it out, or null if that is the one it is signed under
      * @param exp Unix seconds
      * @param origin the one site whose pages may use it, or null if any may
@@ -32,6 +33,7 @@ final class QueryTokens {
             String query,
             String rider,
             long firstTick,
+            long addedVersion,
             long exp,
             @Nullable String origin,
             boolean paths,
@@ -41,6 +43,7 @@ final class QueryTokens {
                     Long.toString(standing.query().id()),
                     Long.toString(standing.query().rider()),
                     standing.firstTick(),
+                    standing.addedVersion(),
                     exp,
                     origin,
                     paths,
@@ -48,7 +51,7 @@ final class QueryTokens {
         }
 
         private Grant from(String clusterId) {
-            return new Grant(query, rider, firstTick, exp, origin, paths, clusterId);
+            return new Grant(query, rider, firstTick, addedVersion, exp, origin, paths, clusterId);
         }
 
         long millisLeftAt(long nowMillis) {
@@ -63,7 +66,7 @@ final class QueryTokens {
             return query.equals(Long.toString(standing.query().id()))
                     && rider.equals(Long.toString(standing.query().rider()))
                     && (clusterId.equals(cluster)
-                            ? standing.firstTick() == firstTick
+                            ? standing.addedVersion() == addedVersion && standing.firstTick() == firstTick
                             : standing.lastTick() >= firstTick);
         }
     }

@@ -78,26 +78,28 @@ final class Routes {
         Api api = new Api(router);
         api.post("/v1/positions", "brief").handler(access.with(Right.POSITIONS, json(positions::post)));
         api.get("/v1/positions", "from", "until").handler(access.with(Right.EXPORT, audit.ofStream(exports::get)));
-        api.post("/v1/queries", ChangeOrder.PARAMETER).handler(access.with(Right.QUERY, json(audit.of(queries::post))));
+        api.post("/v1/queries", ChangeOrder.parameters())
+                .handler(access.with(Right.QUERY, json(audit.of(queries::post))));
         api.get("/v1/queries", "after", "limit").handler(access.with(Right.QUERY, json(audit.of(listing::standing))));
         api.get("/v1/queries/history", "from", "after", "limit")
                 .handler(access.with(Right.EXPORT, json(audit.of(listing::history))));
         api.get("/v1/queries/version").handler(access.with(Right.QUERY, json(_ -> queries.version())));
-        api.put("/v1/queries/:id", ChangeOrder.PARAMETER)
+        api.put("/v1/queries/:id", ChangeOrder.parameters())
                 .handler(access.with(Right.QUERY, json(audit.of(queries::put))));
-        api.get("/v1/queries/:id").handler(access.with(Right.QUERY, json(audit.of(queries::get))));
-        api.delete("/v1/queries/:id", ChangeOrder.PARAMETER)
+        api.get("/v1/queries/:id", NamedQuery.PARAMETER)
+                .handler(access.with(Right.QUERY, json(audit.of(queries::get))));
+        api.delete("/v1/queries/:id", ChangeOrder.parameters(NamedQuery.PARAMETER))
                 .handler(access.with(Right.QUERY, json(audit.of(queries::delete))));
-        api.get("/v1/queries/:id/results", StreamRoutes.parameters())
+        api.get("/v1/queries/:id/results", StreamRoutes.parameters(NamedQuery.PARAMETER))
                 .handler(results::inTurn)
                 .handler(access.withQueryTokenOr(Right.QUERY, audit.ofStream(results::ofQuery)));
-        api.post("/v1/queries/:id/token", "seconds", "origin", "paths")
+        api.post("/v1/queries/:id/token", "seconds", "origin", "paths", NamedQuery.PARAMETER)
                 .handler(access.with(Right.QUERY, json(audit.of(request -> access.issue(request, queries)))));
         api.get("/v1/feeds/:feed/results", StreamRoutes.parameters())
                 .handler(results::inTurn)
                 .handler(access.with(Right.QUERY, audit.ofStream(results::ofFeed)));
         api.get("/v1/feeds/:feed/queries", "limit").handler(access.with(Right.QUERY, json(audit.of(queries::ofFeed))));
-        api.delete("/v1/feeds/:feed/queries", ChangeOrder.PARAMETER)
+        api.delete("/v1/feeds/:feed/queries", ChangeOrder.parameters())
                 .handler(access.with(Right.QUERY, json(audit.of(queries::deleteFeed))));
         api.get("/v1/vehicles/:id/path", "coordinates")
                 .handler(access.withQueryTokenOr(Right.VEHICLES, json(audit.of(granted.ifListed(positions::path)))));

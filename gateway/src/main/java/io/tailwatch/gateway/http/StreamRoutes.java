@@ -118,6 +118,7 @@ final class StreamRoutes {
                 ? Format.BINARY
                 : accept.contains(FeedCodec.MEDIA_TYPE_V1) ? Format.BINARY_V1 : textFormat;
         OptionalLong fromTick = fromTick(request);
+        fromTick.ifPresent(tick -> AuditedRequest.actsOn(context, "from", tick));
         String keepAlive = request.getParam("keepalive_ms", Long.toString(DEFAULT_KEEP_ALIVE_MILLIS));
         long keepAliveMillis = Numbers.whole("keepalive_ms", keepAlive, 1, MAX_KEEP_ALIVE_MILLIS);
         Refusal.requireMajority(parts.liveness());

@@ -175,7 +175,7 @@ class AuditLogTest {
     void aFolderThatCannotBeWrittenIsCountedAndStopsNoRequest() throws IOException {
         try (TestGateway api = new TestGateway(Schedule.MANUAL)) {
             Files.createFile(api.parts.auditFolder());
-            api.send("PUT", "/v1/queries/7", "{'rider':5}").assertJson("{'query':7,'first_tick':0}");
+            api.send("PUT", "/v1/queries/7", "{'rider':5}").assertJson("{'query':7,'first_tick':0,'added_version':1}");
             TestGateway.await(
                     "it is counted",
                     () -> api.parts

@@ -36,6 +36,10 @@ final class EventStream implements AutoCloseable {
         }
     }
 
+    String header(String name) {
+        return connection.getHeaderField(name);
+    }
+
     /** The next event, or null at the stream's end. */
     FeedEvent next() throws IOException {
         if (connection.getContentType().equals(FeedCodec.MEDIA_TYPE)) {

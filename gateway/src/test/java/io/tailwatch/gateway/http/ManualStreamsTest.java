@@ -105,6 +105,41 @@ class ManualStreamsTest {
     }
 
     @Test
+    void anAddedVersionKeepsAStreamToItsQueryWhateverTickItNames() throws IOException {
+        api.send("PUT", "/v1/queries/7", "{'rider':5,'from_tick':0}");
+        close(4);
+        api.send("DELETE", "/v1/queries/7", "");
+        api.send("PUT", "/v1/queries/7", "{'rider':6}");
+        close(6);
+
+        String results = "/v1/queries/7/results?added_version=";
+        assertThat(api.get(results + "1&from=5").status()).isEqualTo(204);
+        assertThat(api.get(results + "1", "Last-Event-ID", "5").status()).isEqualTo(204);
+        assertThat(api.get(results + "1").status()).isEqualTo(204);
+        api.get(results + "3&from=5").assertRefused(404, "added_version 3");
+        try (EventStream stream = api.stream(results + "2&from=0")) {
+            assertThat(stream.header("Tailwatch-Added-Version")).isEqualTo("2");
+            assertThat(stream.header("Tailwatch-Rider")).isEqualTo("6");
+            assertThat(stream.next().tick()).isEqualTo(5);
+        }
+    }
+
+    @Test
+    void aCancelledBookingsSubscriberGetsNoOtherRidersResults() {
+        close(4);
+        api.send("PUT", "/v1/queries/7", "{'rider':5,'from_tick':9}");
+        api.send("DELETE", "/v1/queries/7", "");
+        api.send("PUT", "/v1/queries/7", "{'rider':6,'from_tick':12}");
+        assertThat(api.get("/v1/queries/7/results?from=9").status()).isEqualTo(204);
+
+        api.send("DELETE", "/v1/queries/7", "");
+        api.send("PUT", "/v1/queries/7", "{'rider':6}");
+        api.get("/v1/queries/7/results?from=9").assertRefused(409, "added_version");
+        assertThat(api.get("/v1/queries/7/results?from=9&added_version=1").status())
+                .isEqualTo(204);
+    }
+
+    @Test
     void aResumeFromATickThatAForgottenQueryMayHaveHadIsRefused() {
         close(500);
         api.send("PUT", "/v1/queries/7", "{'rider':6}");

@@ -30,23 +30,60 @@ class QueriesApiTest {
     @Test
     void addsShowsAndEndsAQuery() {
         String body = "{'rider':'5','k':3,'feed':'app 1','exclude':[9,'8'],'from_tick':14}";
-        api.send("PUT", "/v1/queries/7", body).assertJson("{'query':7,'first_tick':14}");
-        api.send("PUT", "/v1/queries/7", body).assertJson("{'query':7,'first_tick':14}");
+        api.send("PUT", "/v1/queries/7", body).assertJson("{'query':7,'first_tick':14,'added_version':1}");
+        api.send("PUT", "/v1/queries/7", body).assertJson("{'query':7,'first_tick':14,'added_version':1}");
         api.send("PUT", "/v1/queries/7", "{'rider':6}").assertRefused(409, "7");
         String shown = "{'query':7,'rider':5,'k':3,'feed':'app 1','exclude':[9,8],'from_tick':14,'first_tick':14";
-        api.get("/v1/queries/7").assertJson(shown + "}");
+        api.get("/v1/queries/7").assertJson(shown + ",'added_version':1}");
         api.send("POST", "/v1/ticks/20/close", "").assertJson("{'tick':20}");
-        api.get("/v1/feeds/app%201/queries").assertJson("[" + shown + "}]");
-        api.send("DELETE", "/v1/queries/7", "").assertJson(shown + ",'last_tick':20}");
+        api.get("/v1/feeds/app%201/queries").assertJson("[" + shown + ",'added_version':1}]");
+        api.send("DELETE", "/v1/queries/7", "").assertJson(shown + ",'last_tick':20,'added_version':1}");
         api.send("DELETE", "/v1/queries/8", "").assertRefused(404, "8");
         api.get("/v1/queries/8").assertRefused(404, "8");
+    }
+
+    @Test
+    void anAddedVersionShowsAndEndsNoOtherQueryWithTheId() {
+        api.send("PUT", "/v1/queries/7", "{'rider':5}");
+        api.send("DELETE", "/v1/queries/7", "");
+        api.send("PUT", "/v1/queries/7", "{'rider':6}").assertJson("{'query':7,'first_tick':0,'added_version':2}");
+
+        for (String method : List.of("GET", "DELETE")) {
+            assertThat(api.send(method, "/v1/queries/7?added_version=1", "").body())
+                    .contains("\"rider\":5");
+            api.send(method, "/v1/queries/7?added_version=3", "").assertRefused(404, "added_version 3");
+        }
+        assertThat(api.cluster.book.find(7).orElseThrow().lastTick()).isEqualTo(Query.FOREVER);
+    }
+
+    @Test
+    void aChangeMayNameTheTickThatItFollows() {
+        api.send("PUT", "/v1/queries/7?after_tick=1", "{'rider':5}");
+        api.send("POST", "/v1/queries?after_tick=2", "[{'query':7,'rider':5}]");
+        api.send("DELETE", "/v1/queries/7?after_tick=3", "");
+        api.send("DELETE", "/v1/feeds/default/queries?after_tick=4", "");
+        api.send("DELETE", "/v1/queries/7", "");
+        assertThat(api.cluster.book.afterTicks).containsExactly(1L, 2L, 3L, 4L, -1L);
+        try (TestGateway wall = new TestGateway(Schedule.WALL)) {
+            wall.cluster.pass(1_790_000_000_000L - wall.cluster.nowMillis());
+            wall.get("/v1/queries/version").assertJson("{'version':40,'tick':1790000000}");
+        }
+    }
+
+    @Test
+    void aRefusalSaysIfAnEarlierCopyTookEffect() {
+        api.cluster.book.failure = Kind.REPEATED;
+        TestGateway.Reply reply = api.send("PUT", "/v1/queries/7?unchanged_since=12", "{'rider':5}");
+        assertThat(reply.status()).isEqualTo(412);
+        assertThat(reply.json().path("repeated").asBoolean()).isTrue();
     }
 
     @Test
     void seesAQueryAddedThroughAnotherServer() {
         api.cluster.book.unsynced.add(Query.of(7, 5, 10));
         api.get("/v1/queries/7")
-                .assertJson("{'query':7,'rider':5,'k':10,'feed':'default','exclude':[],'first_tick':0}");
+                .assertJson(
+                        "{'query':7,'rider':5,'k':10,'feed':'default','exclude':[],'first_tick':0,'added_version':1}");
     }
 
     @Test
@@ -96,13 +133,14 @@ class QueriesApiTest {
                         "{'rider':[5]}", "rider must be",
                         "{'rider':5,'k':2.5}", "k must be",
                         "{'rider':5,'exclude':9}", "exclude must be",
+                        "{'rider':5,'feed':'a\\ud800'}", "feed must be",
                         "{'rider':5}{'rider':6}", "more follows")
                 .forEach((body, cause) -> api.send("PUT", "/v1/queries/7", body).assertRefused(400, cause));
         api.send("POST", "/v1/queries", "[{'query':7,'rider':5,'K':3}]")
                 .assertRefused(400, "index 0: a query has no field 'K'");
         assertThat(api.cluster.book.find(7)).isEmpty();
         api.send("PUT", "/v1/queries/7", "{'rider':5,'k':null,'feed':null,'exclude':null,'until_tick':null}")
-                .assertJson("{'query':7,'first_tick':0}");
+                .assertJson("{'query':7,'first_tick':0,'added_version':1}");
     }
 
     @Test
@@ -114,7 +152,7 @@ class QueriesApiTest {
                         .assertRefused(400, field + " 1790000005000 is over a year after the current tick, 1790000000");
             }
             wall.send("PUT", "/v1/queries/7", "{'rider':5,'from_tick':1790600000,'until_tick':9007199254740991}")
-                    .assertJson("{'query':7,'first_tick':1790600000}");
+                    .assertJson("{'query':7,'first_tick':1790600000,'added_version':1}");
         }
     }
 
@@ -156,7 +194,7 @@ class QueriesApiTest {
     @Test
     void justAfterAPauseAChangeNamesTheVersionFromBeforeIt() {
         api.cluster.book.versionBeforePause = OptionalLong.of(3);
-        api.send("PUT", "/v1/queries/7", "{'rider':5}").assertJson("{'query':7,'first_tick':0}");
+        api.send("PUT", "/v1/queries/7", "{'rider':5}").assertJson("{'query':7,'first_tick':0,'added_version':1}");
         api.cluster.book.failure = Kind.OVERTAKEN;
         api.send("PUT", "/v1/queries/8", "{'rider':5}").assertRefused(503, "paused");
         api.send("DELETE", "/v1/feeds/default/queries", "").assertRefused(503, "paused");

@@ -14,7 +14,8 @@ class QueryListingTest {
 
     @Test
     void pagesHaveWhatAnyServerAcknowledgedAndCanBePostedAsTheyAre() {
-        String first = "{'query':0,'rider':5,'k':3,'feed':'a','exclude':[9],'from_tick':500,'until_tick':600}";
+        String first =
+                "{'query':0,'rider':5,'k':3,'feed':'a','exclude':[9],'from_tick':500,'until_tick':600,'added_version':1}";
         api.send("POST", "/v1/queries", "[" + first + "]");
         api.cluster.book.unsynced.add(Query.of(Long.MAX_VALUE, Long.MAX_VALUE - 1, 10));
 
@@ -47,6 +48,6 @@ class QueryListingTest {
         api.cluster.book.fix(4);
         api.get("/v1/queries/history?from=2")
                 .assertJson("{'queries':[{'query':7,'rider':5,'k':10,'feed':'default','exclude':[],'from_tick':3,"
-                        + "'first_tick':3}],'fixed_through':4,'forgotten_through':-1}");
+                        + "'first_tick':3,'added_version':1}],'fixed_through':4,'forgotten_through':-1}");
     }
 }

@@ -113,6 +113,25 @@ class QueryTokenTest {
     }
 
     @Test
+    void staysDeadWhenTheSameRideIsBookedAgain() throws IOException {
+        Query booked = new Query(7, 5, 2, Query.DEFAULT_FEED, List.of(), 9, Query.FOREVER);
+        api.cluster.book.endNow(7);
+        api.cluster.book.addNow(List.of(booked));
+        String before = token("");
+        api.cluster.book.endNow(7);
+        api.cluster.book.addNow(List.of(booked));
+        api.cluster.book.close(9).join();
+
+        for (String dead : List.of(before, token("?added_version=2"))) {
+            try (Socket socket = api.sendRaw("GET /v1/queries/7/results?from=9&access_token=" + dead, new byte[0], 1)) {
+                assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
+                        .isEqualTo("HTTP/1.1 204");
+            }
+        }
+        api.get("/v1/queries/7/results?added_version=3&access_token=" + before).assertRefused(403, "another query");
+    }
+
+    @Test
     void expiresAndTakesItsStreamWithIt() throws IOException {
         String token = token("?seconds=60");
         api.cluster.pass(59_700);
