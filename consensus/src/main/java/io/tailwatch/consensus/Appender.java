@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -25,8 +26,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Feeds one follower, one round trip at a time. It has no thread: whoever adds an entry or gets a reply sends the next
- * batch, unless that may read the disk. A follower that the log cannot serve gets a {@link Snapshot} and starts afresh,
+ * Feeds one follower, one round trip at a time, on a thread of its own: reading the log may wait for the disk. A follower
+ * that the log cannot serve gets a {@link Snapshot} and starts afresh,
  * because Ratis's own snapshot install wedges replicas.
  */
 final class Appender extends LogAppenderBase {
@@ -39,8 +40,8 @@ final class Appender extends LogAppenderBase {
     private static final int KEPT_UP_MILLIS = 1_500;
     private static final int BATCH_BYTES = 512 << 10;
 
-    /** Ratis never evicts the segment that a follower has reached, so one this close is served from memory. */
-    private static final int NEAR_ENTRIES = 4;
+    /** A server that is up may take this long to install a snapshot or take an entry, before its joining is given up. */
+    private static final int JOINER_PATIENCE_MILLIS = 15_000;
 
     /** A replica that is only moving house is fed slowly, so that it makes no tick late. */
     private static final int MOVE_BYTES_PER_MILLI = 32_000;
@@ -49,6 +50,7 @@ final class Appender extends LogAppenderBase {
     private final int group;
     private final int follower;
     private final HostedMachine machine;
+    private final Executor thread;
 
     /** Whoever sets this may send, and owns the fields that are not volatile until the round trip has ended. */
     private final AtomicBoolean busy = new AtomicBoolean(true);
@@ -62,6 +64,7 @@ final class Appender extends LogAppenderBase {
     private volatile long keptUpAt = LocalServer.millis() - KEPT_UP_MILLIS;
     private volatile long keptUpSince;
     private volatile boolean sendingSnapshot;
+    private volatile long progressAt = LocalServer.millis();
 
     Appender(
             RaftServer.Division division,
@@ -75,6 +78,7 @@ final class Appender extends LogAppenderBase {
         this.group = group;
         this.follower = RatisNames.server(info.getId());
         this.machine = machine;
+        thread = OwnThread.named("feed-" + group + "-" + follower);
         this.goal = division.getRaftLog().getLastCommittedIndex();
     }
 
@@ -92,12 +96,12 @@ final class Appender extends LogAppenderBase {
 
     @Override
     public void start() {
-        if (getLeaderState().isFollowerBootstrapping(getFollower())) {
+        if (isJoining()) {
             getFollower().setAttemptedToInstallSnapshot();
             getFollower().setNextIndex(getRaftLog().getNextIndex());
         }
         running = true;
-        sendAfter(0);
+        sendSoon();
     }
 
     @Override
@@ -126,6 +130,13 @@ final class Appender extends LogAppenderBase {
 
     /** Called a few times a second. Heartbeats go on beside a batch, so that a slow disk is not taken for a dead server. */
     void keepAlive() {
+        if (isRunning() && isJoining()) {
+            if (local.liveness().isUp(follower) && LocalServer.millis() - progressAt < JOINER_PATIENCE_MILLIS) {
+                getFollower().updateLastRpcResponseTime();
+            }
+            // Ratis looks at a joiner's timeout only now, or when the group is idle, which a shard never is.
+            getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+        }
         if (!isRunning() || LocalServer.millis() - sentAt < HEARTBEAT_MILLIS) {
             return;
         }
@@ -140,17 +151,16 @@ final class Appender extends LogAppenderBase {
         }
     }
 
+    private boolean isJoining() {
+        return getLeaderState().isFollowerBootstrapping(getFollower());
+    }
+
     private void sendSoon() {
-        if (getRaftLog().getNextIndex() - getFollower().getNextIndex() <= NEAR_ENTRIES) {
-            send();
-        } else {
-            sendAfter(0);
-        }
+        thread.execute(this::send);
     }
 
     private void sendAfter(long millis) {
-        CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS, Thread::startVirtualThread)
-                .execute(this::send);
+        CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS, thread).execute(this::send);
     }
 
     private void send() {
@@ -181,9 +191,7 @@ final class Appender extends LogAppenderBase {
         List<LogEntryProto> batch = probing ? List.of() : batch(next);
         long committed = getRaftLog().getLastCommittedIndex();
         return append(batch, previous).thenCompose(bytes -> {
-            if (Arrays.equals(bytes, AppendReply.NEEDS_SNAPSHOT)
-                    && getServer().getInfo().isLeaderReady()) {
-                // It destroys what files the follower has, so the group must first have shown that it works without.
+            if (Arrays.equals(bytes, AppendReply.NEEDS_SNAPSHOT)) {
                 return sendSnapshot();
             }
             AppendReply reply = bytes.length > Long.BYTES ? AppendReply.decode(bytes) : null;
@@ -199,9 +207,8 @@ final class Appender extends LogAppenderBase {
             toldCommitted = Math.min(committed, previous.getIndex() + batch.size());
             matched(previous.getIndex() + batch.size());
             noteProgress(reply.usable());
-            boolean moving = getLeaderState().isFollowerBootstrapping(getFollower());
             int sent = batch.stream().mapToInt(LogEntryProto::getSerializedSize).sum();
-            return CompletableFuture.completedFuture(moving ? sent / MOVE_BYTES_PER_MILLI : 0);
+            return CompletableFuture.completedFuture(isJoining() ? sent / MOVE_BYTES_PER_MILLI : 0);
         });
     }
 
@@ -242,7 +249,7 @@ final class Appender extends LogAppenderBase {
                         .build();
         return local.messenger()
                 .send(follower, Messenger.Kind.APPEND, group, request)
-                .exceptionally(_ -> Messenger.REFUSED);
+                .handleAsync((reply, failure) -> failure == null ? reply : Messenger.REFUSED, thread);
     }
 
     private CompletableFuture<Integer> sendSnapshot() {
@@ -251,21 +258,26 @@ final class Appender extends LogAppenderBase {
         resumeAt(snapshot.at().getIndex() + 1);
         sendingSnapshot = true;
         return CompletableFuture.supplyAsync(
-                        () -> snapshot.encodeAfter(local.diskRecord().restarts(group)), Thread::startVirtualThread)
+                        () -> snapshot.encodeAfter(local.diskRecord().restarts(group)), thread)
                 .thenCompose(bytes -> local.messenger().send(follower, Messenger.Kind.GIVE_SNAPSHOT, group, bytes))
-                .handle((reply, failure) -> {
-                    boolean installed = failure == null && reply.length > 0;
-                    if (installed) {
-                        getFollower().updateLastRpcResponseTime();
-                    }
-                    sendingSnapshot = false;
-                    probing = !installed;
-                    return installed ? 1 : 10 * RETRY_MILLIS;
-                });
+                .handleAsync(
+                        (reply, failure) -> {
+                            boolean installed = failure == null && reply.length > 0;
+                            if (installed) {
+                                progressAt = LocalServer.millis();
+                                getFollower().updateLastRpcResponseTime();
+                            }
+                            sendingSnapshot = false;
+                            probing = !installed;
+                            return installed ? 1 : 10 * RETRY_MILLIS;
+                        },
+                        thread);
     }
 
     private void matched(long index) {
         probing = false;
+        progressAt = LocalServer.millis();
+        getFollower().updateLastRpcResponseTime();
         getFollower().increaseNextIndex(index + 1);
         if (getFollower().updateMatchIndex(index)) {
             getLeaderState().onFollowerSuccessAppendEntries(getFollower());
@@ -299,7 +311,9 @@ final class Appender extends LogAppenderBase {
             getLeaderState().onFollowerTerm(getFollower(), reply.getTerm());
             return false;
         }
-        getFollower().updateLastRpcResponseTime();
+        if (!isJoining()) {
+            getFollower().updateLastRpcResponseTime();
+        }
         return true;
     }
 

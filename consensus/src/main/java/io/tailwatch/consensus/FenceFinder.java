@@ -136,6 +136,9 @@ final class FenceFinder {
             adopt(asked, fence.get(), statuses);
             keeper.replay(asked);
         }
+        if (keeper.isDamaged() && fence.isPresent()) {
+            keeper.setAsideDamaged(fence.get().proven(), fence.get().term());
+        }
         boolean voter = voters.contains(local.self());
         if (fence.isEmpty()
                 && voter

@@ -9,13 +9,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /** The parts that run one group on this server, and the thread that they share. Any of them may wait for the disk. */
@@ -28,10 +26,9 @@ final class Group {
     private static final int HURRY_FOR_MILLIS = 3_000;
 
     private final ScheduledExecutorService timer;
-    /** Held for each task, so that a network thread can do a quick one itself. */
-    private final ReentrantLock turn = new ReentrantLock();
 
     private Future<?> hurry = CompletableFuture.completedFuture(null);
+    private final int self;
     private final int number;
     private final ThreadPoolExecutor thread;
     private final ReplicaKeeper keeper;
@@ -55,16 +52,11 @@ final class Group {
             Path acceptLoss,
             ScheduledExecutorService timer) {
         this.timer = timer;
+        self = local.self();
         this.number = number;
         this.keeper = keeper;
         this.directory = directory;
-        thread = new ThreadPoolExecutor(
-                0,
-                1,
-                10,
-                TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().daemon().name("group-" + number).factory());
+        thread = OwnThread.named("group-" + number);
         failures = new RepeatedFailure(Groups.name(number), LocalServer::millis);
         fenceFinder = new FenceFinder(local, number, keeper, directory, placement, this::submit, failures, acceptLoss);
         succession = new Succession(local, number, keeper, this::submit, failures, () -> placement.of(number));
@@ -84,18 +76,6 @@ final class Group {
     }
 
     CompletableFuture<byte[]> handle(byte[] request) {
-        if (thread.getQueue().isEmpty() && turn.tryLock()) {
-            try {
-                Replica replica = keeper.replica();
-                if (replica != null
-                        && Messenger.kind(request) == Messenger.Kind.APPEND
-                        && replica.isContinuedBy(request)) {
-                    return answer(request);
-                }
-            } finally {
-                turn.unlock();
-            }
-        }
         CompletableFuture<CompletableFuture<byte[]>> reply = new CompletableFuture<>();
         if (thread.getQueue().size() >= MAX_WAITING_REQUESTS || !submit(() -> reply.complete(answer(request)))) {
             return CompletableFuture.completedFuture(Messenger.REFUSED);
@@ -103,10 +83,15 @@ final class Group {
         return reply.thenCompose(later -> later);
     }
 
-    /** Called often, and cheap when there is nothing to do. */
+    /** Called often, and cheap when there is nothing to do. Never waits. */
     void poke() {
+        Replica replica = keeper.replica();
+        if (replica != null) {
+            replica.withdrawProposalsUnlessLeading();
+        }
         // Most groups of a large cluster are elsewhere, and then need no thread here.
         if (keeper.isEmpty()
+                && !keeper.holdsReplacedFiles()
                 && directory.leader(number).isPresent()
                 && fenceFinder.problem().isEmpty()) {
             elsewhere = true;
@@ -136,7 +121,6 @@ final class Group {
                 () -> {
                     try {
                         thread.close();
-                        turn.lock();
                         keeper.noteProgress();
                         keeper.close();
                     } catch (IOException e) {
@@ -157,6 +141,9 @@ final class Group {
                 tended = replica;
                 elsewhere = false;
                 fenceFinder.restartWait();
+            }
+            if (keeper.isEmpty() && directory.leader(number).isPresent() && !directory.involves(number, self)) {
+                keeper.deleteReplacedFiles();
             }
             fenceFinder.tend();
             mover.forgetStepUnlessLeading(replica);
@@ -195,7 +182,7 @@ final class Group {
                 reply = keeper.install(Snapshot.decode(in.block())) ? new byte[1] : reply;
                 tend();
             } else if (replica == null || replica.failure().isPresent()) {
-                reply = kind == Messenger.Kind.APPEND && keeper.needsSnapshot() ? AppendReply.NEEDS_SNAPSHOT : reply;
+                reply = kind == Messenger.Kind.APPEND && keeper.isEmpty() ? AppendReply.NEEDS_SNAPSHOT : reply;
             } else if (kind == Messenger.Kind.APPEND) {
                 return keeper.gate().append(replica, request);
             } else if (kind == Messenger.Kind.VOTE) {
@@ -214,14 +201,7 @@ final class Group {
     /** False only once the group is closed. */
     private boolean submit(Runnable task) {
         try {
-            thread.execute(() -> {
-                turn.lock();
-                try {
-                    task.run();
-                } finally {
-                    turn.unlock();
-                }
-            });
+            thread.execute(task);
             return true;
         } catch (RejectedExecutionException closing) {
             return false;

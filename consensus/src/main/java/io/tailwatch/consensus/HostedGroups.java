@@ -20,6 +20,9 @@ public interface HostedGroups extends Groups {
     /** For how long the oldest write under way has waited for this server's disk. Never waits itself. */
     long diskWaitMillis();
 
+    /** Whether this server's disk refuses to be written or read. Never waits. */
+    boolean diskFails();
+
     /** False once every group's leader has said that the server is not one of its voters. */
     boolean holdsReplicas(int server);
 

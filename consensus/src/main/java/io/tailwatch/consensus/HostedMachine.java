@@ -10,41 +10,23 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.exceptions.StateMachineException;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
-import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Machine} as Ratis's state machine. */
 final class HostedMachine extends BaseStateMachine {
-    /** An entry on its way to the log, which remembers whether it got there. */
-    static final class Proposal implements Message {
-        private final ByteString entry;
-        private volatile boolean appended;
-
-        Proposal(byte[] entry) {
-            this.entry = UnsafeByteOperations.unsafeWrap(entry);
-        }
-
-        boolean appended() {
-            return appended;
-        }
-
-        @Override
-        public ByteString getContent() {
-            return entry;
-        }
-    }
-
     /**
      * The reply to an entry that came after the machine had stopped. Ratis drains its queue as it closes, and would log
      * a failure as an error. The entry stays in the log, and is applied when the replica is next opened.
@@ -89,6 +71,13 @@ final class HostedMachine extends BaseStateMachine {
         return snapshot;
     }
 
+    /** Those of the last change that was applied, both before it and after. */
+    Stream<Integer> committedVoters() {
+        RaftConfigurationProto voters = voterChanges.lastEntry().getValue().getConfigurationEntry();
+        return Stream.concat(voters.getPeersList().stream(), voters.getOldPeersList().stream())
+                .map(peer -> RatisNames.server(RaftPeerId.valueOf(peer.getId())));
+    }
+
     /** Asks for this replica to be closed and opened again. */
     void fail(Throwable cause) {
         if (failure == null) {
@@ -125,8 +114,11 @@ final class HostedMachine extends BaseStateMachine {
     }
 
     @Override
-    public TransactionContext preAppendTransaction(TransactionContext transaction) {
-        ((Proposal) transaction.getClientRequest().getMessage()).appended = true;
+    public TransactionContext preAppendTransaction(TransactionContext transaction) throws StateMachineException {
+        if (!((Proposal) transaction.getClientRequest().getMessage()).admit()) {
+            throw new StateMachineException(
+                    "the entry was made under an earlier lead", /* leaderShouldStepDown= */ false);
+        }
         return transaction;
     }
 
@@ -172,7 +164,7 @@ final class HostedMachine extends BaseStateMachine {
 
     @Override
     public CompletableFuture<Void> truncate(long index) {
-        folder.forgetSegment();
+        folder.noteTruncation(index);
         return CompletableFuture.completedFuture(null);
     }
 

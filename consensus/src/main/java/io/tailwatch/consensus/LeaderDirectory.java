@@ -25,8 +25,16 @@ final class LeaderDirectory {
      *
      * @param ready the voters that have caught up
      * @param joining the server being fed to become a voter, if any
+     * @param stalled the leader has long been unable to commit
      */
-    record Claim(int group, long term, int leader, List<Integer> voters, List<Integer> ready, List<Integer> joining) {}
+    record Claim(
+            int group,
+            long term,
+            int leader,
+            List<Integer> voters,
+            List<Integer> ready,
+            List<Integer> joining,
+            boolean stalled) {}
 
     private record Heard(Claim claim, boolean current) {}
 
@@ -100,6 +108,11 @@ final class LeaderDirectory {
     boolean isJoining(int group, int server) {
         Heard heard = groups.get(group);
         return heard != null && heard.claim().joining().contains(server);
+    }
+
+    boolean isStalled(int group) {
+        Heard heard = groups.get(group);
+        return heard != null && heard.claim().stalled() && leader(group).isPresent();
     }
 
     long shardsLedBy(int server) {

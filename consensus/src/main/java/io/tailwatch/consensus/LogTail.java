@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 
@@ -19,11 +20,15 @@ import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 final class LogTail {
     private LogTail() {}
 
+    interface BeforeCut {
+        void run() throws IOException;
+    }
+
     /**
-     * False if what was cut may have been whole once. A write that never finished was never acknowledged, and shows
-     * as zeros or the end of the file from before the entry's checksum on.
+     * Runs {@code beforeDoubtfulCut} first if what it cuts may have been whole once. A write that never finished was never
+     * acknowledged, and shows as zeros or the end of the file from before the entry's checksum on.
      */
-    static boolean trim(Path segment) throws IOException {
+    static void trim(Path segment, BeforeCut beforeDoubtfulCut) throws IOException {
         byte[] bytes = Files.readAllBytes(segment);
         int written = bytes.length;
         while (written > 0 && bytes[written - 1] == 0) {
@@ -35,10 +40,28 @@ final class LogTail {
             start = (int) checksumAt + Integer.BYTES;
             checksumAt = checksumAt(bytes, start);
         }
+        if (start < written && checksumAt < written) {
+            beforeDoubtfulCut.run();
+        }
         // After a failed fsync the kernel still shows the bytes but never writes them, so they go to a new file.
         Path draft = segment.resolveSibling("segment.draft");
         DurableFiles.publish(Files.write(draft, Arrays.copyOf(bytes, Math.min(start, bytes.length))), segment);
-        return start >= written || checksumAt >= written;
+    }
+
+    /** The term of the segment's last whole entry, or 0. */
+    static long lastTerm(Path segment) throws IOException {
+        byte[] bytes = Files.readAllBytes(segment);
+        long term = 0;
+        int start = SegmentedRaftLogFormat.getHeaderLength();
+        long end = checksumAt(bytes, start);
+        while (isWhole(bytes, start, end)) {
+            term = LogEntryProto.parseFrom(CodedInputStream.newInstance(bytes, start, (int) end - start)
+                            .readBytes())
+                    .getTerm();
+            start = (int) end + Integer.BYTES;
+            end = checksumAt(bytes, start);
+        }
+        return term;
     }
 
     private static long checksumAt(byte[] bytes, int start) {

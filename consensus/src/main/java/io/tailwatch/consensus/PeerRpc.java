@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -35,6 +36,7 @@ final class PeerRpc implements ServerFactory, RaftServerRpc {
     private final HostedMachine machine;
     private final Predicate<RequestVoteRequestProto> mayAskForVote;
     private final Map<Integer, Appender> appenders = new ConcurrentHashMap<>();
+    private final AtomicLong votesAsked = new AtomicLong();
 
     PeerRpc(
             LocalServer local,
@@ -53,6 +55,11 @@ final class PeerRpc implements ServerFactory, RaftServerRpc {
     long keptUpMillis(int follower) {
         Appender appender = appenders.get(follower);
         return appender == null ? -1 : appender.keptUpMillis();
+    }
+
+    /** Rises while an election is running. */
+    long votesAsked() {
+        return votesAsked.get();
     }
 
     void keepAlive() {
@@ -76,6 +83,7 @@ final class PeerRpc implements ServerFactory, RaftServerRpc {
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        votesAsked.incrementAndGet();
         if (!mayAskForVote.test(request)) {
             throw new IOException("this replica may not stand for election now");
         }
@@ -85,11 +93,15 @@ final class PeerRpc implements ServerFactory, RaftServerRpc {
         return RequestVoteReplyProto.parseFrom(call(Messenger.Kind.VOTE, request.getServerRequest(), request));
     }
 
+    /** Never throws: if this call fails at once, Ratis sets no timeout, and the handover never ends. */
     @Override
-    public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
-            throws IOException {
-        byte[] reply = call(Messenger.Kind.CAMPAIGN, request.getServerRequest(), request);
-        return StartLeaderElectionReplyProto.parseFrom(reply);
+    public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request) {
+        try {
+            byte[] reply = call(Messenger.Kind.CAMPAIGN, request.getServerRequest(), request);
+            return StartLeaderElectionReplyProto.parseFrom(reply);
+        } catch (IOException | RuntimeException refused) {
+            return StartLeaderElectionReplyProto.getDefaultInstance();
+        }
     }
 
     private byte[] call(Messenger.Kind kind, RaftRpcRequestProto address, MessageLite request) throws IOException {

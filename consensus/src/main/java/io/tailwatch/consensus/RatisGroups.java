@@ -136,6 +136,12 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     }
 
     @Override
+    public boolean diskFails() {
+        return failingChores.containsKey("write to " + folder)
+                || groups.stream().anyMatch(group -> group.keeper().diskFails());
+    }
+
+    @Override
     public boolean holdsReplicas(int server) {
         return IntStream.range(0, local.groups()).anyMatch(group -> directory.involves(group, server));
     }
@@ -202,7 +208,10 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         lost.forEach(files -> problems.add("saved data was lost: its group went on without entries that are in " + files
                 + ". Results since then may be wrong; move the folder away to end this report"));
         groups.forEach(group -> group.problem().ifPresent(problems::add));
-
+        IntStream.range(0, local.groups())
+                .filter(directory::isStalled)
+                .forEach(group -> problems.add(Groups.name(group)
+                        + " takes no entry: its leader cannot get one onto a majority of its disks"));
         return problems;
     }
 

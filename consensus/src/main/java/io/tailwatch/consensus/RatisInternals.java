@@ -7,9 +7,13 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageDirectory;
+import org.apache.ratis.server.storage.RaftStorageMetadataFile;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 
@@ -64,10 +68,73 @@ final class RatisInternals {
         }
     }
 
+    /** Has a log save its term and vote in that file. */
+    static void useVoteFile(RaftLog log, RaftStorageMetadataFile votes) throws IOException {
+        try {
+            Field field = accessible(log, "storage");
+            field.set(log, new StorageWithVotes((RaftStorage) field.get(log), votes));
+        } catch (ReflectiveOperationException e) {
+            throw new IOException("cannot find the storage of " + log, e);
+        }
+    }
+
+    /** A replica refuses every entry meanwhile. */
+    static boolean isHandingOver(RaftServer.Division replica) throws IOException {
+        try {
+            Object transfer = field(replica, "transferLeadership");
+            return (boolean) method(transfer, "isSteppingDown").invoke(transfer);
+        } catch (ReflectiveOperationException e) {
+            throw new IOException("cannot find the handover of " + replica, e);
+        }
+    }
+
+    /**
+     * Has the thread that applies entries stop where it is. As it closes, Ratis waits for it to apply all that is committed,
+     * and for ever if it fails to read one of those.
+     */
+    static void stopApplying(RaftServer.Division replica) throws IOException {
+        try {
+            Object state = field(replica, "state");
+            Object updater = method(state, "getStateMachineUpdater").invoke(state);
+            @SuppressWarnings("unchecked")
+            var stopAt = (AtomicReference<Long>) field(updater, "stopIndex");
+            stopAt.set(RaftLog.INVALID_LOG_INDEX);
+            method(updater, "notifyUpdater").invoke(updater);
+        } catch (ReflectiveOperationException e) {
+            throw new IOException("cannot stop the updater of " + replica, e);
+        }
+    }
+
+    private record StorageWithVotes(RaftStorage real, RaftStorageMetadataFile getMetadataFile) implements RaftStorage {
+        @Override
+        public void initialize() throws IOException {
+            real.initialize();
+        }
+
+        @Override
+        public RaftStorageDirectory getStorageDir() {
+            return real.getStorageDir();
+        }
+
+        @Override
+        public CorruptionPolicy getLogCorruptionPolicy() {
+            return real.getLogCorruptionPolicy();
+        }
+
+        @Override
+        public void close() throws IOException {
+            real.close();
+        }
+    }
+
     private static Object field(Object owner, String name) throws ReflectiveOperationException {
+        return accessible(owner, name).get(owner);
+    }
+
+    private static Field accessible(Object owner, String name) throws NoSuchFieldException {
         Field field = owner.getClass().getDeclaredField(name);
         field.setAccessible(true);
-        return field.get(owner);
+        return field;
     }
 
     private static Method method(Object owner, String name, Class<?>... parameters) throws NoSuchMethodException {

@@ -7,7 +7,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -17,9 +16,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
-import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -44,13 +41,14 @@ final class Replica implements AutoCloseable {
 
     private record Write(long index, long sinceMillis) {}
 
-    private final int group;
     private final RaftGroupId groupId;
     private final HostedMachine machine;
     private final PeerRpc rpc;
     private final RaftServer server;
     private final RaftServer.Division division;
     private final Thread cacheEvictor;
+    private final Proposer proposer;
+    private final Watchdog watchdog = new Watchdog();
     private final ClientId client = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
     private final ArrayDeque<Long> checkpoints = new ArrayDeque<>();
@@ -69,7 +67,6 @@ final class Replica implements AutoCloseable {
             Machine state,
             Predicate<RequestVoteRequestProto> mayAskForVote)
             throws IOException {
-        this.group = group;
         groupId = RatisNames.groupId(local.config().clusterId(), group);
         machine = new HostedMachine(
                 folder,
@@ -93,6 +90,7 @@ final class Replica implements AutoCloseable {
             machine.restore();
             server.start();
             division = server.getDivision(groupId);
+            RatisInternals.useVoteFile(log(), new VoteFile(folder.vote(), log().loadMetadata(), machine::fail));
             long first = division.getRaftLog().getStartIndex();
             if (first > snapshot.at().getIndex() + 1) {
                 throw new IOException("the log starts at " + first + ", past the checkpoint at " + snapshot.at());
@@ -103,6 +101,7 @@ final class Replica implements AutoCloseable {
             server.close();
             throw e;
         }
+        proposer = new Proposer(group, division, this::timeWrite);
     }
 
     /** Ratis's threads throw when a full disk closes the log under them. The replica is then opened again from its files. */
@@ -123,6 +122,10 @@ final class Replica implements AutoCloseable {
         return server;
     }
 
+    RaftServer.Division division() {
+        return division;
+    }
+
     HostedMachine machine() {
         return machine;
     }
@@ -139,20 +142,6 @@ final class Replica implements AutoCloseable {
         TermIndex last = log().getLastEntryTermIndex();
         TermIndex checkpoint = machine.snapshot().at();
         return last == null || last.getIndex() < checkpoint.getIndex() ? checkpoint : last;
-    }
-
-    /** Whether the append just follows on from this log in this term, so that taking it cannot wait for the disk. */
-    boolean isContinuedBy(byte[] append) {
-        try {
-            var request = Messenger.parse(AppendEntriesRequestProto.parser(), append, Messenger.HEADER);
-            return failure().isEmpty()
-                    && info().isFollower()
-                    && leader().isPresent()
-                    && request.getLeaderTerm() == info().getCurrentTerm()
-                    && TermIndex.valueOf(request.getPreviousLog()).equals(last());
-        } catch (IOException | RuntimeException malformedOrClosing) {
-            return false;
-        }
     }
 
     boolean isReplaying() {
@@ -217,8 +206,15 @@ final class Replica implements AutoCloseable {
         return info().isLeader() && info().isLeaderReady() && failure().isEmpty();
     }
 
-    void keepAlive() {
+    /** To be called a few times a second, on the group's thread. */
+    void keepAlive() throws IOException {
+        watchdog.review(this, rpc.votesAsked());
         rpc.keepAlive();
+    }
+
+    /** See {@link Watchdog#isStalled}. */
+    boolean isStalled() {
+        return watchdog.isStalled();
     }
 
     long keptUpMillis(int follower) {
@@ -231,36 +227,15 @@ final class Replica implements AutoCloseable {
                 .or(() -> running ? Optional.empty() : Optional.of(new IOException("Ratis has closed it")));
     }
 
-    @SuppressWarnings("ReferenceEquality")
     CompletableFuture<byte[]> propose(byte[] entry) {
-        var proposal = new HostedMachine.Proposal(entry);
-        var request = RaftClientRequest.newBuilder()
-                .setClientId(client)
-                .setServerId(server.getId())
-                .setGroupId(groupId)
-                .setCallId(calls.incrementAndGet())
-                .setMessage(proposal)
-                .setType(RaftClientRequest.writeRequestType())
-                .build();
-        CompletableFuture<RaftClientReply> submitted;
-        try {
-            // Straight to the division: the server would hop to a pool thread and block this one meanwhile.
-            submitted = ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request);
-        } catch (IOException | RuntimeException e) {
-            submitted = CompletableFuture.failedFuture(e);
+        return proposer.propose(entry);
+    }
+
+    /** Never waits. */
+    void withdrawProposalsUnlessLeading() {
+        if (!leads()) {
+            proposer.withdrawAll();
         }
-        RatisRaces.tolerate(this::timeWrite);
-        return submitted.handle((reply, thrown) -> {
-            if (thrown == null && reply.isSuccess()) {
-                if (reply.getMessage() == HostedMachine.SKIPPED) {
-                    throw new CompletionException(new IOException("the replica closed before it applied the entry"));
-                }
-                return reply.getMessage().getContent().toByteArray();
-            }
-            Throwable cause = thrown != null ? thrown : reply.getException();
-            throw new CompletionException(
-                    proposal.appended() ? cause : new Groups.NotProposedException(Groups.name(group) + ": " + cause));
-        });
     }
 
     /** A new voter is first fed without a vote, and gets one when it has caught up. */
@@ -344,7 +319,12 @@ final class Replica implements AutoCloseable {
         closed = true;
         machine.close();
         cacheEvictor.interrupt();
-        server.close();
+        RatisInternals.stopApplying(division);
+        try {
+            server.close();
+        } finally {
+            proposer.close();
+        }
         // If Ratis had begun to close the division itself, the call above has not waited for it to free the files.
         long deadline = LocalServer.millis() + CLOSE_MILLIS;
         while (info().getLifeCycleState() == LifeCycle.State.CLOSING && LocalServer.millis() < deadline) {

@@ -3,12 +3,13 @@ package io.tailwatch.consensus;
 import io.tailwatch.runtime.disk.DurableFiles;
 import io.tailwatch.runtime.disk.PageCache;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's files: our checkpoint, and beside it the folder in which Ratis keeps its log and its vote. */
@@ -19,6 +20,12 @@ final class ReplicaFolder {
     private final Path root;
     private final Path checkpoint;
     private final Path log;
+    /** Where a replica is made, so that it takes the place of the old one whole or not at all. */
+    private final Path draft;
+    /** What other replicas are known to hold too, until this one has caught up again. */
+    private final Path replaced;
+
+    private volatile long truncatedAt = -1;
     private volatile @Nullable Path syncedSegment;
 
     ReplicaFolder(Path parent, String cluster, int group) {
@@ -26,6 +33,8 @@ final class ReplicaFolder {
         checkpoint = root.resolve("checkpoint");
         log = root.resolve(RatisNames.groupId(cluster, group).getUuid().toString())
                 .resolve("current");
+        draft = parent.resolve("new-" + PREFIX + group);
+        replaced = parent.resolve("replaced-" + PREFIX + group);
     }
 
     static boolean anyIn(Path parent) throws IOException {
@@ -45,20 +54,35 @@ final class ReplicaFolder {
         return root.resolveSibling(".").toFile().getUsableSpace();
     }
 
+    Path vote() {
+        return log.resolve("raft-meta");
+    }
+
+    /** True also when the disk cannot tell. */
     boolean exists() {
-        return Files.exists(root);
+        return !Files.notExists(root);
+    }
+
+    /** Fails unless the disk can be written, synced and read. */
+    void probeDisk() throws IOException {
+        Path probe = root.resolveSibling("probe-" + root.getFileName());
+        DurableFiles.replace(probe, DurableFiles.seal(new byte[0]));
+        DurableFiles.read(probe);
+        Files.delete(probe);
     }
 
     /** Replaces everything with the snapshot, but for the term and vote if they are to be kept. */
     void install(Snapshot snapshot, boolean keepVote) throws IOException {
-        Path vote = log.resolve("raft-meta");
-        byte[] voteFile = keepVote
-                ? Files.readAllBytes(vote)
-                : ("term=" + snapshot.at().getTerm() + "\nvotedFor=\n").getBytes(StandardCharsets.UTF_8);
-        delete();
-        DurableFiles.createFolder(log);
-        DurableFiles.replace(vote, voteFile);
-        save(snapshot);
+        byte[] vote = keepVote
+                ? Files.readAllBytes(vote())
+                : VoteFile.encode(snapshot.at().getTerm(), "");
+        DurableFiles.deleteTree(draft);
+        DurableFiles.writeNew(draft.resolve(root.relativize(vote())), vote);
+        DurableFiles.writeNew(draft.resolve(checkpoint.getFileName()), DurableFiles.seal(snapshot.encode()));
+        if (exists()) {
+            moveToReplaced();
+        }
+        DurableFiles.publish(draft, root);
     }
 
     void save(Snapshot snapshot) throws IOException {
@@ -68,15 +92,21 @@ final class ReplicaFolder {
     /** Reads the checkpoint, and readies the rest for Ratis. */
     Snapshot load() throws IOException {
         Snapshot snapshot = Snapshot.decode(DurableFiles.read(checkpoint));
-        if (!Files.exists(log.resolve("raft-meta"))) {
-            throw new IOException(log + " has lost its term and vote");
-        }
         // Ratis's copy of the voters has no checksum. Ours has, and the log holds every later change.
         Files.write(log.resolve("raft-meta.conf"), snapshot.voters().toByteArray());
         // What a killed process wrote, or an operator copied, may be in memory only, and Ratis counts it as on disk.
         DurableFiles.syncTree(root);
-        forgetSegment();
+        syncedSegment = null;
         return snapshot;
+    }
+
+    /** Writes a vote file with the highest term that these files show, or {@code known}. */
+    void restoreVote(long known) throws IOException {
+        long term = known;
+        for (Path segment : list(log, "log_*")) {
+            term = Math.max(term, LogTail.lastTerm(segment));
+        }
+        DurableFiles.replace(vote(), VoteFile.encode(term, ""));
     }
 
     List<Path> openSegments() throws IOException {
@@ -90,6 +120,14 @@ final class ReplicaFolder {
 
     /** Nor does it sync a new segment's name. Any new one takes away the name of the last, so one stat tells. */
     void syncSegmentNames() throws IOException {
+        long truncated = truncatedAt;
+        if (truncated >= 0) {
+            // Nor a segment's new length, and a power cut would bring back the entries that were cut off.
+            for (Path shortened : list(log, "log_*-" + (truncated - 1))) {
+                DurableFiles.sync(shortened);
+            }
+            truncatedAt = -1;
+        }
         Path synced = syncedSegment;
         if (synced == null || !Files.exists(synced)) {
             DurableFiles.sync(log);
@@ -103,7 +141,8 @@ final class ReplicaFolder {
     }
 
     /** After a truncation, a new segment may have the name of the last. */
-    void forgetSegment() {
+    void noteTruncation(long firstRemoved) {
+        truncatedAt = firstRemoved;
         syncedSegment = null;
     }
 
@@ -112,9 +151,29 @@ final class ReplicaFolder {
         DurableFiles.publish(root, root.resolveSibling(LOST_PREFIX + root.getFileName() + "-term-" + term));
     }
 
+    void moveToReplaced() throws IOException {
+        Files.move(root, placeInReplaced(), StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.sync(replaced);
+        DurableFiles.sync(root.resolveSibling("."));
+    }
+
+    void copyToReplaced(Path file) throws IOException {
+        DurableFiles.writeNew(placeInReplaced(), Files.readAllBytes(file));
+    }
+
+    void deleteReplaced() throws IOException {
+        DurableFiles.deleteTree(replaced);
+    }
+
+    private Path placeInReplaced() throws IOException {
+        DurableFiles.createFolder(replaced);
+        return replaced.resolve(UUID.randomUUID().toString());
+    }
+
     void delete() throws IOException {
         Files.deleteIfExists(checkpoint);
         DurableFiles.deleteTree(root);
+        DurableFiles.deleteTree(draft);
     }
 
     private static List<Path> list(Path folder, String glob) throws IOException {

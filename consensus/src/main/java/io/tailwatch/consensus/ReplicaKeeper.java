@@ -21,8 +21,18 @@ final class ReplicaKeeper {
     /** Time for an election that is under way to finish. */
     private static final int ELECTION_MILLIS = 350;
 
-    private static final int MAX_BACKOFF_MILLIS = 60_000;
+    private static final int DISK_RETRY_MILLIS = 500;
+    private static final int MAX_BACKOFF_MILLIS = 10_000;
     private static final long MIN_FREE_BYTES = 16 << 20;
+
+    /** Why no replica is open. */
+    private enum Closed {
+        /** Its files will be opened, soon or once the disk works. */
+        FOR_NOW,
+        NO_FILES,
+        /** Its files keep failing on a disk that works. They are still tried, until others are shown to hold all that they did. */
+        DAMAGED
+    }
 
     private final LocalServer local;
     private final int group;
@@ -33,14 +43,14 @@ final class ReplicaKeeper {
     private final IndispensableVoters indispensable;
 
     private volatile @Nullable Replica replica;
-    /** It has no files, or none that work. */
-    private volatile boolean needsSnapshot;
-
+    private volatile Closed closed = Closed.FOR_NOW;
+    private volatile boolean diskFails;
+    private volatile boolean holdsReplacedFiles = true;
     private volatile @Nullable String trouble;
     private long openAt = LocalServer.millis();
     private long ledAt = Long.MIN_VALUE;
     private int failures;
-    private long closedVotersIndex;
+    private long closedVotersIndex = Long.MAX_VALUE;
     private long failedAtIndex = -1;
 
     ReplicaKeeper(
@@ -64,15 +74,24 @@ final class ReplicaKeeper {
         return gate;
     }
 
-    boolean needsSnapshot() {
-        return needsSnapshot;
-    }
-
     boolean isEmpty() {
-        return needsSnapshot && trouble == null;
+        return closed == Closed.NO_FILES;
     }
 
-    /** Where the newest change of voters stood in this replica's log, or 0 if it has never been open. */
+    boolean isDamaged() {
+        return closed == Closed.DAMAGED;
+    }
+
+    /** Whether the replica is waiting for its disk to work again. */
+    boolean diskFails() {
+        return diskFails;
+    }
+
+    boolean holdsReplacedFiles() {
+        return holdsReplacedFiles;
+    }
+
+    /** Where the newest change of voters stood in this replica's log. If it has never been open, that may be anywhere. */
     long votersIndex() {
         Replica open = replica;
         return open == null ? closedVotersIndex : open.votersIndex();
@@ -86,7 +105,7 @@ final class ReplicaKeeper {
     Optional<ReplicaStatus> status() {
         Replica open = replica;
         if (open == null || open.failure().isPresent()) {
-            return needsSnapshot ? Optional.of(ReplicaStatus.ABSENT) : Optional.empty();
+            return closed == Closed.FOR_NOW ? Optional.empty() : Optional.of(ReplicaStatus.ABSENT);
         }
         TermIndex last = open.last();
         return Optional.of(new ReplicaStatus(
@@ -132,17 +151,20 @@ final class ReplicaKeeper {
             long index = open.info().getLastAppliedIndex();
             failures = index > failedAtIndex ? 0 : failures;
             failedAtIndex = Math.max(index, failedAtIndex);
-            failed("stopped", open.failure().get());
+            Throwable cause = open.failure().get();
             // Asked before closing frees its scratch files. A rebuilt replica would fit no better.
             boolean outOfRoom = isDiskFull();
             close();
-            needsSnapshot = failures >= FAILURES_BEFORE_REBUILD && !outOfRoom;
+            failed("stopped", cause, outOfRoom);
         } else {
             replay(open);
             noteProgress();
             noteIndispensable(open);
             if (open.info().isLeader()) {
                 gate.noteHeard();
+            }
+            if (local.diskRecord().mark(group).doubt() == Doubt.NONE && gate.caughtUp(open)) {
+                deleteReplacedFiles();
             }
         }
     }
@@ -192,7 +214,7 @@ final class ReplicaKeeper {
                 }
                 delete();
             } catch (IOException e) {
-                failed("cannot be set aside", e);
+                failed("cannot be set aside", e, isDiskFull());
             }
         }
         return undoing.isPresent();
@@ -211,46 +233,71 @@ final class ReplicaKeeper {
         }
     }
 
-    /** Starts afresh from the snapshot, unless the replica is past it already. False if it cannot now. */
+    /**
+     * Starts afresh from the snapshot, unless the replica is past it already. False if it cannot now. Any server may have
+     * sent it, however long ago, so it never replaces files that cannot be compared with it.
+     */
     boolean install(Snapshot snapshot) throws IOException {
         Replica open = replica;
         boolean working = open != null && open.failure().isEmpty();
         if (open != null && working && open.holds(snapshot.at())) {
             return true;
         }
-        if ((!working && !needsSnapshot) || isDiskFull()) {
+        if ((!working && !isEmpty()) || isDiskFull()) {
             return false;
         }
-        if (!isEmpty()) {
-            LOG.warn(
-                    "Rebuilding the replica of {}, which {}",
-                    Groups.name(group),
-                    working ? "is too far behind" : "does not work");
-        }
-        DiskRecord.Mark before = local.diskRecord().mark(group);
-        close();
-        needsSnapshot = true;
-        forget();
-        // A working log that lacks a committed entry holds nothing committed after it, so no promise is lost.
-        folder.install(snapshot, working);
         if (working) {
-            local.diskRecord().setMark(group, before);
+            // A working log that lacks a committed entry holds nothing committed after it, so no promise is lost.
+            LOG.warn("Rebuilding the replica of {}, which is too far behind", Groups.name(group));
+            close();
         } else {
-            gate.setFence(null);
+            forget();
         }
+        closed = Closed.FOR_NOW;
+        holdsReplacedFiles = true;
+        folder.install(snapshot, working);
         failures = 0;
         open();
         return replica != null;
     }
 
+    /**
+     * Makes way for a new replica, now that the other voters have given this one a fence.
+     *
+     * @param proven whether they hold all that the damaged files did; if not, those are kept for the operator
+     */
+    void setAsideDamaged(boolean proven, long term) {
+        LOG.warn("Rebuilding the replica of {}, which does not work", Groups.name(group));
+        try {
+            if (proven) {
+                holdsReplacedFiles = true;
+                folder.moveToReplaced();
+            } else {
+                folder.setAside(term);
+            }
+            becomeEmpty();
+        } catch (IOException e) {
+            failed("cannot be set aside", e, isDiskFull());
+        }
+    }
+
+    /** For when a new replica has caught up, or the group's leader wants none here. */
+    void deleteReplacedFiles() throws IOException {
+        if (holdsReplacedFiles) {
+            folder.deleteReplaced();
+            holdsReplacedFiles = false;
+        }
+    }
+
     /** The group has gone on without this replica. */
     void delete() throws IOException {
         close();
-        needsSnapshot = true;
-        trouble = null;
         gate.setFence(null);
-        forget();
+        local.diskRecord().setMark(group, DiskRecord.Mark.LOST);
+        // First, since a full disk has no room for the ledger until then.
         folder.delete();
+        becomeEmpty();
+        local.diskRecord().save();
     }
 
     void close() throws IOException {
@@ -263,28 +310,35 @@ final class ReplicaKeeper {
     }
 
     private void forget() throws IOException {
+        gate.setFence(null);
         local.diskRecord().setMark(group, DiskRecord.Mark.LOST);
         local.diskRecord().save();
     }
 
-    private void open() throws IOException {
+    private void becomeEmpty() {
+        gate.setFence(null);
+        trouble = null;
+        diskFails = false;
+        failures = 0;
+        closed = Closed.NO_FILES;
+    }
+
+    private void open() {
         if (!folder.exists()) {
-            trouble = null;
-            needsSnapshot = true;
+            becomeEmpty();
             return;
         }
         if (isDiskFull()) {
-            trouble = "the replica of " + Groups.name(group) + " waits because the disk is full";
-            openAt = LocalServer.millis() + 500;
+            awaitDisk("waits because the disk is full");
             return;
         }
         try {
-            Snapshot snapshot = folder.load();
-            for (Path segment : folder.openSegments()) {
-                if (!LogTail.trim(segment)) {
-                    doubt(Doubt.UNPROVEN);
-                }
+            if (trouble != null) {
+                // Or each try would rewrite the end of the log on a disk that is known to fail.
+                folder.probeDisk();
             }
+            Snapshot snapshot = folder.load();
+            repair(snapshot);
             Replica opened = new Replica(local, group, folder, snapshot, newMachine.apply(group), gate::mayAskForVote);
             DiskRecord.Mark mark = local.diskRecord().mark(group);
             if (opened.last().getIndex() < mark.committed() || opened.info().getCurrentTerm() < mark.term()) {
@@ -296,14 +350,34 @@ final class ReplicaKeeper {
                 doubt(Doubt.LOST);
             }
             gate.reopened();
-            needsSnapshot = false;
+            closed = Closed.FOR_NOW;
+            diskFails = false;
             trouble = null;
             replica = opened;
             LOG.debug("Opened the replica of {}, which ends at {}", Groups.name(group), opened.last());
         } catch (IOException | RuntimeException e) {
-            // The files stay until a leader sends a snapshot: the cause may pass, and they may be the last good copy.
-            failed("cannot be loaded", e);
-            needsSnapshot = true;
+            failed("cannot be loaded", e, isDiskFull());
+        }
+    }
+
+    /** Each doubt is saved before the repair, which removes the sign of it. */
+    private void repair(Snapshot snapshot) throws IOException {
+        for (Path segment : folder.openSegments()) {
+            LogTail.trim(segment, () -> {
+                doubt(Doubt.UNPROVEN);
+                local.diskRecord().save();
+                holdsReplacedFiles = true;
+                folder.copyToReplaced(segment);
+            });
+        }
+        if (VoteFile.isLost(folder.vote())) {
+            LOG.warn(
+                    "The replica of {} has lost its term and vote, and waits until others vouch for it",
+                    Groups.name(group));
+            doubt(Doubt.UNPROVEN);
+            local.diskRecord().save();
+            folder.restoreVote(Math.max(
+                    snapshot.at().getTerm(), local.diskRecord().mark(group).term()));
         }
     }
 
@@ -312,17 +386,37 @@ final class ReplicaKeeper {
         gate.setFence(null);
     }
 
-    private void failed(String how, Throwable thrown) {
+    /** Counts against the files only if the disk works. */
+    private void failed(String how, Throwable thrown, boolean outOfRoom) {
         Throwable cause = thrown;
         while (cause.getCause() != null) {
             cause = cause.getCause();
         }
-        String message = "the replica of " + Groups.name(group) + " " + how + ": " + cause;
-        if (failures == 0) {
-            LOG.warn("{}", message, cause instanceof IOException ? null : cause);
+        if (trouble == null && failures == 0) {
+            LOG.warn(
+                    "The replica of {} {}: {}",
+                    Groups.name(group),
+                    how,
+                    cause.toString(),
+                    cause instanceof IOException ? null : cause);
         }
-        trouble = message;
+        try {
+            folder.probeDisk();
+        } catch (IOException e) {
+            awaitDisk("waits because the disk fails: " + e);
+            return;
+        }
+        diskFails = false;
+        trouble = "the replica of " + Groups.name(group) + " " + how + ": " + cause;
         openAt = LocalServer.millis() + Math.min(MAX_BACKOFF_MILLIS, 200L << Math.min(failures++, 16));
+        closed = failures >= FAILURES_BEFORE_REBUILD && !outOfRoom ? Closed.DAMAGED : Closed.FOR_NOW;
+    }
+
+    private void awaitDisk(String why) {
+        trouble = "the replica of " + Groups.name(group) + " " + why;
+        diskFails = true;
+        closed = Closed.FOR_NOW;
+        openAt = LocalServer.millis() + DISK_RETRY_MILLIS;
     }
 
     private boolean isDiskFull() {

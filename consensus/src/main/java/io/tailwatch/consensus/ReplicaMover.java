@@ -30,6 +30,7 @@ final class ReplicaMover {
     /** Shared by this server's groups, so that it feeds one new replica at a time. */
     private final AtomicBoolean feeding;
 
+    private final AtomicBoolean feeds = new AtomicBoolean();
     private CompletableFuture<?> change = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> step = CompletableFuture.completedFuture(null);
     private volatile List<Integer> joining = List.of();
@@ -45,10 +46,24 @@ final class ReplicaMover {
         this.feeding = feeding;
     }
 
+    /** A voter that is being dropped is named until that is committed, since an election may need it until then. */
+    static List<Integer> announcedVoters(Replica leader) {
+        return Stream.concat(leader.voters().stream(), leader.machine().committedVoters())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
     LeaderDirectory.Claim claim(Replica leader) {
-        List<Integer> voters = leader.voters();
+        List<Integer> voters = announcedVoters(leader);
         return new LeaderDirectory.Claim(
-                group, leader.info().getCurrentTerm(), local.self(), voters, ready(leader, voters), joining);
+                group,
+                leader.info().getCurrentTerm(),
+                local.self(),
+                voters,
+                ready(leader, voters),
+                joining,
+                leader.isStalled());
     }
 
     /** Ratis may never answer a change whose replica has failed or closed, and no other group could then feed one. */
@@ -62,6 +77,10 @@ final class ReplicaMover {
         long now = LocalServer.millis();
         if (local.liveness().hasMajority() || !replica.leads()) {
             majorityAt = now;
+        }
+        if (!joining.isEmpty() && replica.voters().containsAll(joining)) {
+            // The change may wait long for its commit, which must not hold up this server's other groups.
+            endFeeding();
         }
         if (!replica.leads() || !step.isDone() || now < retryAt || !replica.votersSettled()) {
             return;
@@ -139,14 +158,21 @@ final class ReplicaMover {
         }
         LOG.info("Adding server {} to {}", server, Groups.name(group));
         joining = List.of(server);
+        feeds.set(true);
         try {
             begin(replica.setVoters(
                     Stream.concat(voters.stream(), Stream.of(server)).toList()));
         } finally {
             step = Futures.after(step, (_, _) -> {
                 joining = List.of();
-                feeding.set(false);
+                endFeeding();
             });
+        }
+    }
+
+    private void endFeeding() {
+        if (feeds.getAndSet(false)) {
+            feeding.set(false);
         }
     }
 

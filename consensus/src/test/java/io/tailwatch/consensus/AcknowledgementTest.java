@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +25,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
@@ -226,6 +228,92 @@ class AcknowledgementTest {
         assertThat(succeeds(append(2, TermIndex.valueOf(1, 0), entries(2, 1, 2))))
                 .isTrue();
         assertThat(replica().voters()).containsExactly(1, 2, 3, SELF);
+    }
+
+    @Test
+    void aTruncatedSegmentIsSyncedBeforeWhatFollowsItCounts() throws IOException {
+        append(2, TermIndex.valueOf(1, 0), entries(2, 1, 10)).join();
+        Path segment = folder.openSegments().getFirst();
+
+        assertThat(Syncs.during(() ->
+                        append(3, TermIndex.valueOf(2, 4), entries(3, 5, 6)).join()))
+                .contains(segment.resolveSibling("log_1-4"));
+    }
+
+    /** Ratis would wait for its thread to apply the rest, which it never does once a read has failed. */
+    @Test
+    void aReplicaClosesThoughCommittedEntriesCannotBeRead() throws Exception {
+        append(2, TermIndex.valueOf(1, 0), entries(2, 1, 3)).join();
+        append(3, TermIndex.valueOf(2, 3), entries(3, 4, 5)).join();
+        append(4, TermIndex.valueOf(3, 5), entries(4, 6, 7)).join();
+        keeper.close();
+        open();
+        Replica replica = replica();
+        Files.delete(folder.vote().resolveSibling("log_1-3"));
+        var closed = new CompletableFuture<Void>();
+        // The thread that applies takes this lock to read, so it fails only once the closing has begun.
+        try (var _ = ((SegmentedRaftLog) replica.log()).writeLock()) {
+            replica.log().updateCommitIndex(7, 4, false);
+            TestCluster.await("it reads", () -> isWaitingIn("applyLog"));
+            Thread.ofPlatform().daemon().start(() -> {
+                try {
+                    keeper.close();
+                    closed.complete(null);
+                } catch (IOException e) {
+                    closed.completeExceptionally(e);
+                }
+            });
+            TestCluster.await("it closes", () -> isWaitingIn("stopAndJoin"));
+        }
+        assertThat(closed).succeedsWithin(Duration.ofSeconds(30));
+    }
+
+    private static boolean isWaitingIn(String method) {
+        return Thread.getAllStackTraces().entrySet().stream()
+                .filter(thread -> thread.getKey().getState() == Thread.State.WAITING)
+                .flatMap(thread -> Arrays.stream(thread.getValue()))
+                .anyMatch(frame -> frame.getMethodName().equals(method));
+    }
+
+    @Test
+    void aHandoverThatIsRefusedAtOnceIsAnsweredSoThatRatisTimesItOut() {
+        var rpc = new PeerRpc(local, 1, folder, replica().machine(), _ -> true);
+        var request = StartLeaderElectionRequestProto.newBuilder().setServerRequest(address(SELF, 2));
+
+        assertThat(rpc.startLeaderElection(request.build()).getServerReply().getSuccess())
+                .isFalse();
+    }
+
+    @Test
+    void whatIsCutOffADamagedLogIsKeptAndTheDoubtIsSavedFirst() throws IOException {
+        append(2, TermIndex.valueOf(1, 0), entries(2, 1, 10)).join();
+        local.diskRecord().setMark(1, DiskRecord.Mark.FOUNDED);
+        keeper.close();
+        Path segment = folder.openSegments().getFirst();
+        byte[] damaged = Files.readAllBytes(segment);
+        damaged[100] ^= 1;
+        Files.write(segment, damaged);
+
+        List<Path> synced = Syncs.during(keeper::tend);
+        assertThat(synced)
+                .containsSubsequence(
+                        folder.root().resolveSibling("ledger.draft"), segment.resolveSibling("segment.draft"));
+        assertThat(local.diskRecord().mark(1).doubt()).isEqualTo(Doubt.UNPROVEN);
+        try (var kept = Files.list(folder.root().resolveSibling("replaced-group-1"))) {
+            assertThat(kept.findAny().orElseThrow()).hasBinaryContent(damaged);
+        }
+    }
+
+    @Test
+    void aReplicaStaysWholeIfItsSuccessorCannotBeWritten() throws IOException {
+        append(2, TermIndex.valueOf(1, 0), entries(2, 1, 3)).join();
+        Files.createFile(folder.root().resolveSibling("replaced-group-1"));
+        var later = new Snapshot(
+                TermIndex.valueOf(2, 50), replica().machine().snapshot().voters(), new byte[8]);
+
+        assertThatIOException().isThrownBy(() -> keeper.install(later));
+        keeper.tend();
+        assertThat(replica().last()).isEqualTo(TermIndex.valueOf(2, 3));
     }
 
     private void open() throws IOException {

@@ -64,7 +64,7 @@ class LeaderDirectoryTest {
         for (List<Integer> voters : List.of(others, List.of(0, 1, 2))) {
             directoryOf(0)
                     .refresh(IntStream.rangeClosed(0, config.shards())
-                            .mapToObj(group -> new LeaderDirectory.Claim(group, 5, 0, voters, others, List.of()))
+                            .mapToObj(group -> new LeaderDirectory.Claim(group, 5, 0, voters, others, List.of(), false))
                             .toList());
             own.refresh(List.of());
             assertThat(own.isReady(2)).as("among voters %s", voters).isTrue();
@@ -77,7 +77,8 @@ class LeaderDirectoryTest {
         LeaderDirectory observer = directoryOf(2);
         List<Integer> all = List.of(0, 1, 2);
         for (int server = 0; server < 2; server++) {
-            directoryOf(server).refresh(List.of(new LeaderDirectory.Claim(GROUP, 5, server, all, all, List.of())));
+            directoryOf(server)
+                    .refresh(List.of(new LeaderDirectory.Claim(GROUP, 5, server, all, all, List.of(), false)));
             observer.refresh(List.of());
         }
         directoryOf(1 - leader).refresh(List.of());

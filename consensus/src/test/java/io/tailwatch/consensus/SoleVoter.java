@@ -70,6 +70,11 @@ public final class SoleVoter implements HostedGroups {
     public void place(Set<Integer> retiring, Set<Integer> withoutRegion) {}
 
     @Override
+    public boolean diskFails() {
+        return false;
+    }
+
+    @Override
     public long diskWaitMillis() {
         return 0;
     }

@@ -256,7 +256,7 @@ final class SimulatedGroup {
             }
         });
         reign.claim = new LeaderDirectory.Claim(
-                number, reign.term, reign.server.id(), List.copyOf(voters.keySet()), ready, reign.joining);
+                number, reign.term, reign.server.id(), List.copyOf(voters.keySet()), ready, reign.joining, false);
         return ready;
     }
 

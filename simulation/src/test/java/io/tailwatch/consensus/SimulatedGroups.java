@@ -87,6 +87,11 @@ final class SimulatedGroups implements HostedGroups {
     }
 
     @Override
+    public boolean diskFails() {
+        return false;
+    }
+
+    @Override
     public long diskWaitMillis() {
         return jvm.host.diskWaitMillis();
     }

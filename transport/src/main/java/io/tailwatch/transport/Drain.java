@@ -31,7 +31,8 @@ public record Drain(Cause cause, Set<Work> givenUp) {
         FULL_DISK("is short of disk space"),
         SLOW_DISK("has a far slower disk than the others"),
         SLOW_LINK("has a far slower network than the others"),
-        SLOW_CORES("gets far less of its cores than the others");
+        SLOW_CORES("gets far less of its cores than the others"),
+        FAILING_DISK("cannot write or read its disk");
 
         private final String symptom;
 

@@ -118,9 +118,7 @@ public final class Drainer {
     }
 
     private Drain decide() {
-        Cause seen = slowness.review(this::leads)
-                .map(symptom -> symptom.cause)
-                .orElse(parts.isShortOfDisk.getAsBoolean() ? Cause.FULL_DISK : Cause.NONE);
+        Cause seen = slowness.review(this::leads).map(symptom -> symptom.cause).orElseGet(this::diskFault);
         if (announced.cause().isSickness() && ownGroups().anyMatch(this::hasNoWillingLeader)) {
             sickness.cutShort(millis());
         }
@@ -140,6 +138,13 @@ public final class Drainer {
             sick = sick.with(Work.REPLICAS);
         }
         return departure == null ? sick : departure.review(sick);
+    }
+
+    private Cause diskFault() {
+        if (parts.isShortOfDisk.getAsBoolean()) {
+            return Cause.FULL_DISK;
+        }
+        return parts.groups.diskFails() ? Cause.FAILING_DISK : Cause.NONE;
     }
 
     /**

@@ -51,7 +51,7 @@ final class Sickness {
         long lasted = lastSeenAt - firstSeenAt;
         if (cause != Cause.NONE) {
             work.add(Work.LEADS);
-            if (cause != Cause.SLOW_DISK || lasted >= DISK_LASTS_MILLIS) {
+            if ((cause != Cause.SLOW_DISK && cause != Cause.FAILING_DISK) || lasted >= DISK_LASTS_MILLIS) {
                 work.addAll(Set.of(Work.REGION, Work.CLIENTS));
             }
         }
