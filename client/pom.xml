@@ -11,7 +11,6 @@
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
-    <maven.compiler.testRelease>25</maven.compiler.testRelease>
     <compiler.modules>java.base</compiler.modules>
   </properties>
 
@@ -21,4 +20,16 @@
       <artifactId>tailwatch-model</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <!-- With -Djvm=PATH/bin/java the tests run on any Java from 17 on. -->
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <argLine>-Xmx4g</argLine>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

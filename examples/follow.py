@@ -26,30 +26,60 @@ def call(url: str, method: str = "GET", body: object = None, last: int | None = 
     return urllib.request.urlopen(urllib.request.Request(url, data, headers, method=method), timeout=5)
 
 
-def results(servers: list[str], query: str, rider: str) -> Iterator[tuple[str, dict[str, Any]]]:
-    """Yields each tick's result with the server that sent it, none skipped or repeated."""
-    first_tick: int | None = None
-    last_tick: int | None = None
-    for server in itertools.cycle(servers):
-        url = f"{server}/v1/queries/{query}"
-        try:
-            if first_tick is None:
-                with call(url, "PUT", {"rider": rider}) as reply:
-                    first_tick = json.load(reply)["first_tick"]
-            with call(f"{url}/results?from={first_tick}&keepalive_ms=1000", last=last_tick) as stream:
-                if stream.status == 204:
-                    return
-                for line in stream:
-                    if line.startswith(b"data: ") and line.endswith(b"\n"):
-                        result = json.loads(line.removeprefix(b"data: "))
-                        last_tick = result["tick"]
-                        yield server, result
-        except urllib.error.HTTPError as refusal:
-            if refusal.code < 429:
-                sys.exit(json.load(refusal)["error"])
-        except (OSError, http.client.HTTPException) as failure:
-            print(f"{server}: {failure}", file=sys.stderr)
+class Ride:
+    """One query, from its start to its end, on whichever server answers."""
+
+    def __init__(self, servers: list[str], query: str) -> None:
+        self.servers = itertools.cycle(servers)
+        self.server = next(self.servers)
+        self.path = f"/v1/queries/{query}"
+
+    def failed(self, failure: Exception) -> None:
+        if isinstance(failure, urllib.error.HTTPError) and failure.code < 429 and failure.code != 408:
+            sys.exit(json.load(failure)["error"])
+        print(f"{self.server}: {failure}", file=sys.stderr)
+        self.move_on()
+
+    def move_on(self) -> None:
+        self.server = next(self.servers)
         time.sleep(0.2)
+
+    def settle(self, method: str, path: str, body: object = None) -> Any:
+        while True:
+            try:
+                with call(self.server + path, method, body) as reply:
+                    return json.load(reply)
+            except (OSError, http.client.HTTPException) as failure:
+                self.failed(failure)
+
+    def start(self, rider: str) -> None:
+        # Every copy names one version, so a delayed one cannot start the query again after its end.
+        version = self.settle("GET", "/v1/queries/version")["version"]
+        added = self.settle("PUT", f"{self.path}?unchanged_since={version}", {"rider": rider})
+        self.first_tick = added["first_tick"]
+        # With this, no stream or end can reach another rider's query that gets the same id.
+        self.identity = f"added_version={added['added_version']}"
+
+    def results(self) -> Iterator[dict[str, Any]]:
+        """Yields each tick's result, none skipped or repeated."""
+        last_tick: int | None = None
+        while True:
+            url = f"{self.server}{self.path}/results?{self.identity}&from={self.first_tick}&keepalive_ms=1000"
+            try:
+                with call(url, last=last_tick) as stream:
+                    if stream.status == 204:
+                        return
+                    for line in stream:
+                        if line.startswith(b"data: ") and line.endswith(b"\n"):
+                            result = json.loads(line.removeprefix(b"data: "))
+                            last_tick = result["tick"]
+                            yield result
+                self.move_on()
+            except (OSError, http.client.HTTPException) as failure:
+                self.failed(failure)
+
+    def end(self) -> None:
+        self.settle("DELETE", f"{self.path}?{self.identity}")
 
 
 def describe(result: dict[str, Any]) -> str:
@@ -65,11 +95,11 @@ def main() -> None:
     if len(sys.argv) < 5:
         sys.exit(__doc__)
     query, rider, ticks, *servers = sys.argv[1:]
-    server = None
-    for server, result in itertools.islice(results(servers, query, rider), int(ticks)):
+    ride = Ride(servers, query)
+    ride.start(rider)
+    for result in itertools.islice(ride.results(), int(ticks)):
         print(f"tick {result['tick']}: {describe(result)}", flush=True)
-    if server:
-        call(f"{server}/v1/queries/{query}", "DELETE").close()
+    ride.end()
 
 
 if __name__ == "__main__":

@@ -6,7 +6,9 @@ url=${1:-http://127.0.0.1:7400}
 call() { curl --silent --show-error --fail-with-body --write-out '\n' "$@"; }
 
 echo '# Ask for the two vehicles whose paths are most like that of rider 1, for ticks 0 and 1.'
-call -X PUT "$url/v1/queries/7" -d '{"rider":1, "k":2, "from_tick":0, "until_tick":1}'
+echo '# With a version, a delayed copy of the request undoes no later change.'
+version=$(call "$url/v1/queries/version" | tr -dc 0-9)
+call -X PUT "$url/v1/queries/7?unchanged_since=$version" -d '{"rider":1, "k":2, "from_tick":0, "until_tick":1}'
 
 echo '# Tick 0: vehicle 2 is 20 m behind the rider, and vehicle 3 is round the corner.'
 call "$url/v1/positions" -d '{"tick":0, "positions":[

@@ -6,6 +6,7 @@ import io.tailwatch.model.Metres;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
+import io.tailwatch.model.StandingQuery;
 import java.net.URI;
 import java.util.List;
 
@@ -16,8 +17,8 @@ public final class Follow {
 
     public static void main(String[] args) throws InterruptedException {
         try (TailwatchClient client = new TailwatchClient(ClientOptions.of(List.of(URI.create(args[0]))))) {
-            client.addQuery(new Query(7, 1, 10, Query.DEFAULT_FEED, List.of(), 0, LAST_TICK));
-            var results = client.subscribeToQuery(7, 0, (event, received) -> print(event.results().get(0)));
+            StandingQuery standing = client.addQuery(new Query(7, 1, 10, Query.DEFAULT_FEED, List.of(), 0, LAST_TICK));
+            var results = client.subscribeToQuery(standing, (event, received) -> print(event.results().get(0)));
             for (int tick = 0; tick <= LAST_TICK; tick++) {
                 PositionBatch.Builder positions = new PositionBatch.Builder(tick);
                 positions.add(1, EDGE, 300 + 100 * tick);

@@ -2,6 +2,7 @@ package io.tailwatch.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.client.ClientException;
 import io.tailwatch.client.ClientOptions;
@@ -223,7 +224,7 @@ class MoveAndArchiveTest {
     }
 
     @Test
-    void changesThatTheNewClusterMissedAreMadeGoodBeforeSubscriptionsMove() throws Exception {
+    void subscriptionsMoveOnlyOnceMoveHasMadeGoodWhatTheNewClusterMissed() throws Exception {
         TailwatchClient client = connect(startCluster("a", 1));
         ClientOptions next = startCluster("b", 1);
         TailwatchClient newOnly = connect(next);
@@ -233,6 +234,8 @@ class MoveAndArchiveTest {
         }
         Path trusted = Files.copy(folder.resolve("a/ca.pem"), folder.resolve("trusted.pem"));
 
+        play(newOnly, 0);
+        play(client, 0);
         client.beginMove(next.withCredentials(trusted, next.token()));
         client.endQuery(1);
         client.endQuery(2);
@@ -240,6 +243,8 @@ class MoveAndArchiveTest {
         client.endFeed("f");
         assertThat(newOnly.request("GET", "/v1/queries", null).get("queries")).hasSize(3);
         Files.copy(next.caCert(), trusted, StandardCopyOption.REPLACE_EXISTING);
+        assertThatThrownBy(client::moveSubscriptions).hasMessageContaining("[1, 2, 3, 4]");
+        moveWhilePlaying(client, () -> null);
         client.moveSubscriptions();
 
         assertThat(newOnly.request("GET", "/v1/queries", null).get("queries"))

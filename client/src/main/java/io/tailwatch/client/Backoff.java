@@ -7,6 +7,7 @@ import java.util.concurrent.ThreadLocalRandom;
 final class Backoff {
     private static final long MIN_MILLIS = 10;
     private static final long MAX_MILLIS = 400;
+    private static final Duration LONGEST_ONLY_ATTEMPT = Duration.ofSeconds(30);
 
     private final long startNanos = System.nanoTime();
     private final Duration limit;
@@ -23,13 +24,31 @@ final class Backoff {
         return limit.minus(spent());
     }
 
+    /** A limit of zero means one attempt, which gets the time that it needs. */
+    Duration leftForAttempt() {
+        return limit.isZero() ? LONGEST_ONLY_ATTEMPT : left();
+    }
+
+    /** For a part of the same call. */
+    Backoff atMost(Duration most) {
+        Duration left = leftForAttempt();
+        return new Backoff(left.compareTo(most) < 0 ? (left.isZero() ? Duration.ofNanos(1) : left) : most);
+    }
+
     /** Sleeps and returns true, or returns false if it is time to give up. An overloaded server gets the longest pause. */
     boolean pauseAfter(Reply reply) throws InterruptedException {
-        if (left().compareTo(Duration.ZERO) <= 0) {
+        return reply.isOverload() ? pause(MAX_MILLIS) : pause();
+    }
+
+    boolean pause() throws InterruptedException {
+        return pause(Math.max(MIN_MILLIS, Math.min(spent().toMillis() / 2, MAX_MILLIS)));
+    }
+
+    /** An attempt that is cut off hides its outcome, so none begins with less time than the pause before it. */
+    private boolean pause(long millis) throws InterruptedException {
+        if (left().compareTo(Duration.ofMillis(2 * millis)) < 0) {
             return false;
         }
-        long millis =
-                reply.isOverload() ? MAX_MILLIS : Math.max(MIN_MILLIS, Math.min(spent().toMillis() / 2, MAX_MILLIS));
         Thread.sleep(ThreadLocalRandom.current().nextLong(millis / 2, millis + 1));
         return true;
     }

@@ -26,6 +26,10 @@ final class Bundle {
         return tick;
     }
 
+    int size() {
+        return size;
+    }
+
     boolean hasRoomFor(PositionBatch batch) {
         return size + batch.size() <= MAX_POSITIONS;
     }
@@ -51,7 +55,7 @@ final class Bundle {
         }
     }
 
-    void fail(Exception cause) {
+    void fail(Throwable cause) {
         shares.forEach(share -> share.receipt.completeExceptionally(cause));
     }
 }

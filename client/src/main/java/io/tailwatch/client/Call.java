@@ -1,6 +1,8 @@
 package io.tailwatch.client;
 
 import io.tailwatch.model.wire.Json;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 
 /** A request that any server could take. */
 record Call(String method, String path, String contentType, byte[] body) {
@@ -14,7 +16,19 @@ record Call(String method, String path, String contentType, byte[] body) {
         return new Call(method, path, JSON, Json.write(body));
     }
 
-    Call unchangedSince(long version) {
-        return new Call(method, path + "?unchanged_since=" + version, contentType, body);
+    static String queryPath(long id) {
+        return "/v1/queries/" + id;
+    }
+
+    static String feedPath(String feed) {
+        // Half of a surrogate pair would be sent as '?', which is another feed's name.
+        if (!StandardCharsets.UTF_8.newEncoder().canEncode(feed)) {
+            throw new ClientException(ClientException.NO_REPLY, "a feed's name must be valid Unicode");
+        }
+        return "/v1/feeds/" + URLEncoder.encode(feed, StandardCharsets.UTF_8).replace("+", "%20");
+    }
+
+    Call with(String parameter, long value) {
+        return new Call(method, path + (path.contains("?") ? "&" : "?") + parameter + "=" + value, contentType, body);
     }
 }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param servers any of the cluster's servers; requests are spread over them
  * @param caCert a PEM file with the certificates to trust, or null for the JDK's trusted ones
  * @param patience how long a server may say nothing before its requests also go to another
- * @param giveUpAfter how long a request is repeated while no server can settle it
+ * @param giveUpAfter how long a call may take while no server can settle it, or zero for one attempt
  * @param json whether positions and results travel as JSON instead of the compact binary forms
  * @param clock by which a result is late; this machine's, unless you know the cluster's better
  */
@@ -29,6 +29,7 @@ public record ClientOptions(
         InstantSource clock) {
     public ClientOptions {
         servers = List.copyOf(servers);
+        token = token == null ? null : checked(token);
         if (servers.isEmpty()) {
             throw new BadInputException("give the URL of at least one server");
         }
@@ -37,6 +38,15 @@ public record ClientOptions(
                 throw new BadInputException("'" + url + "' is not a server's URL, such as http://127.0.0.1:7400");
             }
         }
+    }
+
+    /** One that was read from a file ends in a line break. */
+    static String checked(String token) {
+        String text = token.strip();
+        if (!text.chars().allMatch(letter -> letter >= ' ' && letter <= '~')) {
+            throw new BadInputException("a token is one line of ASCII");
+        }
+        return text;
     }
 
     public static ClientOptions of(List<URI> servers) {

@@ -43,6 +43,7 @@ final class Delivery {
 
     private int[] openIndexes;
     private boolean foundLate;
+    private boolean mayHaveSaved;
 
     Delivery(PositionBatch batch) {
         codes = new byte[batch.size()];
@@ -67,13 +68,14 @@ final class Delivery {
 
     /** Takes in the reply to the latest call, and throws if the cluster refuses it outright. */
     void learn(Reply reply) {
+        mayHaveSaved |= reply.hidesOutcome() || reply.isSuccess();
         if (reply.hidesOutcome()) {
             Arrays.stream(openIndexes).forEach(index -> maybeStored[index] = true);
         }
         if (reply.isSuccess()) {
             settle(Json.read(reply.body(), Answer.class).rejections());
         } else if (!reply.isWorthRepeating()) {
-            throw reply.asException();
+            throw (mayHaveSaved ? reply.hidingOutcome() : reply).asException();
         }
     }
 

@@ -2,6 +2,7 @@ package io.tailwatch.client;
 
 import java.net.URI;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 
 /** One server, and what this client has seen of its health. */
 final class Endpoint {
@@ -25,10 +26,13 @@ final class Endpoint {
     /** Whether it has been asked for a sign of life since it last answered. */
     final AtomicBoolean beingAsked = new AtomicBoolean();
 
-    private volatile long answeredNanos = System.nanoTime();
+    private final LongSupplier nanos;
+    private volatile long answeredNanos;
     private volatile boolean suspect;
 
-    Endpoint(URI url, int servers) {
+    Endpoint(URI url, int servers, LongSupplier nanos) {
+        this.nanos = nanos;
+        answeredNanos = nanos.getAsLong();
         connections = new Turnstile(mostInFlight(servers));
         openings = new Turnstile(Math.max(MAX_OPENING_TO_ALL / servers, LEAST_OPENING));
         this.url = url;
@@ -39,7 +43,7 @@ final class Endpoint {
     }
 
     void answered() {
-        answeredNanos = System.nanoTime();
+        answeredNanos = nanos.getAsLong();
         suspect = false;
         beingAsked.set(false);
     }
@@ -54,7 +58,7 @@ final class Endpoint {
 
     /** For how long it has answered nobody, counting from the given time at the earliest. */
     long silentNanos(long sinceNanos) {
-        long now = System.nanoTime();
+        long now = nanos.getAsLong();
         return Math.min(now - sinceNanos, now - answeredNanos);
     }
 }

@@ -47,26 +47,38 @@ final class Http implements AutoCloseable {
     }
 
     Reply send(URI server, Call call, Duration timeout) throws InterruptedException {
-        HttpRequest request = request(server, call.path())
-                .timeout(timeout)
-                .header("Content-Type", call.contentType())
-                .method(call.method(), HttpRequest.BodyPublishers.ofByteArray(call.body()))
-                .build();
+        Backoff time = new Backoff(timeout);
+        HttpRequest request;
         try {
-            HttpResponse<byte[]> response = client.send(request, HttpResponse.BodyHandlers.ofByteArray());
+            request = request(server, call.path())
+                    .timeout(timeout)
+                    .header("Content-Type", call.contentType())
+                    .method(call.method(), HttpRequest.BodyPublishers.ofByteArray(call.body()))
+                    .build();
+        } catch (IllegalArgumentException e) {
+            return Reply.unusable(server, "the request cannot be sent: " + e.getMessage());
+        }
+        try {
+            HttpResponse<byte[]> response = client.send(request, head -> new TimedBody(time.left()));
             return Reply.of(server, response.statusCode(), response.body());
         } catch (IOException e) {
             return Reply.failed(server, e);
         }
     }
 
-    StreamConnection open(URI target, String accept, OptionalLong lastEventId) throws IOException {
+    StreamConnection stream(URI target, String accept, OptionalLong lastEventId) throws IOException {
         return new StreamConnection(target, accept, lastEventId, token, streamSockets, readTimeout);
     }
 
     StreamConnection openExport(URI target, Duration longestSilence) throws IOException {
         return new StreamConnection(
-                target, PositionBatchCodec.MEDIA_TYPE, OptionalLong.empty(), token, streamSockets, longestSilence);
+                        target,
+                        PositionBatchCodec.MEDIA_TYPE,
+                        OptionalLong.empty(),
+                        token,
+                        streamSockets,
+                        longestSilence)
+                .ask();
     }
 
     private HttpRequest.Builder request(URI server, String path) {

@@ -1,114 +1,104 @@
 package io.tailwatch.client;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.wire.Json;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The queries whose changes may not have reached a cluster while it stood by. They are made good by comparing each with
- * the serving cluster's, not by repeating the changes, which later ones may have overtaken. Thread-safe.
+ * The changes that the old cluster took and the new one may lack. The client never makes them good: it cannot know whether
+ * another backend has changed the new cluster since. It only keeps subscriptions away until somebody has. Thread-safe.
  */
 final class MissedChanges {
-    /** What a query's reply has that its request had. */
-    private static final List<String> STATED = List.of("rider", "k", "feed", "exclude", "from_tick", "until_tick");
+    /** Another backend's change reaches one cluster a moment before the other. */
+    private static final int COMPARISONS = 3;
 
-    /** A query that was just started has its first result, and a stream can move to it, within this many ticks. */
-    private static final int TICKS_TO_START = 3;
+    private static final int MOST_NAMED = 10;
 
-    /** An end and a start, each perhaps overtaken once. A query that changes more often gets those changes directly. */
-    private static final int MOST_STEPS = 4;
+    private record Page(List<ShownQuery> queries, @Nullable Long nextAfter) {}
 
-    private final Set<Long> ids = ConcurrentHashMap.newKeySet();
-    private final Set<String> feedPaths = ConcurrentHashMap.newKeySet();
+    /** What each id should have. */
+    private final Map<Long, Optional<Query>> wanted = new HashMap<>();
 
-    void addQuery(long id) {
-        ids.add(id);
+    private final Set<String> endedFeeds = new HashSet<>();
+    private boolean isRead;
+
+    /** Whether subscriptions may read the new cluster, which must then take every change too. */
+    synchronized boolean isRead() {
+        return isRead;
     }
 
-    void addFeed(String path) {
-        feedPaths.add(path);
+    synchronized void setRead(boolean read) {
+        isRead = read;
     }
 
-    /** What is missed meanwhile, or is left when it throws, stays for the next call. */
-    void makeGood(Router serving, Router standby, Workers workers) throws InterruptedException {
-        if (ids.isEmpty() && feedPaths.isEmpty()) {
+    synchronized void add(Map<Long, Optional<Query>> queries, Set<String> feeds) {
+        wanted.putAll(queries);
+        endedFeeds.addAll(feeds);
+    }
+
+    /** A later change of these ids has reached both clusters. */
+    synchronized void forget(Set<Long> ids) {
+        ids.forEach(wanted::remove);
+    }
+
+    /** Throws unless each missed change has reached the new cluster, or has been overtaken in both alike. */
+    void requireNone(Router old, Router next, Backoff backoff) throws InterruptedException {
+        Map<Long, Optional<Query>> queries;
+        Set<String> feeds;
+        synchronized (this) {
+            queries = Map.copyOf(wanted);
+            feeds = Set.copyOf(endedFeeds);
+        }
+        if (queries.isEmpty() && feeds.isEmpty()) {
             return;
         }
-        Set<String> feeds = Set.copyOf(feedPaths);
-        boolean mayHaveMore = false;
-        for (String path : feeds) {
-            JsonNode listed = get(standby, path + "/queries?limit=" + Query.MAX_PER_REQUEST);
-            listed.forEach(query -> ids.add(query.path("query").asLong()));
-            mayHaveMore |= listed.size() == Query.MAX_PER_REQUEST;
-        }
-        JsonNode status = get(serving, "/v1/status");
-        AtomicBoolean changed = new AtomicBoolean();
-        workers.forEach(List.copyOf(ids), id -> {
-            ids.remove(id);
-            try {
-                long tick = status.path("fixed_through").asLong();
-                for (int step = 0; step < MOST_STEPS && takeAStep(serving, standby, id, tick); step++) {
-                    changed.set(true);
-                }
-            } catch (InterruptedException | RuntimeException e) {
-                ids.add(id);
-                throw e;
+        Map<Long, Query> onNew = standing(next, backoff);
+        SortedSet<Long> differing = new TreeSet<>();
+        for (Query query : onNew.values()) {
+            if (feeds.contains(query.feed())) {
+                differing.add(query.id());
             }
-        });
-        if (changed.get()) {
-            Thread.sleep(TICKS_TO_START * status.path("tick_ms").asLong()
-                    + status.path("close_delay_ms").asLong());
         }
-        if (changed.get() && mayHaveMore) {
-            makeGood(serving, standby, workers);
-        }
-        feedPaths.removeAll(feeds);
-    }
-
-    /** Ends or starts the standby's query if it differs, and says whether it did. The version keeps it from undoing a later change. */
-    private static boolean takeAStep(Router serving, Router standby, long id, long tick) throws InterruptedException {
-        long version = get(standby, "/v1/queries/version").path("version").asLong();
-        String path = "/v1/queries/" + id;
-        Optional<JsonNode> wanted = standing(serving, path, tick);
-        Optional<JsonNode> had = standing(standby, path, tick);
-        if (wanted.equals(had)) {
-            return false;
-        }
-        Call step = had.isPresent() ? Call.of("DELETE", path) : Call.json("PUT", path, wanted.orElseThrow());
-        try {
-            standby.settle(step.unchangedSince(version));
-            return true;
-        } catch (ClientException e) {
-            // 412: a later change came first. 400: the query has run out meanwhile.
-            if (e.status() != 412 && e.status() != 400) {
-                throw e;
+        for (var entry : queries.entrySet()) {
+            if (!Objects.equals(entry.getValue().orElse(null), onNew.get(entry.getKey()))) {
+                differing.add(entry.getKey());
             }
-            return e.status() == 412;
+        }
+        for (int round = 0; round < COMPARISONS && !differing.isEmpty(); round++) {
+            Map<Long, Query> onOld = standing(old, backoff);
+            Map<Long, Query> onNewNow = standing(next, backoff);
+            differing.removeIf(id -> Objects.equals(onOld.get(id), onNewNow.get(id)));
+        }
+        if (!differing.isEmpty()) {
+            throw new ClientException(
+                    409,
+                    "the new cluster has missed changes of %d queries, such as %s; run tailwatch move again, or repeat them"
+                            .formatted(
+                                    differing.size(),
+                                    differing.stream().limit(MOST_NAMED).toList()));
         }
     }
 
-    /** The query as it was stated, unless it has been deleted, or runs out by this tick. */
-    private static Optional<JsonNode> standing(Router cluster, String path, long tick) throws InterruptedException {
-        try {
-            ObjectNode query = (ObjectNode) get(cluster, path);
-            long last = query.path("last_tick").asLong(Query.FOREVER);
-            boolean ended = last < query.path("until_tick").asLong(Query.FOREVER) || last <= tick;
-            return ended ? Optional.empty() : Optional.of(query.retain(STATED));
-        } catch (ClientException e) {
-            if (e.status() == 404) {
-                return Optional.empty();
+    private static Map<Long, Query> standing(Router cluster, Backoff backoff) throws InterruptedException {
+        Call first = Call.of("GET", "/v1/queries").with("limit", Query.MAX_PER_REQUEST);
+        Map<Long, Query> all = new HashMap<>();
+        for (Call call = first; ; ) {
+            Page page = Json.read(cluster.lastReply(call, backoff).bodyOfRead(), Page.class);
+            page.queries().forEach(query -> all.put(query.query(), query.stated()));
+            Long after = page.nextAfter();
+            if (after == null) {
+                return all;
             }
-            throw e;
+            call = first.with("after", after);
         }
-    }
-
-    private static JsonNode get(Router cluster, String path) throws InterruptedException {
-        return Json.read(cluster.settle(Call.of("GET", path)), JsonNode.class);
     }
 }

@@ -6,9 +6,12 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a client's unsettled batches are sent. Only a few requests are under way at once, and batches that have
@@ -31,8 +34,11 @@ final class Outbox {
 
     private static final int MAX_OLD_POSITIONS = MAX_POSITIONS / 3 * 2;
 
-    /** A batch's thread costs about as much memory as this many positions. */
-    private static final int THREAD_WEIGHT = 128;
+    /** A batch and its futures cost about as much memory as this many positions. */
+    private static final int BATCH_WEIGHT = 16;
+
+    /** And so does a bundle's virtual thread. */
+    private static final int BUNDLE_WEIGHT = 112;
 
     /** A settled position keeps two bytes of the 22 that an open one takes. */
     private static final int SETTLED_PER_OPEN = 11;
@@ -45,7 +51,14 @@ final class Outbox {
 
     private static final int OLD_REQUESTS_AT_ONCE = 32;
 
+    /** As many again as can be under way wait for a permit, so that the newest tick can go first. */
+    private static final int MOST_PLATFORM_THREADS = 4 * REQUEST_PERMITS;
+
     private final Router router;
+    private final Lanes young;
+
+    /** An old bundle has a thread only for one attempt and the pause after it. */
+    private final Lanes old;
 
     /** The newest tick goes first. */
     private final Turnstile permits = new Turnstile(REQUEST_PERMITS);
@@ -69,31 +82,36 @@ final class Outbox {
 
     Outbox(Router router) {
         this.router = router;
+        young = router.newLanes(NewerJava.mostRequestThreads(MOST_PLATFORM_THREADS));
+        old = router.newLanes(OLD_REQUESTS_AT_ONCE);
     }
 
+    /** The future ends on one of the client's own threads. */
     CompletableFuture<Receipt> send(PositionBatch batch) {
-        int lasting = THREAD_WEIGHT + batch.size() / SETTLED_PER_OPEN;
-        if (!room.tryAcquire(lasting + batch.size())) {
+        int lasting = BATCH_WEIGHT + batch.size() / SETTLED_PER_OPEN;
+        if (!room.tryAcquire(BUNDLE_WEIGHT + lasting + batch.size())) {
             return CompletableFuture.completedFuture(new Delivery(batch).receipt());
         }
         try {
-            CompletableFuture<Receipt> receipt = board(batch);
-            // On a copy, so that a caller who cancels it frees no room.
-            return receipt.whenComplete((outcomes, failure) -> room.release(lasting))
-                    .copy();
-        } catch (ClientException shut) {
-            room.release(lasting + batch.size());
-            return CompletableFuture.failedFuture(shut);
+            return board(batch).whenComplete((outcomes, failure) -> room.release(lasting));
+        } catch (RejectedExecutionException shut) {
+            room.release(BUNDLE_WEIGHT + lasting + batch.size());
+            return CompletableFuture.failedFuture(Router.closed());
+        } catch (OutOfMemoryError noThread) {
+            room.release(BUNDLE_WEIGHT + lasting + batch.size());
+            return CompletableFuture.completedFuture(new Delivery(batch).receipt());
         }
     }
 
     private synchronized CompletableFuture<Receipt> board(PositionBatch batch) {
         Bundle waiting = boarding.get(batch.tick());
         if (waiting != null && waiting.hasRoomFor(batch)) {
+            room.release(BUNDLE_WEIGHT);
             return waiting.add(batch);
         }
         Bundle bundle = new Bundle(batch.tick());
-        Future<?> unused = router.start(() -> deliver(bundle));
+        Errand errand = new Errand(bundle);
+        young.execute(() -> errand.run(errand::whileYoung));
         boarding.put(batch.tick(), bundle);
         return bundle.add(batch);
     }
@@ -103,84 +121,145 @@ final class Outbox {
         boarding.remove(bundle.tick(), bundle);
     }
 
-    private void deliver(Bundle bundle) {
-        try {
-            Backoff backoff = new Backoff(router.options.giveUpAfter());
-            boolean hasPermit;
+    private interface Stage {
+        /** Returns whether to try again, as an old request. */
+        boolean run() throws InterruptedException;
+    }
+
+    /** One bundle on its way to an outcome, which it gets whatever is thrown. One thread has it at a time. */
+    private final class Errand {
+        private final Bundle bundle;
+        private final Backoff backoff = router.newBackoff();
+        private @Nullable Delivery delivery;
+
+        /** What it has added to the count of old positions. */
+        private int counted;
+
+        Errand(Bundle bundle) {
+            this.bundle = bundle;
+        }
+
+        void run(Stage stage) {
             try {
-                if (permits.free() <= REQUEST_PERMITS / 2) {
-                    Thread.sleep(LINGER.toMillis());
+                if (router.isClosed()) {
+                    throw new InterruptedException();
                 }
-                hasPermit = (router.hasLongHadNoReply() && permits.overdraw(REQUEST_PERMITS))
-                        || permits.enter(bundle.tick(), backoff.left());
-            } finally {
+                if (stage.run() && hasRoomAsOld()) {
+                    awaitTurn();
+                } else {
+                    finish(null);
+                }
+            } catch (InterruptedException | RejectedExecutionException stopped) {
+                finish(delivery == null ? Router.closed() : Router.closed().afterAnEffect());
+            } catch (RuntimeException | Error e) {
+                finish(e);
+            }
+        }
+
+        private Delivery delivery() {
+            if (delivery == null) {
                 depart(bundle);
+                delivery = new Delivery(bundle.takePositions());
             }
-            Delivery delivery = new Delivery(bundle.takePositions());
+            return delivery;
+        }
+
+        boolean whileYoung() throws InterruptedException {
+            if (permits.free() <= REQUEST_PERMITS / 2) {
+                Thread.sleep(LINGER.toMillis());
+            }
+            boolean hasPermit = (router.hasLongHadNoReply() && permits.overdraw(REQUEST_PERMITS)) || takePermit();
+            for (; hasPermit; hasPermit = takePermit()) {
+                if (bundle.tick() <= closed.get()) {
+                    permits.leave();
+                    return true;
+                }
+                boolean again = attempt();
+                if (!again || backoff.spent().compareTo(OLD) >= 0) {
+                    return again;
+                }
+            }
+            return false;
+        }
+
+        /** An attempt that had no time at all would only hide that nothing was saved. */
+        private boolean takePermit() throws InterruptedException {
+            return !backoff.leftForAttempt().isNegative() && permits.enter(bundle.tick(), backoff.left());
+        }
+
+        /** It gives up if old requests would leave too little room for new ones. */
+        private boolean hasRoomAsOld() {
+            if (counted > 0) {
+                return true;
+            }
+            counted = delivery().unsettled();
+            return oldPositions.addAndGet(counted) <= MAX_OLD_POSITIONS;
+        }
+
+        private void awaitTurn() {
+            AtomicBoolean taken = new AtomicBoolean();
+            Future<?> expiry = Background.after(backoff.leftForAttempt(), () -> {
+                if (!taken.getAndSet(true)) {
+                    finish(null);
+                }
+            });
             try {
-                if (hasPermit) {
-                    repeatUntilSettled(delivery, backoff);
+                old.execute(() -> {
+                    if (!taken.getAndSet(true)) {
+                        expiry.cancel(false);
+                        run(this::inTurn);
+                    }
+                });
+            } catch (RejectedExecutionException | OutOfMemoryError noThread) {
+                if (!taken.getAndSet(true)) {
+                    throw noThread;
+                }
+            }
+        }
+
+        private boolean inTurn() throws InterruptedException {
+            int weight = Math.min(counted, OLD_POSITIONS_AT_ONCE);
+            if (!turns.tryAcquire(weight, TimeUnit.NANOSECONDS.convert(backoff.left()), TimeUnit.NANOSECONDS)) {
+                return false;
+            }
+            try {
+                return takePermit() && attempt();
+            } finally {
+                turns.release(weight);
+            }
+        }
+
+        /** Uses and gives back the permit that it has taken. Returns whether to try again, having paused if so. */
+        private boolean attempt() throws InterruptedException {
+            Reply reply;
+            try {
+                Delivery open = delivery();
+                int unsettled = open.unsettled();
+                reply = router.ask(open.call(router.options.json()), backoff);
+                open.learn(reply);
+                room.release(unsettled - open.unsettled());
+                if (open.foundLate()) {
+                    closed.accumulateAndGet(open.tick(), Math::max);
                 }
             } finally {
-                room.release(delivery.unsettled());
+                permits.leave();
             }
-            bundle.complete(delivery.receipt());
-        } catch (InterruptedException stopped) {
-            bundle.fail(Router.closed());
-        } catch (RuntimeException e) {
-            bundle.fail(e);
+            return delivery().unsettled() > 0 && backoff.pauseAfter(reply);
         }
-    }
 
-    /** The caller has taken a permit. */
-    private void repeatUntilSettled(Delivery delivery, Backoff backoff) throws InterruptedException {
-        boolean again = true;
-        while (again && delivery.tick() > closed.get()) {
-            again = attempt(delivery, backoff);
-            if (again && backoff.spent().compareTo(OLD) >= 0) {
-                repeatInTurn(delivery, backoff);
-                return;
-            }
-            again = again && permits.enter(delivery.tick(), backoff.left());
-        }
-        if (again) {
-            permits.leave();
-            repeatInTurn(delivery, backoff);
-        }
-    }
-
-    /** Gives up if old requests would leave too little room for new ones. */
-    private void repeatInTurn(Delivery delivery, Backoff backoff) throws InterruptedException {
-        int positions = delivery.unsettled();
-        int weight = Math.max(OLD_POSITIONS_AT_ONCE / OLD_REQUESTS_AT_ONCE, Math.min(positions, OLD_POSITIONS_AT_ONCE));
-        try {
-            boolean again = oldPositions.addAndGet(positions) <= MAX_OLD_POSITIONS;
-            while (again && turns.tryAcquire(weight, backoff.left().toNanos(), TimeUnit.NANOSECONDS)) {
-                try {
-                    again = permits.enter(delivery.tick(), backoff.left()) && attempt(delivery, backoff);
-                } finally {
-                    turns.release(weight);
+        private void finish(@Nullable Throwable failure) {
+            depart(bundle);
+            oldPositions.addAndGet(-counted);
+            room.release(BUNDLE_WEIGHT + (delivery == null ? bundle.size() : delivery.unsettled()));
+            try {
+                if (failure == null) {
+                    bundle.complete(delivery().receipt());
+                } else {
+                    bundle.fail(failure);
                 }
+            } catch (RuntimeException | Error e) {
+                bundle.fail(e);
             }
-        } finally {
-            oldPositions.addAndGet(-positions);
         }
-    }
-
-    /** Uses and gives back the permit that the caller has taken. Returns whether to try again, having paused if so. */
-    private boolean attempt(Delivery delivery, Backoff backoff) throws InterruptedException {
-        int unsettled = delivery.unsettled();
-        Reply reply;
-        try {
-            reply = router.ask(delivery.call(router.options.json()));
-            delivery.learn(reply);
-            if (delivery.foundLate()) {
-                closed.accumulateAndGet(delivery.tick(), Math::max);
-            }
-        } finally {
-            permits.leave();
-        }
-        room.release(unsettled - delivery.unsettled());
-        return delivery.unsettled() > 0 && backoff.pauseAfter(reply);
     }
 }

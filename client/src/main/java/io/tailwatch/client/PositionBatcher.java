@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /** Gathers positions that arrive one at a time into batches. Thread-safe. */
 public final class PositionBatcher implements AutoCloseable {
@@ -35,20 +34,19 @@ public final class PositionBatcher implements AutoCloseable {
 
     private Pending begin(long tick) {
         Pending pending = new Pending(new PositionBatch.Builder(tick), new CompletableFuture<>());
-        CompletableFuture.delayedExecutor(LINGER.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
-                .execute(() -> send(tick, pending));
+        var unused = Background.after(LINGER, () -> send(tick, pending));
         return pending;
     }
 
     private synchronized void send(long tick, Pending pending) {
         if (byTick.remove(tick, pending)) {
-            var unused = client.send(pending.positions().build()).whenComplete((receipt, failure) -> {
-                if (failure == null) {
-                    pending.receipt().complete(receipt);
-                } else {
-                    pending.receipt().completeExceptionally(failure);
-                }
-            });
+            CompletableFuture<Receipt> receipt;
+            try {
+                receipt = client.sendOnOwnThreads(pending.positions().build());
+            } catch (RuntimeException | Error e) {
+                receipt = CompletableFuture.failedFuture(e);
+            }
+            Background.pass(receipt, pending.receipt());
         }
     }
 

@@ -3,28 +3,39 @@ package io.tailwatch.client;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
+import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.PositionBatchCodec;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The saved positions of one tick after another. It goes on at another server when one fails. For one thread. */
+/**
+ * The saved positions of one tick after another. It goes on at another server when one fails. It reads one cluster, and fails
+ * once the client has left that. For one thread.
+ */
 public final class PositionExport implements AutoCloseable {
     /** Far longer than an election, and far shorter than a tick stays in the log. */
     private static final Duration LONGEST_SILENCE = Duration.ofSeconds(5);
 
+    private static final Duration STATUS_PATIENCE = Duration.ofSeconds(2);
+
+    private record Clock(String clock, long tickMs, long closeDelayMs, long fixedThrough) {}
+
+    private final Cluster cluster;
     private final Router router;
     private final long untilTick;
     private long nextTick;
     private Endpoint endpoint;
     private @Nullable StreamConnection connection;
 
-    PositionExport(Router router, long fromTick, long untilTick) {
-        this.router = router;
+    PositionExport(Cluster cluster, long fromTick, long untilTick) {
+        this.cluster = cluster;
+        router = cluster.router;
         this.untilTick = untilTick;
         nextTick = fromTick;
         endpoint = router.best();
@@ -32,15 +43,26 @@ public final class PositionExport implements AutoCloseable {
 
     /** Waits until the next tick has closed. A tick that has left the log is a {@link ClientException} with 404. */
     public PositionBatch next() throws InterruptedException {
-        Backoff backoff = new Backoff(router.options.giveUpAfter());
+        Backoff backoff = router.newBackoff();
         while (true) {
+            requireInUse(nextTick);
             Reply failure;
             try {
                 StreamConnection open = connect();
                 if (open.status() == 200) {
-                    return readTick(open.body());
+                    PositionBatch whole = readTick(open.body());
+                    requireInUse(whole.tick());
+                    return whole;
                 }
                 failure = Reply.of(endpoint.url, open.status(), open.body().readAllBytes());
+            } catch (SocketTimeoutException silence) {
+                if (isStillOpen()) {
+                    close();
+                    endpoint = router.best();
+                    backoff = router.newBackoff();
+                    continue;
+                }
+                failure = Reply.failed(endpoint.url, silence);
             } catch (IOException e) {
                 failure = Reply.failed(endpoint.url, e);
             }
@@ -52,6 +74,31 @@ public final class PositionExport implements AutoCloseable {
             if (!failure.isWorthRepeating() || !backoff.pauseAfter(failure)) {
                 throw failure.asException();
             }
+        }
+    }
+
+    /** An export is silent until its tick has closed, which is nobody's fault. */
+    private boolean isStillOpen() throws InterruptedException {
+        Reply reply = router.ask(Call.of("GET", "/v1/status"), new Backoff(STATUS_PATIENCE));
+        if (!reply.isSuccess()) {
+            return false;
+        }
+        Clock clock = Json.read(reply.body(), Clock.class);
+        return clock.clock().equals("manual")
+                ? nextTick > clock.fixedThrough()
+                : nextTick >= (router.options.clock().millis() - clock.closeDelayMs()) / clock.tickMs() - 1;
+    }
+
+    /** A cluster that has been left goes on closing ticks, without the positions that are sent since. */
+    private void requireInUse(long tick) {
+        if (router.isClosed()) {
+            close();
+            nextTick = tick;
+            throw cluster.isLeft()
+                    ? new ClientException(
+                            ClientException.NO_REPLY,
+                            "the client has left the cluster of this export; open another from tick " + tick)
+                    : Router.closed();
         }
     }
 

@@ -18,6 +18,12 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome) {
     /** Stands for a server whose certificate is not trusted, which no retry will mend. */
     private static final int UNTRUSTED = 495;
 
+    /** Stands for a request that cannot be made, as after the client's close, or a reply that cannot be read. */
+    private static final int UNUSABLE = 494;
+
+    /** Stands for a stream that is not of the subscription's query. */
+    private static final int ANOTHER_QUERY = 493;
+
     private static final int COME_AGAIN = 408;
 
     static Reply of(URI server, int status, byte[] body) {
@@ -38,12 +44,24 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome) {
 
     /** A query's last tick ends its stream too, so this is worth repeating but no fault of the server's. */
     static Reply streamEnded(URI server) {
-        return problem(server, COME_AGAIN, "it ended the stream", false);
+        return comeAgain(server, "it ended the stream");
     }
 
     /** The client had no turn for this server, which is no fault of the server's. */
     static Reply noTurn(URI server) {
-        return problem(server, COME_AGAIN, "too many streams are being opened", false);
+        return comeAgain(server, "too many streams are being opened");
+    }
+
+    static Reply comeAgain(URI server, String why) {
+        return problem(server, COME_AGAIN, why, false);
+    }
+
+    static Reply unusable(URI server, String why) {
+        return problem(server, UNUSABLE, why, false);
+    }
+
+    static Reply ofAnotherQuery(URI server, long id) {
+        return problem(server, ANOTHER_QUERY, "its query " + id + " is not the one that was subscribed to", false);
     }
 
     static Reply problem(URI server, int status, String text, boolean hidesOutcome) {
@@ -67,6 +85,10 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome) {
         return status == 412;
     }
 
+    boolean isOfAnotherQuery() {
+        return status == ANOTHER_QUERY;
+    }
+
     boolean isOverload() {
         return status == 429;
     }
@@ -79,9 +101,24 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome) {
         return new Reply(server, status, body, true);
     }
 
+    byte[] bodyOfChange() {
+        if (!isSuccess()) {
+            throw asException();
+        }
+        return body;
+    }
+
+    /** A read has no effect to hide. */
+    byte[] bodyOfRead() {
+        return new Reply(server, status, body, false).bodyOfChange();
+    }
+
     ClientException asException() {
         String text = new String(body, StandardCharsets.UTF_8);
-        boolean local = status == ClientException.NO_REPLY || status == UNTRUSTED;
-        return new ClientException(status, local ? server + ": " + text : server + " answered " + status + ": " + text);
+        boolean local = status == ClientException.NO_REPLY || (status >= ANOTHER_QUERY && status <= UNTRUSTED);
+        return new ClientException(
+                status == UNUSABLE ? ClientException.NO_REPLY : status == ANOTHER_QUERY ? 404 : status,
+                local ? server + ": " + text : server + " answered " + status + ": " + text,
+                hidesOutcome);
     }
 }

@@ -2,7 +2,10 @@ package io.tailwatch.client;
 
 import io.tailwatch.model.FeedEvent;
 
-/** Gets a stream's events one at a time, in tick order. A slow listener makes its own results late. */
+/**
+ * Gets a stream's events one at a time, in tick order. It may block, which makes its own results late, and may call the
+ * client. Whatever it throws ends the subscription.
+ */
 public interface ResultListener {
     /**
      * Takes one tick's results. If they came after their deadline they have already been marked late.

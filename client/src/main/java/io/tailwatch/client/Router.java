@@ -1,6 +1,5 @@
 package io.tailwatch.client;
 
-import io.tailwatch.model.wire.Json;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -8,13 +7,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /**
  * Chooses servers, and takes a request to another when one fails it.
@@ -24,6 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * suspicion loses nothing. Every request is safe to repeat, and to arrive late.
  */
 final class Router implements AutoCloseable {
+    private static final String CLOSED = "the client is closed";
     private static final Duration MIN_ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
 
@@ -40,44 +40,60 @@ final class Router implements AutoCloseable {
     private static final int REPLIES_REMEMBERED = 32;
     private static final Duration SLOWEST_USUAL_REPLY = Duration.ofSeconds(2);
 
-    private record Version(long version) {}
-
     final Http http;
     final ClientOptions options;
     private final List<Endpoint> endpoints;
     private final AtomicInteger turn = new AtomicInteger();
     private final AtomicInteger requests = new AtomicInteger();
     private final AtomicLong usualReplyNanos = new AtomicLong();
-    private final ExecutorService threads = NewerJava.threadPerTask();
-    private volatile long lastReplyNanos = System.nanoTime();
+    private final ExecutorService threads = NewerJava.requestThreads();
+    private final LongSupplier nanos;
+    private volatile long lastReplyNanos;
 
     Router(ClientOptions options) {
+        this(options, System::nanoTime);
+    }
+
+    /** @param nanos the time by which it judges servers' silence */
+    Router(ClientOptions options, LongSupplier nanos) {
+        this.nanos = nanos;
+        lastReplyNanos = nanos.getAsLong();
         this.options = options;
         http = new Http(options);
         endpoints = options.servers().stream()
-                .map(url -> new Endpoint(url, options.servers().size()))
+                .map(url -> new Endpoint(url, options.servers().size(), nanos))
                 .toList();
     }
 
     /** A blocking job that stops when the client is closed. */
-    interface Job {
+    private interface Job {
         void run() throws InterruptedException;
     }
 
-    /** Runs the job on a thread of its own, unless the client is closed. */
-    Future<?> start(Job job) {
+    /** Runs the job on a thread of its own. False if the client is closed, or the process has no thread left. */
+    private boolean start(Job job) {
         try {
-            return threads.submit(() -> {
+            var unused = threads.submit(() -> {
                 job.run();
                 return null;
             });
-        } catch (RejectedExecutionException e) {
-            throw closed();
+            return true;
+        } catch (RejectedExecutionException | OutOfMemoryError e) {
+            return false;
         }
     }
 
+    /** For jobs that a close interrupts. */
+    Lanes newLanes(int most) {
+        return new Lanes(threads, most);
+    }
+
+    boolean isClosed() {
+        return threads.isShutdown();
+    }
+
     static ClientException closed() {
-        return new ClientException(ClientException.NO_REPLY, "the client is closed");
+        return new ClientException(ClientException.NO_REPLY, CLOSED);
     }
 
     /** The next server in turn that is neither suspect nor among these. */
@@ -113,8 +129,8 @@ final class Router implements AutoCloseable {
     /** Avoids a server until it answers again. */
     void suspect(Endpoint endpoint) {
         endpoint.suspect();
-        if (!threads.isShutdown() && endpoint.beingProbed.compareAndSet(false, true)) {
-            Future<?> unused = start(() -> probe(endpoint));
+        if (endpoint.beingProbed.compareAndSet(false, true) && !start(() -> probe(endpoint))) {
+            endpoint.beingProbed.set(false);
         }
     }
 
@@ -125,13 +141,13 @@ final class Router implements AutoCloseable {
     private void judgeSilence(Endpoint endpoint, long triedNanos) {
         long limit = Math.max(options.patience().toNanos(), USUAL_REPLIES_OF_SILENCE * usualReplyNanos.get());
         long silent = endpoint.silentNanos(triedNanos);
-        long now = System.nanoTime();
+        long now = nanos.getAsLong();
         boolean mayBeElecting = now - lastReplyNanos >= limit / 2 && now - triedNanos < LONGEST_ELECTION.toNanos();
         if (silent < limit * 3 / 4 || endpoint.isSuspect()) {
             return;
         }
         if (mayBeElecting && endpoint.beingAsked.compareAndSet(false, true)) {
-            Future<?> unused = start(() -> {
+            start(() -> {
                 if (http.send(endpoint.url, Call.of("GET", "/healthz"), PROBE_TIMEOUT)
                         .isSuccess()) {
                     endpoint.answered();
@@ -154,32 +170,19 @@ final class Router implements AutoCloseable {
         } while (endpoint.isSuspect() && endpoint.beingProbed.compareAndSet(false, true));
     }
 
+    Backoff newBackoff() {
+        return new Backoff(options.giveUpAfter());
+    }
+
     /** Repeats a call until it succeeds, and returns the reply's body. */
     byte[] settle(Call call) throws InterruptedException {
-        return bodyOf(lastReply(call, new Backoff(options.giveUpAfter())));
+        return lastReply(call, newBackoff()).bodyOfChange();
     }
 
-    /**
-     * The same for a change of queries. Every copy names the version from before the first, so the cluster turns away
-     * one that comes after a later change.
-     */
-    byte[] settleChange(Call call, Duration giveUpAfter) throws InterruptedException {
-        Backoff backoff = new Backoff(giveUpAfter);
-        while (true) {
-            byte[] version = bodyOf(lastReply(Call.of("GET", "/v1/queries/version"), backoff));
-            Reply reply = lastReply(
-                    call.unchangedSince(Json.read(version, Version.class).version()), backoff);
-            // If a copy may have taken effect first, to start again would undo the other client's later change.
-            if (!reply.isOvertaken() || reply.hidesOutcome() || !backoff.pauseAfter(reply)) {
-                return bodyOf(reply);
-            }
-        }
-    }
-
-    /** It hides the outcome if any before it did. */
-    private Reply lastReply(Call call, Backoff backoff) throws InterruptedException {
+    /** Repeats a call while that may help. The reply hides the outcome if any before it did. */
+    Reply lastReply(Call call, Backoff backoff) throws InterruptedException {
         for (boolean hidden = false; ; ) {
-            Reply reply = ask(call);
+            Reply reply = ask(call, backoff);
             hidden |= reply.hidesOutcome();
             if (!reply.isWorthRepeating() || !backoff.pauseAfter(reply)) {
                 return hidden ? reply.hidingOutcome() : reply;
@@ -187,15 +190,8 @@ final class Router implements AutoCloseable {
         }
     }
 
-    private static byte[] bodyOf(Reply reply) {
-        if (!reply.isSuccess()) {
-            throw reply.asException();
-        }
-        return reply.body();
-    }
-
-    /** One server's reply: the first that comes, once silence has sent the call to more than one. */
-    Reply ask(Call call) throws InterruptedException {
+    /** One server's reply: the first that comes, once silence has sent the call to more than one. It returns in time. */
+    Reply ask(Call call, Backoff backoff) throws InterruptedException {
         // Holds at most one reply from each server.
         BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
         AtomicBoolean wanted = new AtomicBoolean(true);
@@ -207,14 +203,23 @@ final class Router implements AutoCloseable {
                 if (next.isPresent()) {
                     Endpoint endpoint = next.get();
                     tried.add(endpoint);
-                    triedNanos = System.nanoTime();
-                    Future<?> unused = start(() -> attempt(endpoint, call, wanted, replies));
+                    triedNanos = nanos.getAsLong();
+                    if (!start(() -> replies.add(attempt(endpoint, call, wanted)))) {
+                        replies.add(
+                                isClosed()
+                                        ? Reply.unusable(endpoint.url, CLOSED)
+                                        : Reply.comeAgain(endpoint.url, "this process has no thread left"));
+                    }
                 }
-                Reply reply = replies.poll(patienceNanos / 4, TimeUnit.NANOSECONDS);
+                long leftNanos = TimeUnit.NANOSECONDS.convert(backoff.leftForAttempt());
+                Reply reply = replies.poll(Math.min(patienceNanos / 4, leftNanos), TimeUnit.NANOSECONDS);
                 if (reply != null) {
                     return tried.size() > 1 ? reply.hidingOutcome() : reply;
                 }
                 Endpoint latest = tried.get(tried.size() - 1);
+                if (leftNanos <= 0 || isClosed()) {
+                    return Reply.problem(latest.url, ClientException.NO_REPLY, "it did not answer in time", true);
+                }
                 judgeSilence(latest, triedNanos);
                 next = latest.isSuspect() ? healthy(tried) : Optional.empty();
             }
@@ -223,38 +228,45 @@ final class Router implements AutoCloseable {
         }
     }
 
-    private void attempt(Endpoint endpoint, Call call, AtomicBoolean wanted, BlockingQueue<Reply> replies)
-            throws InterruptedException {
+    /** Gives a reply whatever happens, since its caller waits for one. */
+    private Reply attempt(Endpoint endpoint, Call call, AtomicBoolean wanted) {
         Duration timeout = MIN_ATTEMPT_TIMEOUT.plus(options.patience());
-        if (!endpoint.connections.enter(timeout)) {
-            replies.add(Reply.problem(endpoint.url, ClientException.NO_REPLY, "too many requests waiting", false));
-            return;
-        }
         try {
-            if (wanted.get()) {
-                long sentNanos = System.nanoTime();
-                Reply reply = http.send(endpoint.url, call, timeout);
-                if (reply.blamesServer()) {
-                    suspect(endpoint);
-                } else {
-                    endpoint.answered();
-                    noteReply(Math.min(System.nanoTime() - sentNanos, SLOWEST_USUAL_REPLY.toNanos()));
-                }
-                replies.add(reply);
+            if (!endpoint.connections.enter(timeout)) {
+                return Reply.problem(endpoint.url, ClientException.NO_REPLY, "too many requests waiting", false);
             }
-        } finally {
-            endpoint.connections.leave();
+            try {
+                return wanted.get() ? send(endpoint, call, timeout) : Reply.comeAgain(endpoint.url, "not wanted");
+            } finally {
+                endpoint.connections.leave();
+            }
+        } catch (InterruptedException | RuntimeException | Error e) {
+            return isClosed()
+                    ? Reply.unusable(endpoint.url, CLOSED).hidingOutcome()
+                    : Reply.problem(endpoint.url, ClientException.NO_REPLY, e.toString(), true);
         }
+    }
+
+    private Reply send(Endpoint endpoint, Call call, Duration timeout) throws InterruptedException {
+        long sentNanos = nanos.getAsLong();
+        Reply reply = http.send(endpoint.url, call, timeout);
+        if (reply.blamesServer()) {
+            suspect(endpoint);
+        } else {
+            endpoint.answered();
+            noteReply(Math.min(nanos.getAsLong() - sentNanos, SLOWEST_USUAL_REPLY.toNanos()));
+        }
+        return reply;
     }
 
     /** Servers that are only overloaded go on replying. */
     boolean hasLongHadNoReply() {
-        return System.nanoTime() - lastReplyNanos >= 2 * options.patience().toNanos();
+        return nanos.getAsLong() - lastReplyNanos >= 2 * options.patience().toNanos();
     }
 
-    private void noteReply(long nanos) {
-        lastReplyNanos = System.nanoTime();
-        usualReplyNanos.updateAndGet(usual -> usual + (nanos - usual) / REPLIES_REMEMBERED);
+    private void noteReply(long tookNanos) {
+        lastReplyNanos = nanos.getAsLong();
+        usualReplyNanos.updateAndGet(usual -> usual + (tookNanos - usual) / REPLIES_REMEMBERED);
     }
 
     @Override

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class StreamConnection implements AutoCloseable {
     private final HttpURLConnection connection;
-    private final int status;
+    private final String accept;
+    private int status;
 
-    /** Sends the request, and waits for the reply's status. */
     StreamConnection(
             URI target,
             String accept,
@@ -28,6 +28,7 @@ final class StreamConnection implements AutoCloseable {
             SSLSocketFactory tls,
             Duration readTimeout)
             throws IOException {
+        this.accept = accept;
         connection = (HttpURLConnection) target.toURL().openConnection();
         if (connection instanceof HttpsURLConnection secure) {
             secure.setSSLSocketFactory(tls);
@@ -43,6 +44,10 @@ final class StreamConnection implements AutoCloseable {
         if (token != null) {
             connection.setRequestProperty("Authorization", "Bearer " + token);
         }
+    }
+
+    /** Sends the request, and waits for the reply's status. */
+    StreamConnection ask() throws IOException {
         try {
             status = connection.getResponseCode();
         } catch (IOException e) {
@@ -53,12 +58,21 @@ final class StreamConnection implements AutoCloseable {
         if (status == HttpURLConnection.HTTP_OK && type != null && !type.startsWith(accept)) {
             connection.disconnect();
             throw new ClientException(
-                    status, target + " sent " + type + ", not " + accept + "; the servers are older than this client");
+                    status,
+                    connection.getURL() + " sent " + type + ", not " + accept
+                            + "; the servers are older than this client");
         }
+        return this;
     }
 
     int status() {
         return status;
+    }
+
+    @Nullable
+    Long number(String header) {
+        long value = connection.getHeaderFieldLong(header, -1);
+        return value < 0 ? null : value;
     }
 
     InputStream body() throws IOException {

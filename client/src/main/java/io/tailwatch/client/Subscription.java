@@ -1,19 +1,18 @@
 package io.tailwatch.client;
 
 import io.tailwatch.model.FeedEvent;
-import java.io.EOFException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * another server from the same tick. The first to bring an event wins and the other is dropped unread, so no tick can
  * come twice and a false alarm delays nothing. To move to another cluster or token, a <i>successor</i> is opened beside
  * them, and replaces them as soon as its server has agreed to it.
+ *
+ * <p>No code of the caller's runs inside the monitor, so a listener may block or call the client.
  */
 public final class Subscription implements AutoCloseable {
     /** Start at the next tick that is published. */
@@ -30,99 +31,144 @@ public final class Subscription implements AutoCloseable {
 
     private static final int MAX_LEGS = 2;
     private static final int NO_MORE_RESULTS = 204;
-    private static final Duration LONGEST_QUEUING = Duration.ofSeconds(10);
 
     /** How long a server has to agree to a successor, which is in no hurry. */
     private static final Duration SUCCESSOR_PATIENCE = Duration.ofSeconds(2);
 
+    /** A query that has just ended brings its last results within this time, and then has no need to move. */
+    private static final Duration TIME_TO_END = Duration.ofSeconds(5);
+
+    private final Executor threads;
     private final String path;
-    private final long untilTick;
-    private final boolean racesWhenOverdue;
+    private final @Nullable FollowedQuery query;
+    private final Cursor cursor;
     private final ResultListener listener;
     private final long keepAliveMillis;
     private final long silenceMillis;
     private final CompletableFuture<Void> done = new CompletableFuture<>();
     private final Semaphore wakeUps = new Semaphore(0);
+
+    /** Held while the listener runs. A successor's first event waits here for its predecessor's last. */
+    private final Lock listening = new ReentrantLock();
+
     private final List<Leg> legs = new ArrayList<>();
     private volatile Router router;
     private @Nullable Leg successor;
-    private long nextTick;
-
-    /** Names the query too. The next tick alone could be the first of another that has taken over its id. */
-    private OptionalLong lastDelivered = OptionalLong.empty();
-
+    private boolean inListener;
+    private long heardNanos = System.nanoTime();
     private long lastDeadlineMillis = FeedEvent.NO_DEADLINE;
     private long overdueAtMillis = Long.MAX_VALUE;
     private Backoff backoff;
     private @Nullable Reply lastFailure;
 
+    /** No more events are delivered. The supervisor completes the future, once the listener has returned. */
+    private volatile boolean over;
+
+    private @Nullable Throwable failure;
+
+    /** @param query null for a feed */
     Subscription(
+            Executor threads,
             Router router,
             String path,
-            long fromTick,
-            long untilTick,
-            boolean racesWhenOverdue,
+            @Nullable FollowedQuery query,
+            Cursor cursor,
             ResultListener listener) {
+        this.threads = threads;
         this.router = router;
         this.path = path;
-        this.untilTick = untilTick;
-        this.racesWhenOverdue = racesWhenOverdue;
+        this.query = query;
+        this.cursor = cursor;
         this.listener = listener;
-        nextTick = fromTick;
         keepAliveMillis = router.options.patience().toMillis();
         silenceMillis = 2 * keepAliveMillis;
         backoff = new Backoff(router.options.giveUpAfter());
     }
 
-    /** Completes after the last tick or {@link #close}. Fails if the cluster refuses the stream or stays away. */
+    /**
+     * Completes after the last tick or {@link #close}. Fails if the cluster refuses the stream or stays away, and with
+     * whatever the listener throws.
+     */
     public CompletableFuture<Void> done() {
         return done;
     }
 
     @Override
     public void close() {
+        finish(null);
         done.complete(null);
+    }
+
+    boolean isOver() {
+        return over || done.isDone();
+    }
+
+    private synchronized void finish(@Nullable Throwable why) {
+        if (!over) {
+            over = true;
+            failure = why;
+        }
         wakeUps.release();
     }
 
-    void supervise() throws InterruptedException {
+    /** Runs until the subscription is over, or the thread is interrupted. */
+    void supervise() {
         try {
-            while (!done.isDone()) {
+            while (!isOver()) {
                 pauseAfterFailure();
                 if (wakeUps.tryAcquire(keepALegOpen(), TimeUnit.MILLISECONDS)) {
                     wakeUps.drainPermits();
                 }
             }
-        } catch (RuntimeException e) {
-            done.completeExceptionally(e);
-        } finally {
-            done.complete(null);
             dropLegsExcept(null);
+            if (!done.isDone()) {
+                listening.lockInterruptibly();
+                listening.unlock();
+            }
+        } catch (InterruptedException | RejectedExecutionException clientClosed) {
+            finish(null);
+        } catch (RuntimeException | Error e) {
+            finish(e);
+        }
+        Throwable why;
+        synchronized (this) {
+            dropLegsExcept(null);
+            why = failure;
+        }
+        if (why == null) {
+            done.complete(null);
+        } else {
+            done.completeExceptionally(why);
         }
     }
 
     private void pauseAfterFailure() throws InterruptedException {
-        Reply failure;
+        Reply reply;
         Backoff pauses;
         synchronized (this) {
-            failure = lastFailure;
+            reply = lastFailure;
             pauses = backoff;
             lastFailure = null;
         }
-        if (failure != null && (!failure.isWorthRepeating() || !pauses.pauseAfter(failure))) {
-            throw failure.asException();
+        if (reply != null && (!reply.isWorthRepeating() || !pauses.pauseAfter(reply))) {
+            synchronized (this) {
+                // Unless a successor has taken over meanwhile.
+                if (pauses.equals(backoff) || !reply.isWorthRepeating()) {
+                    finish(reply.asException());
+                }
+            }
         }
     }
 
     /** Returns the milliseconds until it should look again. */
     private synchronized long keepALegOpen() {
         long now = router.options.clock().millis();
-        if (done.isDone()) {
+        if (isOver()) {
             return 0;
         }
         for (Leg leg : legs) {
             // Until it has asked, the server owes it nothing. The legs ahead of it find out if the server is silent.
-            if (leg.queuing && !leg.endpoint.isSuspect()) {
+            if (inListener || (leg.queuing && !leg.endpoint.isSuspect())) {
                 leg.heardMillis = now;
             }
         }
@@ -153,70 +199,162 @@ public final class Subscription implements AutoCloseable {
         if (legs.size() == MAX_LEGS) {
             legs.remove(MAX_LEGS - 1).drop();
         }
-        legs.add(startLeg(router, endpoint, now));
+        legs.add(startLeg(router, endpoint, now, false));
     }
 
-    private Leg startLeg(Router cluster, Endpoint endpoint, long now) {
-        String from = nextTick == FROM_NOW ? "" : "&from=" + nextTick;
-        Leg leg = new Leg(cluster, endpoint, path + "?keepalive_ms=" + keepAliveMillis + from, lastDelivered, now);
-        leg.reader = cluster.start(leg::read);
+    /** @param overlaps whether it begins with the last tick that was delivered */
+    private Leg startLeg(Router cluster, Endpoint endpoint, long now, boolean overlaps) {
+        OptionalLong last = cursor.lastDelivered();
+        int back = overlaps && last.isPresent() ? 1 : 0;
+        Long version = query == null ? null : query.versionIn(cluster);
+        String target = path + "?keepalive_ms=" + keepAliveMillis
+                + (version == null ? "" : "&" + ShownQuery.ADDED_VERSION + "=" + version)
+                + (cursor.nextTick() == FROM_NOW ? "" : "&from=" + (cursor.nextTick() - back));
+        OptionalLong lastEventId = last.isPresent() ? OptionalLong.of(last.getAsLong() - back) : last;
+        Leg leg = new Leg(this, cluster, endpoint, new Leg.Request(target, lastEventId, version), now);
+        threads.execute(leg);
         return leg;
     }
 
-    boolean reads(Router cluster) {
-        return router.equals(cluster);
+    Router cluster() {
+        return router;
     }
 
-    /** Returns once the stream comes from a new connection to that cluster, or has ended. If it throws, nothing changed. */
-    void reopenAt(Router cluster) throws InterruptedException {
-        Backoff pauses = new Backoff(cluster.options.giveUpAfter());
-        while (!done.isDone()) {
+    /**
+     * The query has been ended through this client, in these clusters. One that has not heard from a server yet must not
+     * take the id's next query for its own. Returns the last tick that the listener gets at the latest.
+     */
+    synchronized long endsWith(List<QueryChange.Ended> lives, long lastTick) {
+        for (QueryChange.Ended life : lives) {
+            ShownQuery ended = life.after();
+            boolean isOwn = cursor.nextTick() == FROM_NOW || cursor.nextTick() >= ended.first();
+            if (query != null && isOwn && life.cluster().equals(router)) {
+                query.identify(router, ended.addedVersion(), ended.rider());
+            }
+        }
+        return lives.size() > 1 ? cursor.stopAfter(lastTick) : lastTick;
+    }
+
+    /**
+     * Returns once the stream comes from a new connection to that cluster, or has ended. If it throws, nothing changed.
+     *
+     * @param hasEveryChange whether that cluster's word on the query is final, as the old one's is in a move
+     */
+    void reopenAt(Router cluster, boolean hasEveryChange, Backoff step) throws InterruptedException {
+        Backoff toEnd = step.atMost(TIME_TO_END);
+        while (!isOver()) {
             Endpoint endpoint = cluster.best();
-            Reply reply = trySuccessor(cluster, endpoint);
+            Reply reply = trySuccessor(cluster, endpoint, hasEveryChange, step);
             if (reply.status() == 200) {
                 return;
             }
             if (reply.blamesServer()) {
                 cluster.suspect(endpoint);
             }
-            // The query has ended there, so here it is about to.
-            boolean soon = reply.status() == NO_MORE_RESULTS;
-            if (!(soon || reply.isWorthRepeating()) || !pauses.pauseAfter(reply)) {
-                throw reply.asException();
+            boolean hasEnded = reply.status() == NO_MORE_RESULTS;
+            if (query == null
+                    || !(hasEnded || reply.isOfAnotherQuery() || reply.status() == 404 || reply.status() == 409)) {
+                if ((!reply.isWorthRepeating() || !step.pauseAfter(reply)) && !isOver()) {
+                    throw reply.asException();
+                }
+            } else if ((hasEnded && hasEveryChange) || !isHeard() || !toEnd.pause()) {
+                if (!hasEveryChange && isHeard() && !isOver()) {
+                    throw new ClientException(
+                            409,
+                            "the new cluster lacks query %d, or has ended it; run tailwatch move again (%s)"
+                                    .formatted(query.id, reply.asException().getMessage()));
+                }
+                finish(hasEnded || (hasEveryChange && reply.isOfAnotherQuery()) ? null : reply.asException());
             }
         }
     }
 
-    private Reply trySuccessor(Router cluster, Endpoint endpoint) throws InterruptedException {
+    /** Whether the cluster that it reads is still there. */
+    private synchronized boolean isHeard() {
+        return inListener
+                || System.nanoTime() - heardNanos
+                        < SUCCESSOR_PATIENCE.plusMillis(silenceMillis).toNanos();
+    }
+
+    private Reply trySuccessor(Router cluster, Endpoint endpoint, boolean hasEveryChange, Backoff step)
+            throws InterruptedException {
         Leg leg;
         synchronized (this) {
-            leg = startLeg(cluster, endpoint, router.options.clock().millis());
+            boolean goesBack = query == null && hasEveryChange && !cluster.equals(router);
+            leg = startLeg(cluster, endpoint, router.options.clock().millis(), goesBack);
             successor = leg;
         }
         try {
-            Reply reply = leg.firstReply.poll(SUCCESSOR_PATIENCE.toMillis() + silenceMillis, TimeUnit.MILLISECONDS);
+            long millis = Math.min(
+                    SUCCESSOR_PATIENCE.toMillis() + silenceMillis,
+                    step.leftForAttempt().toMillis());
+            Reply reply = leg.firstReply.poll(millis, TimeUnit.MILLISECONDS);
+            synchronized (this) {
+                reply = reply == null ? leg.firstReply.poll() : reply;
+                dropIfSuccessor(leg);
+            }
             return reply == null
                     ? Reply.problem(endpoint.url, ClientException.NO_REPLY, "it did not answer", false)
                     : reply;
         } finally {
-            synchronized (this) {
-                if (leg.equals(successor)) {
-                    successor = null;
-                    leg.drop();
-                }
-            }
+            dropIfSuccessor(leg);
         }
     }
 
-    private synchronized void agreed(Leg leg) {
-        if (leg.equals(successor) && !done.isDone()) {
+    private synchronized void dropIfSuccessor(Leg leg) {
+        if (leg.equals(successor)) {
+            successor = null;
+            leg.drop();
+        }
+    }
+
+    /** What a server's answer comes to. With 200, the leg is to be read. */
+    Reply answered(Leg leg, StreamConnection connection) throws IOException, InterruptedException {
+        int status = connection.status();
+        Reply reply = Reply.of(
+                leg.endpoint.url,
+                status,
+                status == 200 ? new byte[0] : connection.body().readAllBytes());
+        if (query != null && (reply.isSuccess() || status == 404)) {
+            reply = ofOwnQuery(leg, connection, query, reply);
+        }
+        if (reply.status() == 200) {
+            agreed(leg, reply);
+        }
+        return reply;
+    }
+
+    private Reply ofOwnQuery(Leg leg, StreamConnection connection, FollowedQuery followed, Reply reply)
+            throws InterruptedException {
+        try {
+            Backoff brief = new Backoff(SUCCESSOR_PATIENCE);
+            boolean moves = !leg.cluster.equals(router);
+            if (reply.isSuccess()
+                    && followed.isStreamOf(leg.cluster, connection, leg.request.lastEventId(), moves, brief)) {
+                return reply;
+            }
+        } catch (ClientException notKnownYet) {
+            return Reply.comeAgain(leg.endpoint.url, String.valueOf(notKnownYet.getMessage()));
+        }
+        if (leg.request.addedVersion() != null) {
+            followed.forgetVersionIn(leg.cluster);
+            return Reply.comeAgain(leg.endpoint.url, "it does not know the query by its added version");
+        }
+        if (followed.versionIn(leg.cluster) != null) {
+            return Reply.comeAgain(leg.endpoint.url, "the query was identified after this request");
+        }
+        return reply.isSuccess() ? Reply.ofAnotherQuery(leg.endpoint.url, followed.id) : reply;
+    }
+
+    private synchronized void agreed(Leg leg, Reply reply) {
+        if (leg.equals(successor) && !isOver()) {
             successor = null;
             dropLegsExcept(null);
             router = leg.cluster;
             legs.add(leg);
-            leg.heardMillis = router.options.clock().millis();
+            keptAlive(leg);
             lastFailure = null;
-            leg.firstReply.add(Reply.of(leg.endpoint.url, 200, new byte[0]));
+            leg.firstReply.add(reply);
         }
     }
 
@@ -229,23 +367,54 @@ public final class Subscription implements AutoCloseable {
         }
     }
 
-    /** Holds the lock while the listener runs, so the time it takes is never mistaken for a server's silence. */
-    private synchronized void deliver(Leg leg, FeedEvent event, long receivedMillis) {
-        // A successor may begin with a tick that came from its predecessor while it was being opened.
-        if (!legs.contains(leg) || done.isDone() || event.tick() < nextTick) {
-            return;
+    void deliver(Leg leg, FeedEvent event, long receivedMillis) {
+        listening.lock();
+        try {
+            FeedEvent next = take(leg, event);
+            if (next != null) {
+                listener.onEvent(next.isLateAt(receivedMillis) ? next.late() : next, receivedMillis);
+                listened(event, receivedMillis);
+            }
+        } catch (Throwable thrown) {
+            // Also a checked exception, which a listener in another language can throw.
+            finish(thrown);
+        } finally {
+            listening.unlock();
         }
-        dropLegsExcept(leg);
+        if (isAtItsEnd()) {
+            // The leg ends with whatever comes next. Closing it now would hold up other streams' events of this tick.
+            done.complete(null);
+        }
+    }
+
+    /** The event as the listener is to get it, or null if it is not to. */
+    private synchronized @Nullable FeedEvent take(Leg leg, FeedEvent event) {
+        if (!legs.contains(leg) || isOver()) {
+            return null;
+        }
+        if (query != null && cursor.isOfALaterQuery(event)) {
+            finish(null);
+            return null;
+        }
+        FeedEvent next = cursor.advance(event);
+        if (next != null) {
+            dropLegsExcept(leg);
+            inListener = true;
+        }
+        return next;
+    }
+
+    private synchronized boolean isAtItsEnd() {
+        return cursor.isAtItsEnd() && !inListener && failure == null;
+    }
+
+    /** The time that the listener took is not a server's silence. */
+    private synchronized void listened(FeedEvent event, long receivedMillis) {
+        inListener = false;
+        legs.forEach(this::keptAlive);
         long deadline = event.deadlineMillis();
-        if (event.tick() <= untilTick) {
-            listener.onEvent(event.isLateAt(receivedMillis) ? event.late() : event, receivedMillis);
-        }
-        nextTick = event.tick() + 1;
-        lastDelivered = OptionalLong.of(event.tick());
-        leg.heardMillis = router.options.clock().millis();
-        backoff = new Backoff(router.options.giveUpAfter());
         overdueAtMillis = Long.MAX_VALUE;
-        if (racesWhenOverdue && lastDeadlineMillis != FeedEvent.NO_DEADLINE && receivedMillis <= deadline) {
+        if (query == null && lastDeadlineMillis != FeedEvent.NO_DEADLINE && receivedMillis <= deadline) {
             // The next tick closes at this deadline. Half a tick later there is still time to ask elsewhere.
             // But a cluster that was as slow in this tick is busy, and a second stream would only add to that.
             long tickMillis = deadline - lastDeadlineMillis;
@@ -253,27 +422,24 @@ public final class Subscription implements AutoCloseable {
             wakeUps.release();
         }
         lastDeadlineMillis = deadline;
-        if (event.tick() >= untilTick) {
-            // The leg ends with whatever comes next. Closing it now would hold up other streams' events of this tick.
-            done.complete(null);
-        }
     }
 
-    private synchronized void admitted(Leg leg) {
+    synchronized void admitted(Leg leg) {
         leg.queuing = false;
         leg.heardMillis = router.options.clock().millis();
     }
 
-    private synchronized void keptAlive(Leg leg) {
+    synchronized void keptAlive(Leg leg) {
         leg.heardMillis = router.options.clock().millis();
+        heardNanos = System.nanoTime();
         backoff = new Backoff(router.options.giveUpAfter());
     }
 
-    private synchronized void ended(Leg leg, Reply why) {
+    synchronized void ended(Leg leg, Reply why) {
         leg.firstReply.offer(why);
         if (legs.remove(leg)) {
             if (why.status() == NO_MORE_RESULTS) {
-                close();
+                finish(null);
                 return;
             }
             if (why.blamesServer()) {
@@ -285,87 +451,10 @@ public final class Subscription implements AutoCloseable {
     }
 
     /** A successor that fails before it has taken over leaves the stream as it was. */
-    private synchronized void failed(Leg leg, RuntimeException failure) {
-        if (leg.equals(successor)) {
-            leg.firstReply.offer(Reply.problem(leg.endpoint.url, 400, String.valueOf(failure.getMessage()), false));
-        } else {
-            done.completeExceptionally(failure);
-            wakeUps.release();
-        }
-    }
-
-    private final class Leg {
-        final Router cluster;
-        final BlockingQueue<Reply> firstReply = new ArrayBlockingQueue<>(1);
-        final Endpoint endpoint;
-        final String target;
-        final OptionalLong lastEventId;
-        long heardMillis;
-        boolean queuing = true;
-
-        @Nullable
-        Future<?> reader;
-
-        Leg(Router cluster, Endpoint endpoint, String target, OptionalLong lastEventId, long now) {
-            this.cluster = cluster;
-            this.lastEventId = lastEventId;
-            this.endpoint = endpoint;
-            this.target = target;
-            heardMillis = now;
-        }
-
-        /**
-         * Interrupting a virtual thread closes its connection. On Java 17 the reader goes on to the next keep-alive, or to its
-         * read timeout if the server is silent.
-         */
-        void drop() {
-            Objects.requireNonNull(reader).cancel(true);
-        }
-
-        void read() throws InterruptedException {
-            if (!endpoint.openings.enter(LONGEST_QUEUING)) {
-                ended(this, Reply.noTurn(endpoint.url));
-                return;
-            }
-            try (StreamConnection connection = ask()) {
-                if (connection.status() == 200) {
-                    agreed(this);
-                    readEvents(EventReader.of(connection.body(), cluster.options.json()));
-                } else {
-                    ended(
-                            this,
-                            Reply.of(
-                                    endpoint.url,
-                                    connection.status(),
-                                    connection.body().readAllBytes()));
-                }
-            } catch (EOFException e) {
-                ended(this, Reply.streamEnded(endpoint.url));
-            } catch (IOException e) {
-                ended(this, Reply.failed(endpoint.url, e));
-            } catch (RuntimeException e) {
-                failed(this, e);
-            }
-        }
-
-        private StreamConnection ask() throws IOException {
-            try {
-                admitted(this);
-                return cluster.http.open(
-                        endpoint.url.resolve(target), EventReader.mediaType(cluster.options.json()), lastEventId);
-            } finally {
-                endpoint.openings.leave();
-            }
-        }
-
-        private void readEvents(EventReader events) throws IOException {
-            for (byte[] bytes = events.next(); !done.isDone() && !Thread.interrupted(); bytes = events.next()) {
-                long receivedMillis = router.options.clock().millis();
-                keptAlive(this);
-                if (bytes.length > 0) {
-                    deliver(this, events.decode(bytes), receivedMillis);
-                }
-            }
+    synchronized void failed(Leg leg, Throwable thrown) {
+        leg.firstReply.offer(Reply.unusable(leg.endpoint.url, String.valueOf(thrown.getMessage())));
+        if (legs.contains(leg)) {
+            finish(thrown);
         }
     }
 }

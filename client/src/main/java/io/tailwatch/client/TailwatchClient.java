@@ -6,20 +6,15 @@ import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
 import java.net.URI;
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Future;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.function.Predicate;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,21 +26,28 @@ import org.jspecify.annotations.Nullable;
 public final class TailwatchClient implements AutoCloseable {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
 
-    private record Started(long firstTick) {}
+    private static final Pattern CHANGES_QUERIES =
+            Pattern.compile("/v1/(queries(/[0-9]+)?|feeds/[^/]+/queries)(\\?.*)?");
 
-    private record Ended(long lastTick) {}
+    private interface Step {
+        void take(Backoff backoff) throws InterruptedException;
+    }
 
-    private final ExecutorService threads = NewerJava.threadPerTask();
-    private final Workers workers = new Workers(threads);
-    private final Set<Subscription> subscriptions = ConcurrentHashMap.newKeySet();
+    private final Subscriptions subscriptions = new Subscriptions();
+    private final Queries queries;
 
-    /** Held for each whole step of a move. */
-    private final Object steps = new Object();
+    /** Held for each whole step of a move. Not a monitor, as a listener may wait for it. */
+    private final Lock steps = new ReentrantLock();
 
+    /** Held to change the clusters, and to begin something that a change must find. */
+    private final Object changes = new Object();
+
+    private boolean closed;
     private volatile Destinations clusters;
 
     public TailwatchClient(ClientOptions options) {
         clusters = Destinations.only(new Cluster(options));
+        queries = new Queries(router());
     }
 
     /** A client whose move from the old cluster to the new one has {@link #beginMove begun}. */
@@ -65,7 +67,10 @@ public final class TailwatchClient implements AutoCloseable {
 
     /** From now on, positions and changes of queries go to this cluster too. Subscriptions stay where they are. */
     public void beginMove(ClientOptions newCluster) {
-        synchronized (steps) {
+        synchronized (changes) {
+            if (closed) {
+                throw Router.closed();
+            }
             if (clusters.isMoving()) {
                 throw new IllegalStateException("a move has already begun; finish or abandon it first");
             }
@@ -75,73 +80,91 @@ public final class TailwatchClient implements AutoCloseable {
 
     /**
      * Takes every subscription to the new cluster, with no tick skipped or repeated. Call it once {@code tailwatch move}
-     * has said that the new cluster is ready. If it fails, those that have not moved go on as before, and it can be repeated.
+     * has said that the new cluster is ready. It refuses while that lacks a change that this client made, or a query that it
+     * follows. If it fails, those that have not moved go on as before, and it can be repeated.
      */
     public void moveSubscriptions() throws InterruptedException {
-        synchronized (steps) {
-            serveFrom(moving().get(1));
-        }
+        take(this::serveFromNew);
     }
 
     /** Leaves the old cluster, after moving any subscription that is still there. Do it when all subscribers have moved. */
     public void finishMove() throws InterruptedException {
-        synchronized (steps) {
-            moveSubscriptions();
+        take(backoff -> {
+            serveFromNew(backoff);
             keepOnly(moving().get(1));
-        }
+        });
     }
 
-    /** Leaves the new cluster. Subscriptions that have moved go back. */
+    /** Leaves the new cluster, which may be dead. Subscriptions that have moved go back. */
     public void abandonMove() throws InterruptedException {
-        synchronized (steps) {
-            serveFrom(moving().get(0));
+        take(backoff -> {
+            serveFrom(moving().get(0), true, backoff);
             keepOnly(moving().get(0));
+        });
+    }
+
+    private void take(Step step) throws InterruptedException {
+        Backoff backoff = router().newBackoff();
+        if (!steps.tryLock(TimeUnit.NANOSECONDS.convert(backoff.leftForAttempt()), TimeUnit.NANOSECONDS)) {
+            throw new ClientException(ClientException.NO_REPLY, "another step of the move is still under way");
+        }
+        try {
+            step.take(backoff);
+        } finally {
+            steps.unlock();
         }
     }
 
     private List<Cluster> moving() {
-        if (!clusters.isMoving()) {
+        Destinations now = clusters;
+        if (!now.isMoving()) {
             throw new IllegalStateException("no move has begun");
         }
-        return clusters.all();
+        return now.all();
+    }
+
+    private void serveFromNew(Backoff backoff) throws InterruptedException {
+        Cluster old = moving().get(0);
+        Cluster next = moving().get(1);
+        try {
+            if (!next.missed.isRead()) {
+                // From here on changes wait for it, so it must be there.
+                next.router.lastReply(Call.of("GET", "/v1/status"), backoff).bodyOfRead();
+                next.missed.requireNone(old.router, next.router, backoff);
+                next.missed.setRead(true);
+                next.missed.requireNone(old.router, next.router, backoff);
+            }
+            serveFrom(next, false, backoff);
+        } finally {
+            next.missed.setRead(clusters.serving().equals(next) || subscriptions.anyReads(next.router));
+        }
     }
 
     /** The cluster serves only once every stream that was open has got there, so a failure leaves the other in charge. */
-    private void serveFrom(Cluster cluster) throws InterruptedException {
-        Cluster before = clusters.serving();
-        if (!before.equals(cluster)) {
-            cluster.missed.makeGood(before.router, cluster.router, workers);
-        }
-        Predicate<Subscription> elsewhere = subscription -> !subscription.reads(cluster.router);
-        reopen(elsewhere, cluster.router);
-        synchronized (subscriptions) {
+    private void serveFrom(Cluster cluster, boolean isOld, Backoff backoff) throws InterruptedException {
+        subscriptions.moveTo(cluster.router, isOld, backoff);
+        synchronized (changes) {
             clusters = new Destinations(clusters.all(), cluster);
         }
-        // What was missed or opened meanwhile.
-        for (Cluster other : clusters.all()) {
-            if (!other.equals(cluster)) {
-                cluster.missed.makeGood(other.router, cluster.router, workers);
-            }
-        }
-        reopen(elsewhere, cluster.router);
+        // Those that were opened meanwhile.
+        subscriptions.moveTo(cluster.router, isOld, backoff);
     }
 
     private void keepOnly(Cluster kept) {
-        List<Cluster> all = clusters.all();
-        clusters = Destinations.only(kept);
-        all.stream().filter(cluster -> !cluster.equals(kept)).forEach(Cluster::leave);
+        synchronized (changes) {
+            List<Cluster> all = clusters.all();
+            clusters = Destinations.only(kept);
+            all.stream().filter(cluster -> !cluster.equals(kept)).forEach(Cluster::leave);
+        }
     }
 
     /** Uses this token from now on, and opens every stream again with it, so that the old one can be removed. */
     public void useToken(String token) throws InterruptedException {
-        synchronized (steps) {
-            clusters.all().forEach(cluster -> cluster.router.http.useToken(token));
-            reopen(subscription -> true, router());
-        }
-    }
-
-    private void reopen(Predicate<Subscription> which, Router target) throws InterruptedException {
-        workers.forEach(subscriptions.stream().filter(which).toList(), subscription -> subscription.reopenAt(target));
+        String checked = ClientOptions.checked(token);
+        take(backoff -> {
+            clusters.all().forEach(cluster -> cluster.router.http.useToken(checked));
+            subscriptions.reopen(backoff);
+        });
     }
 
     /**
@@ -149,6 +172,16 @@ public final class TailwatchClient implements AutoCloseable {
      * are not sent and come back {@code UNAVAILABLE} at once.
      */
     public CompletableFuture<Receipt> send(PositionBatch batch) {
+        CompletableFuture<Receipt> ours = sendOnOwnThreads(batch);
+        if (ours.isDone()) {
+            return ours;
+        }
+        CompletableFuture<Receipt> callers = new CompletableFuture<>();
+        Background.pass(ours, callers);
+        return callers;
+    }
+
+    CompletableFuture<Receipt> sendOnOwnThreads(PositionBatch batch) {
         if (batch.size() > PositionBatch.MAX_SIZE) {
             throw new IllegalArgumentException("a batch holds at most " + PositionBatch.MAX_SIZE + " positions");
         }
@@ -156,25 +189,14 @@ public final class TailwatchClient implements AutoCloseable {
     }
 
     /** Starts any number of queries, and returns them in the same order with the ticks they will cover. */
-    public List<StandingQuery> addQueries(List<Query> queries) throws InterruptedException {
-        List<StandingQuery> standing = new ArrayList<>(queries.size());
-        for (int from = 0; from < queries.size(); from += Query.MAX_PER_REQUEST) {
-            List<Query> part = queries.subList(from, Math.min(queries.size(), from + Query.MAX_PER_REQUEST));
-            Call call = Call.json(
-                    "POST",
-                    "/v1/queries",
-                    part.stream().map(TailwatchClient::body).toList());
-            Destinations.Replies replies =
-                    clusters.change(call, missed -> part.forEach(query -> missed.addQuery(query.id())));
-            Started[] started = Json.read(replies.serving(), Started[].class);
-            Started[] copies = replies.standby()
-                    .map(reply -> Json.read(reply, Started[].class))
-                    .orElse(started);
-            for (int i = 0; i < part.size(); i++) {
-                // During a move the two may start it a tick apart. Only from the later one can either serve it.
-                long firstTick = Math.max(started[i].firstTick(), copies[i].firstTick());
-                standing.add(
-                        new StandingQuery(part.get(i), firstTick, part.get(i).untilTick()));
+    public List<StandingQuery> addQueries(List<Query> wanted) throws InterruptedException {
+        List<StandingQuery> standing = new ArrayList<>(wanted.size());
+        for (int from = 0; from < wanted.size(); from += Query.MAX_PER_REQUEST) {
+            try {
+                standing.addAll(queries.add(
+                        clusters, wanted.subList(from, Math.min(wanted.size(), from + Query.MAX_PER_REQUEST))));
+            } catch (ClientException failure) {
+                throw from == 0 ? failure : failure.afterAnEffect();
             }
         }
         return standing;
@@ -184,98 +206,110 @@ public final class TailwatchClient implements AutoCloseable {
         return addQueries(List.of(query)).get(0);
     }
 
-    private static Map<String, Object> body(Query query) {
-        Map<String, Object> body = new LinkedHashMap<>();
-        body.put("query", query.id());
-        body.put("rider", query.rider());
-        body.put("k", query.k());
-        body.put("feed", query.feed());
-        body.put("exclude", query.exclude());
-        if (query.fromTick() != Query.AT_ONCE) {
-            body.put("from_tick", query.fromTick());
-        }
-        if (query.untilTick() != Query.FOREVER) {
-            body.put("until_tick", query.untilTick());
-        }
-        return body;
+    /** Ends a query that was added, and never a later one with its id. Returns its last tick. */
+    public long endQuery(StandingQuery standing) throws InterruptedException {
+        return end(standing.query().id(), standing);
     }
 
-    /** Ends a query and returns its last tick. */
+    /** Ends whichever query has the id now, and returns its last tick. */
     public long endQuery(long id) throws InterruptedException {
-        return Json.read(
-                        clusters.change(Call.of("DELETE", "/v1/queries/" + id), missed -> missed.addQuery(id))
-                                .serving(),
-                        Ended.class)
-                .lastTick();
+        return end(id, null);
+    }
+
+    private long end(long id, @Nullable StandingQuery standing) throws InterruptedException {
+        List<Subscription> followers = subscriptions.ofQuery(id);
+        List<QueryChange.Ended> lives = queries.end(clusters, id, standing);
+        long lastTick = Queries.lastTickOf(lives);
+        List<QueryChange.Ended> cutShort = lives.stream()
+                .filter(life -> !life.before().wasCutShort() && life.after().wasCutShort())
+                .toList();
+        for (Subscription follower : followers) {
+            lastTick = follower.endsWith(cutShort, lastTick);
+        }
+        return lastTick;
     }
 
     /** Ends all of a feed's queries, and returns a tick after which none of them has a result. */
     public long endFeed(String feed) throws InterruptedException {
-        return Json.read(
-                        clusters.change(
-                                        Call.of("DELETE", pathOf(feed) + "/queries"),
-                                        missed -> missed.addFeed(pathOf(feed)))
-                                .serving(),
-                        Ended.class)
-                .lastTick();
+        return queries.endFeed(clusters, feed);
     }
 
-    private static String pathOf(String feed) {
-        return "/v1/feeds/" + URLEncoder.encode(feed, StandardCharsets.UTF_8).replace("+", "%20");
+    /** Follows a query that was added, and never another with its id, from its first tick until it ends. */
+    public Subscription subscribeToQuery(StandingQuery standing, ResultListener listener) {
+        FollowedQuery query = new FollowedQuery(standing.query().id());
+        Router serving = router();
+        query.identify(
+                serving, queries.versionIn(serving, standing), standing.query().rider());
+        return subscribe(Call.queryPath(query.id), query, standing.firstTick(), standing.lastTick(), listener);
     }
 
-    /** Follows one query from a tick, usually its first, until it ends. */
+    /** Follows the query that has this id at a tick, usually its first, until it ends. */
     public Subscription subscribeToQuery(long id, long fromTick, ResultListener listener) {
         return subscribeToQuery(id, fromTick, Query.FOREVER, listener);
     }
 
     /** With the last tick known, the stream's end needs no second request to tell it from a fault. */
     public Subscription subscribeToQuery(long id, long fromTick, long untilTick, ResultListener listener) {
-        return subscribe("/v1/queries/" + id + "/results", fromTick, untilTick, false, listener);
+        return subscribe(Call.queryPath(id), new FollowedQuery(id), fromTick, untilTick, listener);
     }
 
     /** Follows all queries of a feed over these ticks, both inclusive. The last may be {@link Query#FOREVER}. */
     public Subscription subscribeToFeed(String feed, long fromTick, long untilTick, ResultListener listener) {
-        return subscribe(pathOf(feed) + "/results", fromTick, untilTick, true, listener);
+        return subscribe(Call.feedPath(feed), null, fromTick, untilTick, listener);
     }
 
     private Subscription subscribe(
-            String path, long fromTick, long untilTick, boolean racesWhenOverdue, ResultListener listener) {
-        Subscription subscription;
-        synchronized (subscriptions) {
-            subscription = new Subscription(router(), path, fromTick, untilTick, racesWhenOverdue, listener);
-            subscriptions.add(subscription);
+            String path, @Nullable FollowedQuery query, long fromTick, long untilTick, ResultListener listener) {
+        synchronized (changes) {
+            return subscriptions.open(router(), path + "/results", query, new Cursor(fromTick, untilTick), listener);
         }
-        try {
-            Future<?> unused = threads.submit(() -> {
-                try {
-                    subscription.supervise();
-                    return null;
-                } finally {
-                    subscriptions.remove(subscription);
-                }
-            });
-        } catch (RejectedExecutionException e) {
-            throw Router.closed();
-        }
-        return subscription;
     }
 
     /** Reads the saved positions of these ticks, both inclusive. The last may be {@link Query#FOREVER}. */
     public PositionExport export(long fromTick, long untilTick) {
-        return new PositionExport(router(), fromTick, untilTick);
+        return new PositionExport(clusters.serving(), fromTick, untilTick);
     }
 
-    /** Repeats any request of the HTTP API until it is settled. The body is anything that Jackson writes, or null. */
+    /**
+     * Repeats any request of the HTTP API until it is settled, in the cluster that subscriptions read. A change of queries
+     * that names no version is given one. The body is anything that Jackson writes, or null.
+     */
     public JsonNode request(String method, String path, @Nullable Object body) throws InterruptedException {
         Call call = body == null ? Call.of(method, path) : Call.json(method, path, body);
-        return Json.read(router().settle(call), JsonNode.class);
+        if (method.equals("GET")) {
+            return read(call);
+        }
+        Router router = router();
+        if (!CHANGES_QUERIES.matcher(path).matches() || path.contains(QueryChange.UNCHANGED_SINCE)) {
+            return Json.read(router.settle(call), JsonNode.class);
+        }
+        QueryChange change = new QueryChange(router, router.newBackoff());
+        boolean endsById = method.equals("DELETE") && path.startsWith("/v1/queries/");
+        return Json.read(endsById ? change.makeOnce(call) : change.make(call), JsonNode.class);
+    }
+
+    /** A read whose cluster is left meanwhile goes to the one that stays. */
+    private JsonNode read(Call call) throws InterruptedException {
+        Backoff backoff = router().newBackoff();
+        while (true) {
+            Cluster cluster = clusters.serving();
+            Reply reply = cluster.router.lastReply(call, backoff);
+            if (reply.isSuccess() || !cluster.isLeft()) {
+                return Json.read(reply.bodyOfRead(), JsonNode.class);
+            }
+        }
     }
 
     /** On the manual clock, closes every tick up to this one. */
     public void closeTick(long tick) throws InterruptedException {
+        Backoff backoff = router().newBackoff();
+        boolean closedInOne = false;
         for (Cluster cluster : clusters.all()) {
-            cluster.router.settle(Call.of("POST", "/v1/ticks/" + tick + "/close"));
+            Reply reply = cluster.router.lastReply(Call.of("POST", "/v1/ticks/" + tick + "/close"), backoff);
+            if (!reply.isSuccess() && !cluster.isLeft()) {
+                throw (closedInOne ? reply.hidingOutcome() : reply).asException();
+            }
+            closedInOne = true;
         }
     }
 
@@ -295,16 +329,13 @@ public final class TailwatchClient implements AutoCloseable {
 
     /** The cluster as any server sees it. */
     public JsonNode status() throws InterruptedException {
-        return Json.read(router().settle(Call.of("GET", "/v1/status")), JsonNode.class);
+        return read(Call.of("GET", "/v1/status"));
     }
 
     /** The cluster as this server sees it, with its own costs. Asks once. */
     public JsonNode status(URI server) throws InterruptedException {
         Reply reply = router().http.send(server, Call.of("GET", "/v1/status"), STATUS_TIMEOUT);
-        if (!reply.isSuccess()) {
-            throw reply.asException();
-        }
-        return Json.read(reply.body(), JsonNode.class);
+        return Json.read(reply.bodyOfRead(), JsonNode.class);
     }
 
     public boolean isReady(URI server) throws InterruptedException {
@@ -316,7 +347,10 @@ public final class TailwatchClient implements AutoCloseable {
     /** Ends all subscriptions and abandons unsettled requests. */
     @Override
     public void close() {
-        threads.shutdownNow();
-        clusters.all().forEach(cluster -> cluster.router.close());
+        synchronized (changes) {
+            closed = true;
+            subscriptions.close();
+            clusters.all().forEach(cluster -> cluster.router.close());
+        }
     }
 }

@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 
 /** Does a blocking job for each of many items, a few dozen at a time. More would only wait for a connection. */
 record Workers(ExecutorService threads) {
@@ -23,12 +24,18 @@ record Workers(ExecutorService threads) {
             }
             return true;
         };
-        for (Future<Boolean> done : threads.invokeAll(Collections.nCopies(Endpoint.MAX_OPENING_TO_ALL, worker))) {
-            try {
+        int workers = Math.min(items.size(), Endpoint.MAX_OPENING_TO_ALL);
+        try {
+            for (Future<Boolean> done : threads.invokeAll(Collections.nCopies(workers, worker))) {
                 done.get();
-            } catch (ExecutionException e) {
-                throw e.getCause() instanceof RuntimeException cause ? cause : Router.closed();
             }
+        } catch (RejectedExecutionException e) {
+            throw Router.closed();
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof Error error) {
+                throw error;
+            }
+            throw e.getCause() instanceof RuntimeException cause && !threads.isShutdown() ? cause : Router.closed();
         }
     }
 }

@@ -29,7 +29,7 @@ final class FakeServer implements AutoCloseable {
         server.createContext("/v1", exchange -> {
             try (exchange) {
                 script.play(requests.getAndIncrement(), exchange);
-            } catch (InterruptedException _) {
+            } catch (InterruptedException stopped) {
                 // The test is over.
             }
         });
@@ -47,7 +47,7 @@ final class FakeServer implements AutoCloseable {
     }
 
     static FakeServer paused() throws IOException {
-        return new FakeServer((_, _) -> Thread.sleep(Long.MAX_VALUE));
+        return new FakeServer((number, exchange) -> Thread.sleep(Long.MAX_VALUE));
     }
 
     static void reply(HttpExchange exchange, int status, String json) throws IOException {

@@ -13,6 +13,7 @@ import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.FeedCodec;
 import io.tailwatch.model.wire.PositionBatchCodec;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
@@ -20,10 +21,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-@Timeout(60)
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class MoveTest {
     private static final int OLD_VEHICLE = 1;
     private static final int NEW_VEHICLE = 2;
+
+    private static final String QUERY = "{'query':8,'rider':5,'k':1,'feed':'f','exclude':[],'first_tick':0";
 
     private final List<String> changes = new CopyOnWriteArrayList<>();
     private final List<Result> results = new CopyOnWriteArrayList<>();
@@ -33,7 +36,7 @@ class MoveTest {
 
     /** Its results list the one vehicle, and it gives positions these outcomes. */
     private FakeServer cluster(int vehicle, String outcomes) throws IOException {
-        return new FakeServer((_, exchange) -> {
+        return new FakeServer((number, exchange) -> {
             String path = exchange.getRequestURI().getPath();
             if (path.endsWith("/results")) {
                 stream(exchange, vehicle);
@@ -41,9 +44,13 @@ class MoveTest {
                 FakeServer.reply(exchange, 200, "{'outcomes':'" + outcomes + "'}");
             } else if (path.endsWith("/version")) {
                 FakeServer.reply(exchange, 200, "{'version':1}");
+            } else if (exchange.getRequestMethod().equals("GET")) {
+                // The old cluster's query 8 has ended by the time that the new one is asked to end it.
+                boolean ended = vehicle == OLD_VEHICLE && changes.size() % 2 == 1;
+                FakeServer.reply(exchange, 200, QUERY + (ended ? ",'last_tick':1}" : "}"));
             } else {
                 changes.add(vehicle + " " + exchange.getRequestMethod());
-                FakeServer.reply(exchange, 200, "{'last_tick':" + vehicle + "}");
+                FakeServer.reply(exchange, 200, QUERY + ",'last_tick':" + vehicle + "}");
             }
         });
     }
@@ -93,13 +100,13 @@ class MoveTest {
         try (FakeServer old = cluster(OLD_VEHICLE, "0");
                 FakeServer next = cluster(NEW_VEHICLE, "0");
                 TailwatchClient client = new TailwatchClient(FakeServer.options(old))) {
-            client.subscribeToQuery(7, 1, (event, _) -> results.addAll(event.results()));
+            client.subscribeToQuery(7, 1, (event, received) -> results.addAll(event.results()));
             client.beginMove(FakeServer.options(next));
             publishAndAwait(2);
             assertThat(client.endQuery(8)).isEqualTo(OLD_VEHICLE);
             client.moveSubscriptions();
             publishAndAwait(4);
-            assertThat(client.endQuery(8)).isEqualTo(NEW_VEHICLE);
+            assertThat(client.endQuery(8)).as("the earlier of the two").isEqualTo(OLD_VEHICLE);
             client.abandonMove();
             publishAndAwait(5);
             client.beginMove(FakeServer.options(next));
@@ -116,9 +123,9 @@ class MoveTest {
     @Test
     void aNewClusterThatRefusesEverythingHarmsNothingAndGetsNoSubscription() throws IOException, InterruptedException {
         try (FakeServer old = cluster(OLD_VEHICLE, "0");
-                FakeServer next = new FakeServer((_, exchange) -> FakeServer.reply(exchange, 401, "{}"));
+                FakeServer next = new FakeServer((number, exchange) -> FakeServer.reply(exchange, 401, "{}"));
                 TailwatchClient client = new TailwatchClient(FakeServer.options(old), FakeServer.options(next))) {
-            client.subscribeToFeed("f", 1, Query.FOREVER, (event, _) -> results.addAll(event.results()));
+            client.subscribeToFeed("f", 1, Query.FOREVER, (event, received) -> results.addAll(event.results()));
 
             assertThat(client.send(batchOf(1)).join().outcome(0)).isEqualTo(Outcome.UNKNOWN);
             assertThat(client.endQuery(8)).isEqualTo(OLD_VEHICLE);
@@ -139,6 +146,42 @@ class MoveTest {
             assertThat(client.send(batchOf(1)).join().byCluster())
                     .map(own -> own.outcome(0))
                     .containsExactly(Outcome.ACCEPTED, Outcome.UNKNOWN);
+        }
+    }
+
+    @Test
+    void anExportFailsOnceItsClusterIsLeft() throws IOException, InterruptedException {
+        try (FakeServer old = new FakeServer((number, exchange) -> {
+                    exchange.sendResponseHeaders(200, 0);
+                    for (long tick = 5; tick <= 6; tick++) {
+                        exchange.getResponseBody()
+                                .write(PositionBatchCodec.encode(new PositionBatch.Builder(tick).build()));
+                    }
+                });
+                FakeServer next = cluster(NEW_VEHICLE, "0");
+                TailwatchClient client = new TailwatchClient(FakeServer.options(old), FakeServer.options(next));
+                PositionExport export = client.export(5, Query.FOREVER)) {
+            assertThat(export.next().tick()).isEqualTo(5);
+            client.finishMove();
+            assertThatThrownBy(export::next).hasMessageContaining("open another from tick 6");
+        }
+    }
+
+    @Test
+    void anExportWaitsForAnOpenTickPastItsTimeToGiveUp() throws IOException, InterruptedException {
+        try (FakeServer server = new FakeServer((number, exchange) -> {
+                    if (exchange.getRequestURI().getPath().equals("/v1/status")) {
+                        FakeServer.reply(exchange, 200, "{'clock':'manual','fixed_through':4}");
+                    } else {
+                        Thread.sleep(number == 0 ? Long.MAX_VALUE : 0);
+                        exchange.sendResponseHeaders(200, 0);
+                        exchange.getResponseBody().write(PositionBatchCodec.encode(batchOf(0)));
+                    }
+                });
+                TailwatchClient client =
+                        new TailwatchClient(FakeServer.options(server).withGiveUpAfter(Duration.ZERO));
+                PositionExport export = client.export(5, 5)) {
+            assertThat(export.next().tick()).isEqualTo(5);
         }
     }
 

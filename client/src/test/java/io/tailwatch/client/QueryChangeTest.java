@@ -13,20 +13,25 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-@Timeout(60)
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class QueryChangeTest {
+    private static final String QUERY =
+            "{'query':7,'rider':5,'k':1,'feed':'f','exclude':[],'first_tick':3,'added_version':2";
+
     private final List<String> changes = new CopyOnWriteArrayList<>();
 
     /** Gives versions from 41 up, and answers the changes with these statuses. */
     private FakeServer answering(int... statuses) throws IOException {
         AtomicInteger version = new AtomicInteger(40);
-        return new FakeServer((_, exchange) -> {
+        return new FakeServer((number, exchange) -> {
             if (exchange.getRequestURI().getPath().equals("/v1/queries/version")) {
                 reply(exchange, 200, "{'version':" + version.incrementAndGet() + "}");
+            } else if (exchange.getRequestMethod().equals("GET")) {
+                reply(exchange, 200, QUERY + "}");
             } else {
                 changes.add(exchange.getRequestMethod() + " " + exchange.getRequestURI());
                 boolean adds = exchange.getRequestMethod().equals("POST");
-                reply(exchange, statuses[changes.size() - 1], adds ? "[{'first_tick':3}]" : "{'last_tick':9}");
+                reply(exchange, statuses[changes.size() - 1], adds ? "[{'first_tick':3}]" : QUERY + ",'last_tick':9}");
             }
         });
     }
@@ -41,8 +46,8 @@ class QueryChangeTest {
         }
         assertThat(changes)
                 .containsExactly(
-                        "DELETE /v1/queries/7?unchanged_since=41",
-                        "DELETE /v1/queries/7?unchanged_since=41",
+                        "DELETE /v1/queries/7?added_version=2&unchanged_since=41",
+                        "DELETE /v1/queries/7?added_version=2&unchanged_since=41",
                         "POST /v1/queries?unchanged_since=42",
                         "POST /v1/queries?unchanged_since=42",
                         "DELETE /v1/feeds/app%201/queries?unchanged_since=43");
@@ -52,8 +57,8 @@ class QueryChangeTest {
     void anOvertakenChangeStartsAgainOnlyIfItCannotHaveTakenEffect() throws IOException, InterruptedException {
         try (FakeServer server = answering(412, 200, 504, 412);
                 TailwatchClient client = new TailwatchClient(options(server))) {
-            assertThat(client.endQuery(7)).isEqualTo(9);
-            assertThatThrownBy(() -> client.endQuery(7)).hasMessageContaining("412");
+            assertThat(client.endFeed("f")).isEqualTo(9);
+            assertThatThrownBy(() -> client.endFeed("f")).hasMessageContaining("412");
         }
         assertThat(changes).map(change -> change.replaceAll(".*=", "")).containsExactly("41", "42", "43", "43");
     }

@@ -18,7 +18,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -26,10 +27,15 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-@Timeout(60)
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SendingTest {
     private static final String ALL_ACCEPTED = "{'rejected':[]}";
     private static final PositionBatch FOUR = new PositionBatch(7, new long[] {10, 11, 12, 13}, new int[4], new int[4]);
+
+    /** Several of a router's looks at a silent server. If it is too short, a test only misses a copy. */
+    private static final long TIME_FOR_A_COPY_MILLIS = 400;
+
+    private final AtomicLong nanos = new AtomicLong();
 
     private static PositionBatch batchIn(HttpExchange exchange) throws IOException {
         return PositionBatchCodec.decode(exchange.getRequestBody().readAllBytes());
@@ -53,7 +59,7 @@ class SendingTest {
     @Test
     void aBatchThatIsUnsettledAtTheCloseFailsWithTheClientsOwnException() throws IOException, InterruptedException {
         CountDownLatch asked = new CountDownLatch(1);
-        try (FakeServer server = new FakeServer((_, _) -> {
+        try (FakeServer server = new FakeServer((number, exchange) -> {
             asked.countDown();
             Thread.sleep(Long.MAX_VALUE);
         })) {
@@ -96,7 +102,7 @@ class SendingTest {
     @Test
     void leavesAPausedServerAndThenAvoidsIt() throws IOException {
         try (FakeServer paused = FakeServer.paused();
-                FakeServer healthy = new FakeServer((_, exchange) -> reply(exchange, 200, ALL_ACCEPTED));
+                FakeServer healthy = new FakeServer((number, exchange) -> reply(exchange, 200, ALL_ACCEPTED));
                 TailwatchClient client = new TailwatchClient(options(paused, healthy))) {
             for (int i = 0; i < 6; i++) {
                 assertThat(client.send(FOUR).join().count(Outcome.ACCEPTED)).isEqualTo(4);
@@ -111,7 +117,7 @@ class SendingTest {
         Set<Long> ticks = ConcurrentHashMap.newKeySet();
         CountDownLatch elected = new CountDownLatch(2);
         try (FakeServer lost = FakeServer.paused();
-                FakeServer waiting = new FakeServer((_, exchange) -> {
+                FakeServer waiting = new FakeServer((number, exchange) -> {
                             if (ticks.add(batchIn(exchange).tick())) {
                                 elected.countDown();
                             }
@@ -133,18 +139,27 @@ class SendingTest {
         }
     }
 
+    private static Reply ask(Router router, String path) throws InterruptedException {
+        return router.ask(Call.of("POST", path), router.newBackoff());
+    }
+
     /** Copies would take the connections that new positions need to reach a server before their close. */
     @Test
-    void serversThatAllWaitForAnElectionAreSentNoCopies() throws IOException {
-        FakeServer.Script electing = (_, exchange) -> {
-            Thread.sleep(Duration.ofMillis(1500));
+    void serversThatAllWaitForAnElectionAreSentNoCopies() throws IOException, InterruptedException {
+        AtomicReference<Endpoint> asked = new AtomicReference<>();
+        FakeServer.Script electing = (number, exchange) -> {
+            // Three quarters of the patience pass, a sign of life comes, and then the rest passes twice over.
+            nanos.addAndGet(Duration.ofMillis(150).toNanos());
+            FakeCluster.await(() -> asked.get().silentNanos(0) == 0);
+            nanos.addAndGet(Duration.ofMillis(100).toNanos());
+            Thread.sleep(TIME_FOR_A_COPY_MILLIS);
             reply(exchange, 200, ALL_ACCEPTED);
         };
         try (FakeServer one = new FakeServer(electing).alive();
                 FakeServer other = new FakeServer(electing).alive();
-                TailwatchClient client =
-                        new TailwatchClient(options(one, other).withPatience(Duration.ofMillis(800)))) {
-            assertThat(client.send(FOUR).join().count(Outcome.ACCEPTED)).isEqualTo(4);
+                Router router = new Router(options(one, other), nanos::get)) {
+            asked.set(router.best());
+            assertThat(ask(router, "/v1/positions").isSuccess()).isTrue();
             assertThat(one.requests() + other.requests()).isEqualTo(1);
         }
     }
@@ -152,7 +167,7 @@ class SendingTest {
     @Test
     void leavesAServerThatIsAliveButAnswersNoRequest() throws IOException {
         try (FakeServer stuck = FakeServer.paused().alive();
-                FakeServer healthy = new FakeServer((_, exchange) -> reply(exchange, 200, ALL_ACCEPTED))) {
+                FakeServer healthy = new FakeServer((number, exchange) -> reply(exchange, 200, ALL_ACCEPTED))) {
             assertThat(send(options(stuck, healthy).withGiveUpAfter(Duration.ZERO)))
                     .containsOnly(Outcome.ACCEPTED);
         }
@@ -160,22 +175,27 @@ class SendingTest {
 
     /** Each is silent for longer than the client's patience, as long as one reply takes. */
     @Test
-    void serversThatAreAllSlowAreSentNoCopies() throws IOException {
-        FakeServer.Script slow = (_, exchange) -> {
-            Thread.sleep(Duration.ofMillis(500));
+    void serversThatAreAllSlowAreSentNoCopies() throws IOException, InterruptedException {
+        Set<String> seen = ConcurrentHashMap.newKeySet();
+        List<String> copied = new CopyOnWriteArrayList<>();
+        FakeServer.Script slow = (number, exchange) -> {
+            String path = exchange.getRequestURI().getPath();
+            if (seen.add(path)) {
+                nanos.addAndGet(Duration.ofMillis(500).toNanos());
+            } else {
+                copied.add(path);
+            }
+            Thread.sleep(path.equals("/v1/last") ? TIME_FOR_A_COPY_MILLIS : 0);
             reply(exchange, 200, ALL_ACCEPTED);
         };
         try (FakeServer one = new FakeServer(slow);
                 FakeServer other = new FakeServer(slow);
-                TailwatchClient client = new TailwatchClient(options(one, other))) {
-            IntStream.range(0, Outbox.REQUEST_PERMITS)
-                    .mapToObj(tick -> client.send(new PositionBatch(tick, new long[1], new int[1], new int[1])))
-                    .toList()
-                    .forEach(CompletableFuture::join);
-            int before = one.requests() + other.requests();
-            client.send(FOUR).join();
-            client.send(FOUR).join();
-            assertThat(one.requests() + other.requests() - before).isEqualTo(2);
+                Router router = new Router(options(one, other), nanos::get)) {
+            for (int usual = 0; usual < 64; usual++) {
+                ask(router, "/v1/" + usual);
+            }
+            assertThat(ask(router, "/v1/last").isSuccess()).isTrue();
+            assertThat(copied).doesNotContain("/v1/last");
         }
     }
 
@@ -185,13 +205,13 @@ class SendingTest {
         FakeServer[] servers = new FakeServer[12];
         for (int i = 0; i < servers.length; i++) {
             int server = i;
-            servers[i] = new FakeServer((_, exchange) -> {
+            servers[i] = new FakeServer((number, exchange) -> {
                 asked.add(server);
                 reply(exchange, 200, ALL_ACCEPTED);
             });
         }
         try (TailwatchClient client = new TailwatchClient(options(servers).withPatience(Duration.ofMinutes(1)))) {
-            IntStream.range(0, 36).forEach(_ -> client.send(FOUR).join());
+            IntStream.range(0, 36).forEach(each -> client.send(FOUR).join());
             assertThat(asked)
                     .isEqualTo(IntStream.range(0, 36).mapToObj(i -> i / 3).toList());
         } finally {
@@ -201,16 +221,16 @@ class SendingTest {
 
     @Test
     void leavesAServerWithoutAMajority() throws IOException {
-        try (FakeServer cutOff = new FakeServer((_, exchange) -> reply(exchange, 503, "{}"));
-                FakeServer healthy = new FakeServer((_, exchange) -> reply(exchange, 200, ALL_ACCEPTED))) {
+        try (FakeServer cutOff = new FakeServer((number, exchange) -> reply(exchange, 503, "{}"));
+                FakeServer healthy = new FakeServer((number, exchange) -> reply(exchange, 200, ALL_ACCEPTED))) {
             assertThat(send(options(cutOff, healthy))).containsOnly(Outcome.ACCEPTED);
         }
     }
 
     @Test
     void givingUpSaysWhetherAPositionMayBeStored() throws IOException {
-        try (FakeServer refusing = new FakeServer((_, exchange) -> reply(exchange, 503, "{}"));
-                FakeServer hangingUp = new FakeServer((_, exchange) -> batchIn(exchange))) {
+        try (FakeServer refusing = new FakeServer((number, exchange) -> reply(exchange, 503, "{}"));
+                FakeServer hangingUp = new FakeServer((number, exchange) -> batchIn(exchange))) {
             assertThat(send(options(refusing).withGiveUpAfter(Duration.ZERO))).containsOnly(Outcome.UNAVAILABLE);
             assertThat(send(options(hangingUp).withGiveUpAfter(Duration.ZERO))).containsOnly(Outcome.UNKNOWN);
         }
@@ -229,7 +249,7 @@ class SendingTest {
 
     @Test
     void sendsTheTokenAndDoesNotRepeatARefusedRequest() throws IOException {
-        try (FakeServer server = new FakeServer((_, exchange) ->
+        try (FakeServer server = new FakeServer((number, exchange) ->
                 reply(exchange, 403, exchange.getRequestHeaders().getFirst("Authorization") + " may not"))) {
             assertThatThrownBy(() -> send(options(server).withCredentials(null, "secret")))
                     .hasCauseInstanceOf(ClientException.class)
@@ -243,15 +263,15 @@ class SendingTest {
         CountDownLatch recovered = new CountDownLatch(1);
         int size = PositionBatch.MAX_SIZE;
         PositionBatch large = new PositionBatch(7, new long[size], new int[size], new int[size]);
-        try (FakeServer server = new FakeServer((_, exchange) -> {
+        try (FakeServer server = new FakeServer((number, exchange) -> {
                     batchIn(exchange);
                     recovered.await();
                     reply(exchange, 200, ALL_ACCEPTED);
                 });
                 TailwatchClient client = new TailwatchClient(options(server))) {
             List<CompletableFuture<Receipt>> receipts =
-                    IntStream.range(0, 257).mapToObj(_ -> client.send(large)).toList();
-            assertThat(receipts.getLast())
+                    IntStream.range(0, 257).mapToObj(each -> client.send(large)).toList();
+            assertThat(receipts.get(receipts.size() - 1))
                     .isCompletedWithValueMatching(receipt -> receipt.count(Outcome.UNAVAILABLE) == size);
             recovered.countDown();
             receipts.forEach(CompletableFuture::join);
@@ -260,10 +280,21 @@ class SendingTest {
     }
 
     @Test
+    void smallBatchesThatShareARequestShareItsCost() throws IOException {
+        try (FakeServer paused = FakeServer.paused();
+                TailwatchClient client = new TailwatchClient(options(paused).withPatience(Duration.ofHours(1)))) {
+            assertThat(IntStream.range(0, 200_000)
+                            .filter(each -> client.send(FOUR).isDone())
+                            .count())
+                    .isZero();
+        }
+    }
+
+    @Test
     void batchesThatWaitShareARequestAndKeepTheirOwnOutcomes() throws IOException, InterruptedException {
         Semaphore arrived = new Semaphore(0);
         CountDownLatch recovered = new CountDownLatch(1);
-        try (FakeServer server = new FakeServer((_, exchange) -> {
+        try (FakeServer server = new FakeServer((number, exchange) -> {
                     PositionBatch batch = batchIn(exchange);
                     arrived.release();
                     recovered.await();
@@ -271,7 +302,7 @@ class SendingTest {
                 });
                 TailwatchClient client = new TailwatchClient(options(server).withPatience(Duration.ofMinutes(1)))) {
             for (int permit = 0; permit < Outbox.REQUEST_PERMITS; permit++) {
-                var _ = client.send(FOUR);
+                var unused = client.send(FOUR);
                 arrived.acquire();
             }
             int size = Bundle.MAX_POSITIONS / 4;
@@ -301,19 +332,22 @@ class SendingTest {
     @Test
     void whileNoServerRepliesTwiceAsManyRequestsLeave() throws IOException, InterruptedException {
         Semaphore arrived = new Semaphore(0);
-        try (FakeServer server = new FakeServer((_, _) -> {
+        try (FakeServer server = new FakeServer((number, exchange) -> {
                     arrived.release();
                     Thread.sleep(Long.MAX_VALUE);
                 });
-                TailwatchClient client = new TailwatchClient(options(server).withPatience(Duration.ofMillis(10)))) {
-            // In groups, so that all have left long before the first attempt times out and frees its permit.
-            int group = 32;
+                Router router = new Router(options(server).withPatience(Duration.ofHours(1)), nanos::get)) {
+            // No attempt times out and frees its permit while the test runs.
+            Outbox outbox = new Outbox(router);
+            nanos.set(Duration.ofHours(2).toNanos());
             for (int permit = 1; permit <= 2 * Outbox.REQUEST_PERMITS; permit++) {
-                var _ = client.send(new PositionBatch(permit, new long[1], new int[1], new int[1]));
-                if (permit % group == 0) {
-                    assertThat(arrived.tryAcquire(group, 5, TimeUnit.SECONDS)).isTrue();
+                var unused = outbox.send(new PositionBatch(permit, new long[1], new int[1], new int[1]));
+                // In groups that the server's queue of connections holds.
+                if (permit % 32 == 0) {
+                    arrived.acquire(32);
                 }
             }
+            assertThat(server.requests()).isEqualTo(2 * Outbox.REQUEST_PERMITS);
         }
     }
 
@@ -321,7 +355,7 @@ class SendingTest {
     void aBacklogForClosedTicksLeavesThePermitsToOpenOnes() throws IOException {
         CountDownLatch recovered = new CountDownLatch(1);
         int size = Bundle.MAX_POSITIONS;
-        try (FakeServer server = new FakeServer((_, exchange) -> {
+        try (FakeServer server = new FakeServer((number, exchange) -> {
                     PositionBatch batch = batchIn(exchange);
                     if (batch.size() == size) {
                         recovered.await();
@@ -335,7 +369,7 @@ class SendingTest {
             assertThat(client.send(FOUR).join().outcome(0)).isEqualTo(Outcome.LATE);
             PositionBatch old = new PositionBatch(6, new long[size], new int[size], new int[size]);
             List<CompletableFuture<Receipt>> backlog = IntStream.range(0, 2 * Outbox.REQUEST_PERMITS)
-                    .mapToObj(_ -> client.send(old))
+                    .mapToObj(each -> client.send(old))
                     .toList();
             for (int tick = 8; tick < 20; tick++) {
                 PositionBatch open = new PositionBatch(tick, new long[1], new int[1], new int[1]);
@@ -350,7 +384,7 @@ class SendingTest {
     void aRefusedRequestGivesBackItsPermitAndItsRoom() throws IOException {
         int size = PositionBatch.MAX_SIZE;
         PositionBatch large = new PositionBatch(7, new long[size], new int[size], new int[size]);
-        try (FakeServer server = new FakeServer((_, exchange) -> {
+        try (FakeServer server = new FakeServer((number, exchange) -> {
                     batchIn(exchange);
                     reply(exchange, 403, "no");
                 });
@@ -363,7 +397,8 @@ class SendingTest {
 
     @Test
     void theBatcherGivesEachPositionItsOwnOutcome() throws IOException {
-        try (FakeServer server = new FakeServer((_, exchange) -> reply(exchange, 200, conflictsOf(batchIn(exchange))));
+        try (FakeServer server =
+                        new FakeServer((number, exchange) -> reply(exchange, 200, conflictsOf(batchIn(exchange))));
                 TailwatchClient client = new TailwatchClient(options(server));
                 PositionBatcher batcher = new PositionBatcher(client)) {
             List<CompletableFuture<Outcome>> outcomes = IntStream.range(0, 9001)

@@ -19,18 +19,20 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@Timeout(60)
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SubscriptionTest {
     private static long from(HttpExchange exchange) {
         return Long.parseLong(exchange.getRequestURI().getQuery().replaceAll(".*from=", ""));
@@ -59,7 +61,7 @@ class SubscriptionTest {
     private static List<Result> follow(ClientOptions options, long fromTick, long untilTick) {
         List<Result> results = new CopyOnWriteArrayList<>();
         try (TailwatchClient client = new TailwatchClient(options)) {
-            client.subscribeToFeed("f", fromTick, untilTick, (event, _) -> results.addAll(event.results()))
+            client.subscribeToFeed("f", fromTick, untilTick, (event, received) -> results.addAll(event.results()))
                     .done()
                     .join();
         }
@@ -69,7 +71,7 @@ class SubscriptionTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void resumesAfterAStreamIsCutInMidEvent(boolean json) throws IOException {
-        FakeServer.Script twoAndAHalfEvents = (_, exchange) -> {
+        FakeServer.Script twoAndAHalfEvents = (number, exchange) -> {
             long from = from(exchange);
             write(exchange, event(from, 0, json));
             write(exchange, event(from + 1, 0, json));
@@ -87,7 +89,7 @@ class SubscriptionTest {
     @Test
     void aReconnectNamesItsLastEventSoThatItStaysWithItsQuery() throws IOException {
         List<String> named = new CopyOnWriteArrayList<>();
-        try (FakeServer server = new FakeServer((_, exchange) -> {
+        try (FakeServer server = new FakeServer((number, exchange) -> {
             named.add(String.valueOf(exchange.getRequestHeaders().getFirst("Last-Event-ID")));
             write(exchange, event(from(exchange), 0, false));
         })) {
@@ -100,7 +102,7 @@ class SubscriptionTest {
     void dropsWhatAPausedServerSendsOnceAnotherHasTakenOver() throws IOException {
         CountDownLatch takenOver = new CountDownLatch(1);
         CountDownLatch woken = new CountDownLatch(1);
-        try (FakeServer pausing = new FakeServer((_, exchange) -> {
+        try (FakeServer pausing = new FakeServer((number, exchange) -> {
                     long from = from(exchange);
                     write(exchange, event(from, 0, false));
                     takenOver.await();
@@ -110,7 +112,7 @@ class SubscriptionTest {
                         woken.countDown();
                     }
                 });
-                FakeServer healthy = new FakeServer((_, exchange) -> {
+                FakeServer healthy = new FakeServer((number, exchange) -> {
                     long from = from(exchange);
                     write(exchange, event(from, 0, false));
                     takenOver.countDown();
@@ -127,20 +129,39 @@ class SubscriptionTest {
 
     @Test
     void leavesAServerThatKeepsAliveButBringsNoResults() throws IOException {
-        try (FakeServer cutOff = new FakeServer((_, exchange) -> {
-                    long now = System.currentTimeMillis();
-                    write(exchange, event(0, now + 2000, false));
-                    write(exchange, event(1, now + 2100, false));
+        try (FakeServer cutOff = new FakeServer((number, exchange) -> {
+                    write(exchange, event(0, 2000, false));
+                    write(exchange, event(1, 2100, false));
                     while (true) {
                         write(exchange, FeedCodec.keepAlive());
                         Thread.sleep(20);
                     }
                 });
                 FakeServer healthy =
-                        new FakeServer((_, exchange) -> write(exchange, event(from(exchange), 0, false)))) {
-            assertThat(follow(options(cutOff, healthy), 0, 2))
-                    .extracting(Result::tick)
-                    .containsExactly(0L, 1L, 2L);
+                        new FakeServer((number, exchange) -> write(exchange, event(from(exchange), 0, false)))) {
+            AtomicLong millis = new AtomicLong();
+            List<Long> ticks = new CopyOnWriteArrayList<>();
+            try (TailwatchClient client = new TailwatchClient(options(cutOff, healthy)
+                    .withPatience(Duration.ofHours(1))
+                    .withClock(() -> Instant.ofEpochMilli(millis.get())))) {
+                client.subscribeToFeed("f", 0, 2, (event, received) -> {
+                            ticks.add(event.tick());
+                            millis.set(event.tick() == 0 ? 0 : 2200);
+                        })
+                        .done()
+                        .join();
+            }
+            assertThat(ticks).containsExactly(0L, 1L, 2L);
+        }
+    }
+
+    @Test
+    void failsRatherThanSkipATick() throws IOException {
+        try (FakeServer skipping = new FakeServer((number, exchange) -> {
+            write(exchange, event(0, 0, false));
+            write(exchange, event(2, 0, false));
+        })) {
+            assertThatThrownBy(() -> follow(options(skipping), 0, 2)).hasMessageContaining("tick 2 in place of 1");
         }
     }
 
@@ -148,7 +169,8 @@ class SubscriptionTest {
         try (TailwatchClient client = new TailwatchClient(options)) {
             AtomicInteger events = new AtomicInteger();
             IntStream.range(0, streams)
-                    .mapToObj(query -> client.subscribeToQuery(query, 0, 0, (_, _) -> events.incrementAndGet()))
+                    .mapToObj(query ->
+                            client.subscribeToQuery(query, 0, 0, (event, received) -> events.incrementAndGet()))
                     .toList()
                     .forEach(subscription -> subscription.done().join());
             assertThat(events).hasValue(streams);
@@ -160,7 +182,7 @@ class SubscriptionTest {
         CountDownLatch full = new CountDownLatch(Endpoint.MAX_OPENING_TO_ALL);
         AtomicInteger unanswered = new AtomicInteger();
         AtomicInteger most = new AtomicInteger();
-        try (FakeServer server = new FakeServer((_, exchange) -> {
+        try (FakeServer server = new FakeServer((number, exchange) -> {
             most.accumulateAndGet(unanswered.incrementAndGet(), Math::max);
             full.countDown();
             full.await();
@@ -176,14 +198,14 @@ class SubscriptionTest {
     @Test
     void streamsThatQueueForAPausedServerMoveToo() throws IOException {
         try (FakeServer paused = FakeServer.paused();
-                FakeServer healthy = new FakeServer((_, exchange) -> write(exchange, event(0, 0, false)))) {
+                FakeServer healthy = new FakeServer((number, exchange) -> write(exchange, event(0, 0, false)))) {
             followMany(options(paused, healthy), 4 * Endpoint.MAX_OPENING_TO_ALL);
         }
     }
 
     @Test
     void downgradesAResultThatArrivesAfterItsDeadline() throws IOException {
-        try (FakeServer server = new FakeServer((_, exchange) -> {
+        try (FakeServer server = new FakeServer((number, exchange) -> {
             write(exchange, event(0, System.currentTimeMillis() - 1, false));
             write(exchange, event(1, System.currentTimeMillis() + 3_600_000, false));
         })) {
@@ -197,7 +219,7 @@ class SubscriptionTest {
     void hangsUpAfterItsLastTickAndDeliversNothingBeyond() throws IOException, InterruptedException {
         CountDownLatch hungUp = new CountDownLatch(1);
         List<Long> ticks = new CopyOnWriteArrayList<>();
-        try (FakeServer endless = new FakeServer((_, exchange) -> {
+        try (FakeServer endless = new FakeServer((number, exchange) -> {
                     try {
                         for (long tick = from(exchange); ; tick++) {
                             write(exchange, event(tick, 0, false));
@@ -207,7 +229,7 @@ class SubscriptionTest {
                     }
                 });
                 TailwatchClient client = new TailwatchClient(options(endless).withPatience(Duration.ofHours(1)))) {
-            client.subscribeToFeed("f", 0, 2, (event, _) -> ticks.add(event.tick()));
+            client.subscribeToFeed("f", 0, 2, (event, received) -> ticks.add(event.tick()));
 
             hungUp.await();
 
@@ -222,7 +244,7 @@ class SubscriptionTest {
             TailwatchClient client = new TailwatchClient(ClientOptions.of(List.of(url))
                     .withCredentials(null, "secret")
                     .withPatience(Duration.ofHours(1)));
-            client.subscribeToFeed("f", 0, 2, (_, _) -> {});
+            client.subscribeToFeed("f", 0, 2, (event, received) -> {});
             try (Socket accepted = silent.accept()) {
                 assertThat(accepted.getInputStream().read()).isEqualTo('G');
 
@@ -237,8 +259,8 @@ class SubscriptionTest {
 
     @Test
     void endsWhenNoTickIsLeftAndFailsWhenRefused() throws IOException {
-        try (FakeServer finished = new FakeServer((_, exchange) -> reply(exchange, 204, ""));
-                FakeServer refusing = new FakeServer((_, exchange) -> reply(exchange, 401, "who are you"))) {
+        try (FakeServer finished = new FakeServer((number, exchange) -> reply(exchange, 204, ""));
+                FakeServer refusing = new FakeServer((number, exchange) -> reply(exchange, 401, "who are you"))) {
             assertThat(follow(options(finished), 0, Query.FOREVER)).isEmpty();
             assertThatThrownBy(() -> follow(options(refusing), 0, 1)).hasMessageContaining("401: who are you");
         }

@@ -53,16 +53,17 @@ class TurnstileTest {
     }
 
     private Thread startWaiting(long rank, Runnable inside) {
-        Thread thread = Thread.ofPlatform().start(() -> {
+        Thread thread = new Thread(() -> {
             try {
                 if (turnstile.enter(rank, Duration.ofMinutes(1))) {
                     inside.run();
                     turnstile.leave();
                 }
-            } catch (InterruptedException _) {
+            } catch (InterruptedException stopped) {
                 Thread.currentThread().interrupt();
             }
         });
+        thread.start();
         while (thread.getState() != Thread.State.TIMED_WAITING) {
             Thread.onSpinWait();
         }

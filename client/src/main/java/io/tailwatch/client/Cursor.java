@@ -1,0 +1,88 @@
+package io.tailwatch.client;
+
+import io.tailwatch.model.FeedEvent;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** How far a subscription has got. It lets each tick through once, and in order. Not thread-safe. */
+final class Cursor {
+    private long nextTick;
+    private long untilTick;
+    private OptionalLong lastDelivered = OptionalLong.empty();
+    private List<Long> lastStarted = List.of();
+
+    /** Queries that another cluster started at the last tick, when the listener still had their ids' earlier ones. */
+    private List<Long> startedUntold = List.of();
+
+    Cursor(long fromTick, long untilTick) {
+        nextTick = fromTick;
+        this.untilTick = untilTick;
+    }
+
+    long nextTick() {
+        return nextTick;
+    }
+
+    OptionalLong lastDelivered() {
+        return lastDelivered;
+    }
+
+    boolean isAtItsEnd() {
+        return nextTick > untilTick;
+    }
+
+    /** Returns that tick, or a later one that has been delivered already. */
+    long stopAfter(long tick) {
+        long last = Math.max(tick, lastDelivered.orElse(tick));
+        untilTick = Math.min(untilTick, last);
+        return last;
+    }
+
+    /** For the stream of one query, which starts only once. */
+    boolean isOfALaterQuery(FeedEvent event) {
+        return lastDelivered.isPresent()
+                && event.tick() >= nextTick
+                && !event.started().isEmpty();
+    }
+
+    /** The event to deliver, if it is the next and is wanted. Throws if it skips a tick. */
+    @Nullable
+    FeedEvent advance(FeedEvent event) {
+        // A successor may begin with a tick that came from its predecessor.
+        if (event.tick() < nextTick) {
+            if (lastDelivered.equals(OptionalLong.of(event.tick()))) {
+                startedUntold = without(event.started(), lastStarted);
+            }
+            return null;
+        }
+        if (lastDelivered.isPresent() && event.tick() > nextTick) {
+            throw new ClientException(
+                    ClientException.NO_REPLY, "a server sent tick " + event.tick() + " in place of " + nextTick);
+        }
+        nextTick = event.tick() + 1;
+        if (event.tick() > untilTick) {
+            return null;
+        }
+        lastDelivered = OptionalLong.of(event.tick());
+        lastStarted = event.started();
+        if (startedUntold.isEmpty()) {
+            return event;
+        }
+        List<Long> started = Stream.concat(startedUntold.stream(), event.started().stream())
+                .distinct()
+                .sorted()
+                .toList();
+        startedUntold = List.of();
+        return new FeedEvent(event.tick(), event.deadlineMillis(), event.results(), started);
+    }
+
+    private static List<Long> without(List<Long> ids, List<Long> others) {
+        Set<Long> left = new HashSet<>(ids);
+        others.forEach(left::remove);
+        return List.copyOf(left);
+    }
+}

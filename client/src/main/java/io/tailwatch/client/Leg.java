@@ -1,0 +1,130 @@
+package io.tailwatch.client;
+
+import io.tailwatch.model.FeedEvent;
+import java.io.EOFException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import org.jspecify.annotations.Nullable;
+
+/** One connection of a {@link Subscription}, read on a thread of its own. */
+final class Leg implements Runnable {
+    private static final Duration LONGEST_QUEUING = Duration.ofSeconds(10);
+
+    /** What it asks for. The version is the one that the target names. */
+    record Request(
+            String target,
+            OptionalLong lastEventId,
+            @Nullable Long addedVersion) {}
+
+    final Router cluster;
+    final Endpoint endpoint;
+    final Request request;
+    final BlockingQueue<Reply> firstReply = new ArrayBlockingQueue<>(1);
+
+    // Guarded by the subscription.
+    long heardMillis;
+    boolean queuing = true;
+
+    private final Subscription subscription;
+    private volatile boolean dropped;
+
+    // Guarded by this. Neither is set while the listener runs, which must not be interrupted.
+    private @Nullable Thread reader;
+    private @Nullable StreamConnection unanswered;
+
+    Leg(Subscription subscription, Router cluster, Endpoint endpoint, Request request, long nowMillis) {
+        this.subscription = subscription;
+        this.cluster = cluster;
+        this.endpoint = endpoint;
+        this.request = request;
+        heardMillis = nowMillis;
+    }
+
+    /** On Java 17 a reader that has had its answer goes on to the next keep-alive, or to its read timeout. */
+    synchronized void drop() {
+        dropped = true;
+        if (reader != null) {
+            reader.interrupt();
+        }
+        if (unanswered != null && !NewerJava.interruptClosesStream()) {
+            Background.run(unanswered::close);
+        }
+    }
+
+    /** Says whether it is still wanted. */
+    private synchronized boolean setInterruptible(boolean interruptible) {
+        reader = interruptible ? Thread.currentThread() : null;
+        // Left by a drop, or by the listener.
+        Thread.interrupted();
+        return !dropped;
+    }
+
+    private synchronized void setUnanswered(@Nullable StreamConnection connection) {
+        unanswered = connection;
+    }
+
+    @Override
+    public void run() {
+        try {
+            if (setInterruptible(true)) {
+                subscription.ended(this, read());
+            }
+        } catch (InterruptedException stopped) {
+            subscription.ended(this, Reply.streamEnded(endpoint.url));
+        } catch (EOFException e) {
+            subscription.ended(this, Reply.streamEnded(endpoint.url));
+        } catch (IOException e) {
+            subscription.ended(this, Reply.failed(endpoint.url, e));
+        } catch (RuntimeException | Error e) {
+            subscription.failed(this, e);
+        } finally {
+            setInterruptible(false);
+        }
+    }
+
+    private Reply read() throws IOException, InterruptedException {
+        if (!endpoint.openings.enter(LONGEST_QUEUING)) {
+            return Reply.noTurn(endpoint.url);
+        }
+        try (StreamConnection connection = ask()) {
+            Reply reply = subscription.answered(this, connection);
+            if (reply.status() != 200) {
+                return reply;
+            }
+            EventReader events = EventReader.of(connection.body(), cluster.options.json());
+            for (byte[] bytes = events.next(); !dropped && !subscription.isOver(); bytes = events.next()) {
+                long receivedMillis = cluster.options.clock().millis();
+                subscription.keptAlive(this);
+                if (bytes.length > 0 && !deliver(events.decode(bytes), receivedMillis)) {
+                    break;
+                }
+            }
+            return Reply.streamEnded(endpoint.url);
+        }
+    }
+
+    private boolean deliver(FeedEvent event, long receivedMillis) {
+        if (setInterruptible(false)) {
+            subscription.deliver(this, event, receivedMillis);
+        }
+        return setInterruptible(true);
+    }
+
+    private StreamConnection ask() throws IOException {
+        try {
+            subscription.admitted(this);
+            StreamConnection connection = cluster.http.stream(
+                    endpoint.url.resolve(request.target()),
+                    EventReader.mediaType(cluster.options.json()),
+                    request.lastEventId());
+            setUnanswered(connection);
+            return connection.ask();
+        } finally {
+            setUnanswered(null);
+            endpoint.openings.leave();
+        }
+    }
+}

@@ -1,0 +1,160 @@
+package io.tailwatch.client;
+
+import io.tailwatch.client.BothClusters.Wanted;
+import io.tailwatch.client.QueryChange.Ended;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.StandingQuery;
+import io.tailwatch.model.wire.Json;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Starts and ends a client's queries, and makes one answer of two clusters'. Thread-safe. */
+final class Queries {
+    private record Started(long firstTick, @Nullable Long addedVersion) {}
+
+    private record Starts(Router cluster, List<Started> each) {}
+
+    private record EndedFeed(long lastTick) {}
+
+    /** The cluster whose added version each has. A copy in another has its own, and is known by its body. */
+    private final Map<StandingQuery, Router> givenBy = Collections.synchronizedMap(new WeakHashMap<>());
+
+    private final Router firstCluster;
+
+    Queries(Router firstCluster) {
+        this.firstCluster = firstCluster;
+    }
+
+    /** The version to name in that cluster. One that this client did not give out is taken for its first cluster's. */
+    @Nullable
+    Long versionIn(Router cluster, StandingQuery standing) {
+        boolean known = standing.addedVersion() != StandingQuery.NO_VERSION
+                && givenBy.getOrDefault(standing, firstCluster).equals(cluster);
+        return known ? standing.addedVersion() : null;
+    }
+
+    List<StandingQuery> add(Destinations clusters, List<Query> queries) throws InterruptedException {
+        Call call = Call.json(
+                "POST", "/v1/queries", queries.stream().map(ShownQuery::of).toList());
+        Map<Long, Optional<Query>> wanted = new HashMap<>();
+        queries.forEach(query -> wanted.put(query.id(), Optional.of(query)));
+        BothClusters<Starts> both = BothClusters.change(
+                clusters,
+                new Wanted(wanted, Set.of()),
+                change -> start(change, call),
+                change -> startCopy(change, call));
+        List<StandingQuery> added = new ArrayList<>(queries.size());
+        for (int i = 0; i < queries.size(); i++) {
+            Started started = both.answer().each().get(i);
+            Long version = started.addedVersion();
+            // If the two start it at different ticks, only from the later can either serve it.
+            StandingQuery standing = new StandingQuery(
+                    queries.get(i),
+                    Math.max(
+                            started.firstTick(),
+                            both.otherAnswer().each().get(i).firstTick()),
+                    queries.get(i).untilTick(),
+                    version == null ? StandingQuery.NO_VERSION : version);
+            // An equal key would stay, and take the entry with it when it is collected.
+            givenBy.remove(standing);
+            givenBy.put(standing, both.answer().cluster());
+            added.add(standing);
+        }
+        return added;
+    }
+
+    private static Starts start(QueryChange change, Call call) throws InterruptedException {
+        return new Starts(change.cluster, List.of(Json.read(change.make(call), Started[].class)));
+    }
+
+    /** The end that has freed an id in the old cluster may still be on its way to this one. */
+    private static Starts startCopy(QueryChange change, Call call) throws InterruptedException {
+        Backoff wait = change.backoff.atMost(Destinations.STANDBY_PATIENCE);
+        while (true) {
+            try {
+                return start(change, call);
+            } catch (ClientException failure) {
+                if (failure.status() != 409 || failure.mayHaveTakenEffect() || !wait.pause()) {
+                    throw failure;
+                }
+            }
+        }
+    }
+
+    /** Ends that query, or without one whichever has the id. Returns its life in each cluster that had it. */
+    List<Ended> end(Destinations clusters, long id, @Nullable StandingQuery standing) throws InterruptedException {
+        BothClusters<Optional<Ended>> both = BothClusters.change(
+                clusters,
+                new Wanted(Map.of(id, Optional.empty()), Set.of()),
+                change -> endIn(change, id, standing, null),
+                change -> endIn(change, id, standing, clusters.all().get(0)));
+        List<Ended> ended = Stream.of(both.first(), both.second())
+                .flatMap(Optional::stream)
+                .flatMap(Optional::stream)
+                .toList();
+        if (ended.isEmpty()) {
+            throw new ClientException(404, "there is no query " + id + (standing == null ? "" : " that is this one"));
+        }
+        return ended;
+    }
+
+    /** @param old the cluster that has taken the change already, if there is one */
+    private Optional<Ended> endIn(QueryChange change, long id, @Nullable StandingQuery standing, @Nullable Cluster old)
+            throws InterruptedException {
+        Long version = standing == null ? null : versionIn(change.cluster, standing);
+        Optional<ShownQuery> found = ShownQuery.read(change.cluster, id, version, change.backoff);
+        if (found.isEmpty()) {
+            if (version == null) {
+                change.keepFree(id);
+            }
+            return Optional.empty();
+        }
+        ShownQuery query = found.get();
+        boolean isAnother = (standing != null && !query.stated().equals(standing.query()))
+                || (old != null && standsAgain(old, query, change.backoff));
+        return isAnother ? Optional.empty() : Optional.of(change.end(query));
+    }
+
+    /** Whether another backend has added it since the old cluster ended the id's query. */
+    private static boolean standsAgain(Cluster old, ShownQuery copy, Backoff backoff) throws InterruptedException {
+        try {
+            return !copy.wasCutShort()
+                    && ShownQuery.read(old.router, copy.query(), null, backoff)
+                            .filter(query ->
+                                    !query.wasCutShort() && query.stated().equals(copy.stated()))
+                            .isPresent();
+        } catch (ClientException failure) {
+            if (old.isLeft()) {
+                return false;
+            }
+            throw failure;
+        }
+    }
+
+    /** If two clusters end it at different ticks, only up to the earlier can either serve it. */
+    static long lastTickOf(List<Ended> lives) {
+        List<Ended> stood =
+                lives.stream().filter(life -> !life.before().wasCutShort()).toList();
+        ShownQuery ended = (stood.isEmpty() ? lives : stood).get(0).after();
+        return stood.stream()
+                .map(Ended::after)
+                .filter(copy -> copy.stated().equals(ended.stated()))
+                .mapToLong(ShownQuery::last)
+                .reduce(ended.last(), Math::min);
+    }
+
+    long endFeed(Destinations clusters, String feed) throws InterruptedException {
+        Call call = Call.of("DELETE", Call.feedPath(feed) + "/queries");
+        BothClusters.Step<EndedFeed> step = change -> Json.read(change.make(call), EndedFeed.class);
+        BothClusters<EndedFeed> both = BothClusters.change(clusters, new Wanted(Map.of(), Set.of(feed)), step, step);
+        return Math.max(both.answer().lastTick(), both.otherAnswer().lastTick());
+    }
+}

@@ -1,0 +1,104 @@
+package io.tailwatch.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.model.wire.Json;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One change of queries in one cluster. Every copy names the version from before the first, so the cluster turns away one
+ * that comes after a later change.
+ */
+final class QueryChange {
+    static final String UNCHANGED_SINCE = "unchanged_since";
+
+    /** Only the wall clock has a tick, and only from release 0.4.0 on, which is also when a change could first name one. */
+    private record Version(long version, @Nullable Long tick) {}
+
+    /** The query before and after its end. */
+    record Ended(Router cluster, ShownQuery before, ShownQuery after) {}
+
+    final Router cluster;
+    final Backoff backoff;
+    private Version version;
+    private OptionalLong afterTick = OptionalLong.empty();
+
+    QueryChange(Router cluster, Backoff backoff) throws InterruptedException {
+        this.cluster = cluster;
+        this.backoff = backoff;
+        version = readVersion();
+    }
+
+    private Version readVersion() throws InterruptedException {
+        return Json.read(
+                cluster.lastReply(Call.of("GET", "/v1/queries/version"), backoff)
+                        .bodyOfRead(),
+                Version.class);
+    }
+
+    /** Leaves another cluster a whole tick in which to make the same change at the same tick, and returns that tick. */
+    OptionalLong putOff() {
+        Long now = version.tick();
+        takeEffectAfter(now == null ? OptionalLong.empty() : OptionalLong.of(now + 1));
+        return afterTick;
+    }
+
+    void takeEffectAfter(OptionalLong tick) {
+        afterTick = version.tick() == null ? OptionalLong.empty() : tick;
+    }
+
+    /** Starts again when overtaken, unless a copy may have taken effect first: that would undo the later change. */
+    byte[] make(Call call) throws InterruptedException {
+        while (true) {
+            Reply reply = send(call);
+            if (reply.isOvertaken() && Json.read(reply.body(), JsonNode.class).has("repeated")) {
+                throw reply.hidingOutcome().asException();
+            }
+            if (!reply.isOvertaken() || reply.hidesOutcome() || !backoff.pauseAfter(reply)) {
+                return reply.bodyOfChange();
+            }
+            version = readVersion();
+        }
+    }
+
+    /** For an end that names no query but by its id. Behind a proxy that repeats, any refusal may follow a copy's success. */
+    byte[] makeOnce(Call call) throws InterruptedException {
+        Reply reply = send(call);
+        return (reply.isOvertaken() ? reply.hidingOutcome() : reply).bodyOfChange();
+    }
+
+    /** Names the query's added version, so that no number of copies or new starts can end another. */
+    Ended end(ShownQuery query) throws InterruptedException {
+        Call call = ShownQuery.call("DELETE", query.query(), query.addedVersion());
+        byte[] reply = query.addedVersion() == null ? makeOnce(call) : repeat(call);
+        return new Ended(cluster, query, Json.read(reply, ShownQuery.class));
+    }
+
+    private byte[] repeat(Call call) throws InterruptedException {
+        for (boolean hidden = false; ; ) {
+            Reply reply = send(call);
+            hidden |= reply.hidesOutcome();
+            if (!reply.isOvertaken() || !backoff.pauseAfter(reply)) {
+                return (hidden ? reply.hidingOutcome() : reply).bodyOfChange();
+            }
+            try {
+                version = readVersion();
+            } catch (ClientException failure) {
+                throw hidden ? failure.afterAnEffect() : failure;
+            }
+        }
+    }
+
+    /** For an id that had no query after the version was read. The cluster then turns away an addition that is on its way. */
+    void keepFree(long id) throws InterruptedException {
+        Reply reply = send(ShownQuery.call("DELETE", id, null));
+        if (!reply.isSuccess() && reply.status() != 404 && !reply.isOvertaken()) {
+            throw reply.asException();
+        }
+    }
+
+    private Reply send(Call call) throws InterruptedException {
+        Call timed = afterTick.isPresent() ? call.with("after_tick", afterTick.getAsLong()) : call;
+        return cluster.lastReply(timed.with(UNCHANGED_SINCE, version.version()), backoff);
+    }
+}

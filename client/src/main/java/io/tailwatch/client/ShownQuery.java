@@ -1,0 +1,75 @@
+package io.tailwatch.client;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.wire.Json;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** A query as the HTTP API has it. A listing has no first and last tick, and a release before 0.4.0 no added version. */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+record ShownQuery(
+        long query,
+        long rider,
+        int k,
+        String feed,
+        List<Long> exclude,
+        @Nullable Long fromTick,
+        @Nullable Long untilTick,
+        @Nullable Long firstTick,
+        @Nullable Long lastTick,
+        @Nullable Long addedVersion) {
+    static final String ADDED_VERSION = "added_version";
+
+    static ShownQuery of(Query query) {
+        return new ShownQuery(
+                query.id(),
+                query.rider(),
+                query.k(),
+                query.feed(),
+                query.exclude(),
+                query.fromTick() == Query.AT_ONCE ? null : query.fromTick(),
+                query.untilTick() == Query.FOREVER ? null : query.untilTick(),
+                null,
+                null,
+                null);
+    }
+
+    /** The query with that added version, or without one the newest with the id. It may have ended. */
+    static Optional<ShownQuery> read(Router cluster, long id, @Nullable Long addedVersion, Backoff backoff)
+            throws InterruptedException {
+        Reply reply = cluster.lastReply(call("GET", id, addedVersion), backoff);
+        return reply.status() == 404 ? Optional.empty() : Optional.of(Json.read(reply.bodyOfRead(), ShownQuery.class));
+    }
+
+    static Call call(String method, long id, @Nullable Long addedVersion) {
+        Call call = Call.of(method, Call.queryPath(id));
+        return addedVersion == null ? call : call.with(ADDED_VERSION, addedVersion);
+    }
+
+    /** What its copy in another cluster has too. */
+    Query stated() {
+        return new Query(
+                query,
+                rider,
+                k,
+                feed,
+                exclude,
+                Objects.requireNonNullElse(fromTick, Query.AT_ONCE),
+                Objects.requireNonNullElse(untilTick, Query.FOREVER));
+    }
+
+    long first() {
+        return Objects.requireNonNull(firstTick);
+    }
+
+    long last() {
+        return Objects.requireNonNullElse(lastTick, Query.FOREVER);
+    }
+
+    boolean wasCutShort() {
+        return last() < stated().untilTick();
+    }
+}

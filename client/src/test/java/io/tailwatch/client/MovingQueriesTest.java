@@ -1,0 +1,261 @@
+package io.tailwatch.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tailwatch.model.Query;
+import io.tailwatch.model.StandingQuery;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Id 7 goes from rider 1 to rider 2 during a move. What is done to a cluster directly is another backend's doing. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class MovingQueriesTest {
+    private static final Query FIRST = Query.of(7, 1, 1);
+    private static final Query SECOND = Query.of(7, 2, 1);
+
+    @AutoClose
+    private final FakeCluster old = new FakeCluster(1000);
+
+    @AutoClose
+    private final FakeCluster next = new FakeCluster(0);
+
+    @AutoClose
+    private final TailwatchClient client = new TailwatchClient(old.options(), next.options());
+
+    private final Heard heard = new Heard();
+
+    MovingQueriesTest() throws IOException {}
+
+    private void publish(long tick) {
+        old.tick = tick;
+        next.tick = tick;
+    }
+
+    /** Both clusters have the first rider's query from tick 1. */
+    private StandingQuery addToBoth() {
+        next.add(FIRST);
+        return old.add(FIRST);
+    }
+
+    /** The old cluster ends the first query with tick 1, and the new one with tick 2. */
+    private void replaceATickApart() {
+        for (FakeCluster cluster : List.of(old, next)) {
+            synchronized (cluster) {
+                cluster.tick = cluster.equals(old) ? 1 : 2;
+                cluster.end(7);
+                cluster.add(SECOND);
+            }
+        }
+    }
+
+    @Test
+    void finishingLeavesAQueryThatAnotherBackendHasAddedSince() throws InterruptedException {
+        old.add(FIRST);
+        client.endQuery(7);
+        next.add(SECOND);
+        client.finishMove();
+        assertThat(next.standing()).containsExactly(SECOND);
+    }
+
+    @Test
+    void subscriptionsStayUntilSomebodyHasMadeGoodWhatWasMissed() throws InterruptedException {
+        addToBoth();
+        client.subscribeToFeed("default", 1, Query.FOREVER, heard);
+        next.down = true;
+        client.endQuery(7);
+        client.addQuery(SECOND);
+        next.down = false;
+
+        assertThatThrownBy(client::moveSubscriptions).hasMessageContainingAll("[7]", "tailwatch move");
+        assertThat(next.streams).isEmpty();
+        assertThat(next.changes).isEmpty();
+
+        next.end(7);
+        next.add(SECOND);
+        client.finishMove();
+        publish(1);
+        heard.await(1);
+        assertThat(heard.results).containsExactly("1:2*");
+    }
+
+    @Test
+    void aMissedEndOfAFeedCountsItsBookedQueries() throws InterruptedException {
+        client.addQuery(new Query(8, 1, 1, "acme", List.of(), 60, Query.FOREVER));
+        next.down = true;
+        client.endFeed("acme");
+        next.down = false;
+
+        assertThatThrownBy(client::finishMove).hasMessageContaining("[8]");
+        client.endFeed("acme");
+        client.finishMove();
+        assertThat(next.standing()).isEmpty();
+    }
+
+    @Test
+    void aDeadNewClusterCanBeAbandonedAfterARefusedChange() throws InterruptedException {
+        client.subscribeToQuery(addToBoth(), heard);
+        client.moveSubscriptions();
+        assertThatThrownBy(() -> client.endQuery(99)).hasMessageContaining("no query 99");
+        next.down = true;
+
+        client.abandonMove();
+        publish(1);
+        heard.await(1);
+        assertThat(heard.results).containsExactly("1:1*");
+    }
+
+    @Test
+    void theOldClusterMustTakeAChangeUntilItIsLeft() throws InterruptedException {
+        try (var brief = new TailwatchClient(old.options().withGiveUpAfter(Duration.ZERO), next.options())) {
+            brief.moveSubscriptions();
+            old.down = true;
+            assertThatThrownBy(() -> brief.addQuery(FIRST))
+                    .isInstanceOfSatisfying(
+                            ClientException.class,
+                            e -> assertThat(e.mayHaveTakenEffect()).isFalse());
+            assertThat(next.standing()).isEmpty();
+            brief.finishMove();
+            assertThat(brief.addQuery(FIRST).firstTick()).isEqualTo(1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCallThatWaitsForTheClusterThatIsLeftSucceedsOnTheOther(boolean finishes) throws Exception {
+        client.moveSubscriptions();
+        CountDownLatch waits = new CountDownLatch(1);
+        (finishes ? old : next).holds = exchange -> {
+            waits.countDown();
+            return true;
+        };
+        FutureTask<StandingQuery> call = new FutureTask<>(() -> client.addQuery(FIRST));
+        new Thread(call).start();
+        waits.await();
+        if (finishes) {
+            client.finishMove();
+        } else {
+            client.abandonMove();
+        }
+        assertThat(call.get().firstTick()).isEqualTo(1);
+        assertThat((finishes ? next : old).standing()).containsExactly(FIRST);
+    }
+
+    @Test
+    void bothClustersMakeAChangeAtOneTickThoughItReachesThemInTwo() throws InterruptedException {
+        StandingQuery standing = addToBoth();
+        old.onWallClock = true;
+        next.onWallClock = true;
+        old.tick = 4;
+        next.tick = 5;
+
+        assertThat(client.endQuery(standing)).isEqualTo(5);
+        assertThat(client.addQuery(SECOND).firstTick()).isEqualTo(6);
+        assertThat(List.of(old, next)).allMatch(cluster -> cluster.end(7).firstTick() == 6);
+    }
+
+    @Test
+    void aListenerGetsNoTickAfterTheLastThatItsEndReturned() throws InterruptedException {
+        StandingQuery standing = addToBoth();
+        Subscription subscription = client.subscribeToQuery(standing, heard);
+        client.moveSubscriptions();
+        publish(1);
+        heard.await(1);
+        next.changesLateBy = 1;
+
+        assertThat(client.endQuery(standing)).isEqualTo(1);
+        publish(3);
+        subscription.done().join();
+        assertThat(heard.results).containsExactly("1:1*");
+    }
+
+    @Test
+    void goingBackNeverPassesAListenerToTheNextRider() throws InterruptedException {
+        addToBoth();
+        client.moveSubscriptions();
+        Subscription subscription = client.subscribeToQuery(7, 1, heard);
+        FakeCluster.await(() -> !next.streams.isEmpty());
+        old.tick = 1;
+        old.end(7);
+        old.add(SECOND);
+        publish(2);
+        heard.await(2);
+
+        client.abandonMove();
+        publish(4);
+        FakeCluster.await(() -> subscription.done().isDone() || heard.results.size() > 2);
+        assertThat(heard.results).containsExactly("1:1*", "2:1");
+    }
+
+    @Test
+    void aFeedThatGoesBackIsToldOfARiderWhoStartedThereATickSooner() throws InterruptedException {
+        addToBoth();
+        client.subscribeToFeed("default", 1, Query.FOREVER, heard);
+        client.moveSubscriptions();
+        replaceATickApart();
+        heard.await(2);
+
+        client.abandonMove();
+        publish(3);
+        heard.await(3);
+        assertThat(heard.results).containsExactly("1:1*", "2:1", "3:2*");
+    }
+
+    @Test
+    void aSubscriptionDoesNotMoveToAnotherRidersQuery() throws InterruptedException {
+        next.add(SECOND);
+        try (var brief = new TailwatchClient(old.options().withGiveUpAfter(Duration.ofSeconds(2)), next.options())) {
+            brief.subscribeToQuery(old.add(FIRST), heard);
+            assertThatThrownBy(brief::moveSubscriptions).isInstanceOf(ClientException.class);
+            publish(1);
+            heard.await(1);
+            assertThat(heard.results).containsExactly("1:1*");
+        }
+    }
+
+    @Test
+    void aQueryThatWasAddedBeforeTheMoveIsKnownByItsCopyAfterIt() throws InterruptedException {
+        StandingQuery standing = client.addQuery(FIRST);
+        client.finishMove();
+        Subscription subscription = client.subscribeToQuery(standing, heard);
+        publish(1);
+
+        assertThat(client.endQuery(standing)).isEqualTo(1);
+        subscription.done().join();
+        assertThat(heard.results).containsExactly("1:1*");
+        next.add(SECOND);
+        assertThatThrownBy(() -> client.endQuery(standing)).isInstanceOf(ClientException.class);
+        assertThat(next.standing()).containsExactly(SECOND);
+    }
+
+    @Test
+    void aListenerMayChangeTheTokenAndFinishTheMove() throws Exception {
+        CompletableFuture<Boolean> interrupted = new CompletableFuture<>();
+        client.subscribeToQuery(addToBoth(), (event, received) -> {
+            try {
+                if (event.tick() == 1) {
+                    client.useToken("another");
+                    client.finishMove();
+                    interrupted.complete(Thread.currentThread().isInterrupted());
+                }
+                heard.onEvent(event, received);
+            } catch (InterruptedException | RuntimeException e) {
+                interrupted.completeExceptionally(e);
+            }
+        });
+        publish(1);
+        assertThat(interrupted.get()).isFalse();
+        next.tick = 2;
+        heard.await(2);
+        assertThat(heard.results).containsExactly("1:1*", "2:1");
+    }
+}
