@@ -11,11 +11,14 @@ export const LONGEST_SILENCE_MS = 5000;
 const CROWDED_MS = 250;
 const IDLE_MS = 3000;
 const PAST_TIMEOUT_MS = 3000;
+/** A list of 100 makes as many calls a tick, and each would otherwise cost the stream its connection. */
+const SHORTEST_TURN_MS = 750;
 let streaming = new AbortController();
+let streamingSince = 0;
 
 async function makingRoom(request) {
-  const crowded = setTimeout(() => streaming.abort(), CROWDED_MS);
-  return request.finally(() => clearTimeout(crowded));
+  const crowded = setInterval(() => Date.now() - streamingSince > SHORTEST_TURN_MS && streaming.abort(), CROWDED_MS);
+  return request.finally(() => clearInterval(crowded));
 }
 
 export const status = () => makingRoom(findStatus());
@@ -39,12 +42,15 @@ export async function persist(attempt, signal, onFailure = () => {}) {
   }
 }
 
+/** It names one query, and none that has the id before or after it. */
+const resultsOf = ({ query, added_version: version }) => `v1/queries/${query}/results?added_version=${version}`;
+
 /** As many of a query's results for these ticks as come promptly. The server does not count them as late ones. */
 export async function pastResults(query, fromTick, throughTick, signal) {
   const past = [];
   const done = new AbortController();
   try {
-    const response = await send(`v1/queries/${query}/results?from=${fromTick}&counted=false`, {
+    const response = await send(`${resultsOf(query)}&from=${fromTick}&counted=false`, {
       signal: AbortSignal.any([signal, done.signal, AbortSignal.timeout(PAST_TIMEOUT_MS)]),
     });
     for await (const result of events(response)) {
@@ -64,12 +70,12 @@ export async function pastResults(query, fromTick, throughTick, signal) {
  */
 export async function* results(query, fromTick, signal) {
   const start = fromTick === undefined ? '' : `&from=${fromTick}`;
-  // Unlike the next tick, the last one cannot belong to a later query with this id.
   const headers = {};
   while (!signal.aborted) {
     const connection = (streaming = new AbortController());
+    streamingSince = Date.now();
     try {
-      const response = await send(`v1/queries/${query}/results?keepalive_ms=${KEEP_ALIVE_MS}${start}`, {
+      const response = await send(`${resultsOf(query)}&keepalive_ms=${KEEP_ALIVE_MS}${start}`, {
         headers,
         signal: AbortSignal.any([signal, connection.signal]),
         // Otherwise it would go ahead of a new tab's scripts every time.
@@ -86,9 +92,11 @@ export async function* results(query, fromTick, signal) {
         if (Date.now() - busyAt > IDLE_MS) connection.abort();
       }
     } catch (error) {
+      // The servers have forgotten it.
+      if (error.status === 404) return;
       if (!isPassing(error)) throw error;
     }
-    if (!connection.signal.aborted) {
+    if (!connection.signal.aborted && !signal.aborted) {
       connection.abort();
       await Promise.all([pause(RETRY_MS), findStatus().catch(() => {})]);
     }

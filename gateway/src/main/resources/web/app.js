@@ -24,7 +24,7 @@ async function start() {
     const base = await createMap(signal);
     roads = base.roads;
     views = {
-      rider: new RiderView(base.map, go),
+      rider: new RiderView(base.map, base.bounds, go),
       cluster: new ClusterView(base.map, base.bounds),
       incident: new IncidentView(base.map),
     };
@@ -69,7 +69,7 @@ addEventListener('popstate', () => showAddress(false));
 byId('pick').onsubmit = (event) => {
   event.preventDefault();
   const rider = byId('rider').value.trim();
-  complain('rider', isId(rider) ? '' : `“${rider}” is not a vehicle id. Give a whole number of up to 19 digits.`);
+  complain('rider', isId(rider) ? '' : `“${rider}” is not a vehicle id. Give a whole number from 0 to ${2n ** 63n - 1n}.`);
   if (isId(rider)) go({ query: null, rider: String(BigInt(rider)) });
 };
 

@@ -46,13 +46,17 @@ export class ClusterView {
     this.#map.fitBounds(this.#bounds, { animate: false });
     const { signal } = (this.#showing = new AbortController());
     while (!signal.aborted) {
-      await this.#refresh(signal).catch((error) => [401, 403].includes(error.status) && showError(error));
+      await this.#refresh(signal).catch((error) => {
+        if (![401, 403].includes(error.status)) return;
+        this.#forget();
+        showError(error);
+      });
       await pause(REFRESH_MS);
     }
   }
 
   async #refresh(signal) {
-    const { server: self, servers, loads, problems = [], majority, map, version } = await status();
+    const { server: self, servers, loads, problems = [], majority, map, version, control_leader: leader } = await status();
     if (signal.aborted) return;
     loads.forEach((load) => this.#lastLoads.set(load.server, { ...load, at: Date.now() }));
     const counted = [...this.#lastLoads.values()].filter(({ at }) => Date.now() - at < COUNTED_MS);
@@ -60,7 +64,8 @@ export class ClusterView {
     this.#trustedUntil = Date.now() + TRUSTED_MS;
     const busiest = Math.max(...loads.map((load) => load.match_cpu_ms));
     const mean = sum(loads, 'match_cpu_ms') / loads.length;
-    byId('on-time').textContent = majority === false ? UNKNOWN : shareOnTime(counted);
+    // Without a control leader streams pause, and results that are never written are never counted as stale.
+    byId('on-time').textContent = majority === false || leader === null ? UNKNOWN : shareOnTime(counted);
     setText('on-time-scope', uncounted ? 'on time, at the servers in reach' : 'on time, last minute');
     setText('speaker', `As server ${self} sees it. Tailwatch ${version}.`);
     byId('servers-up').textContent = `${servers.filter(({ up }) => up).length} of ${servers.length}`;

@@ -1,8 +1,8 @@
 // Shows the paths.geojson of an incident, one window at a time. The file never leaves the browser.
 
 import { badge, byId, colour, element, setText } from './dom.js';
+import { ALARMING_SILENCE_TICKS } from './verdict.js';
 
-const SHOWN_MATCHES = 10;
 const CLOSEST_ZOOM = 17;
 
 export class IncidentView {
@@ -19,12 +19,20 @@ export class IncidentView {
   }
 
   setVisible(visible) {
+    if (visible === this.#map.hasLayer(this.#layer)) return;
     this.#layer[visible ? 'addTo' : 'removeFrom'](this.#map);
+    if (visible) this.#frame();
+  }
+
+  #frame() {
+    if (this.#incident?.rider.places.length > 0) {
+      this.#map.fitBounds(L.latLngBounds(this.#incident.rider.places).pad(0.2), { maxZoom: CLOSEST_ZOOM, animate: false });
+    }
   }
 
   async #open(file) {
     this.#incident = file ? await file.text().then(read).catch(() => null) : null;
-    setText('incident-problem', file && !this.#incident ? `“${file.name}” is not a paths.geojson from tailwatch incident.` : '');
+    setText('incident-problem', file && !this.#incident ? `“${file.name}” is not a paths.geojson with each tick's ranks. Run tailwatch incident to write one.` : '');
     byId('incident').hidden = !this.#incident;
     this.#layer.clearLayers();
     if (!this.#incident) return;
@@ -32,9 +40,7 @@ export class IncidentView {
     setText('incident-rider', `Rider ${rider.vehicle}`);
     setText('incident-query', `query ${query}, ticks ${from} to ${until}`);
     Object.assign(byId('incident-tick'), { min: 0, max: until - from }).value = until - from;
-    if (rider.places.length > 0) {
-      this.#map.fitBounds(L.latLngBounds(rider.places).pad(0.2), { maxZoom: CLOSEST_ZOOM, animate: false });
-    }
+    this.#frame();
     this.#draw();
   }
 
@@ -43,16 +49,24 @@ export class IncidentView {
     const { from, window, rider, matches } = this.#incident;
     const tick = from + Number(byId('incident-tick').value);
     const inWindow = ({ ticks, places }) => places.filter((_, i) => ticks[i] > tick - window && ticks[i] <= tick);
-    const present = matches.filter(({ firstListed, lastListed }) => firstListed <= tick && tick <= lastListed).slice(0, SHOWN_MATCHES);
+    const present = matches
+      .filter(({ ranks }) => ranks[tick - from] > 0)
+      .map((match) => ({ ...match, rank: match.ranks[tick - from], silence: match.silences[tick - from] }))
+      .sort((one, other) => one.rank - other.rank);
+    const silence = rider.silences[tick - from];
+    const silent = silence === null || silence >= ALARMING_SILENCE_TICKS;
+    const howLong = silence === null ? `${window} ticks or more` : `${silence} ticks`;
+    setText('incident-silence', silent ? `RIDER SILENT for ${howLong}. The list is no all-clear.` : '');
     this.#layer.clearLayers();
     L.polyline(rider.places, { color: '#fff', weight: 2, opacity: 0.35, interactive: false }).addTo(this.#layer);
-    this.#drawPath(inWindow(rider), { color: '#fff', weight: 9, opacity: 0.85 }, element('span', 'rider-dot'), 2000);
+    this.#drawPath(inWindow(rider), { color: '#fff', weight: 9, opacity: 0.85 }, element('span', silent ? '' : 'rider-dot'), 2000);
     present.toReversed().forEach((match) =>
-      this.#drawPath(inWindow(match), { color: colour(match.number - 1), weight: 3 }, mark(match), 1000 - match.number));
+      this.#drawPath(inWindow(match), { color: colour(match.number - 1), weight: 3 }, mark(match), 1000 - match.rank));
     setText('incident-time', `Tick ${tick}`);
     byId('incident-matches').replaceChildren(...present.map((match) => element('tr', '',
       element('td', '', mark(match)),
-      element('td', 'id', match.vehicle),
+      element('td', 'id', match.vehicle,
+        element('small', 'silent', match.silence >= ALARMING_SILENCE_TICKS ? ` silent for ${match.silence} ticks` : '')),
       element('td', 'number', match.bestRank),
       element('td', 'number', match.ticksListed))));
   }
@@ -65,7 +79,7 @@ export class IncidentView {
   }
 }
 
-const mark = ({ number }) => badge(number, colour(number - 1));
+const mark = ({ rank, number }) => badge(rank, colour(number - 1));
 
 /** Throws if the text is no such file. The rider comes first in it, and then the longest listed. */
 function read(text) {
@@ -75,8 +89,8 @@ function read(text) {
     vehicle: String(properties.vehicle_text),
     bestRank: String(properties.best_rank),
     ticksListed: String(properties.ticks_listed),
-    firstListed: properties.first_listed,
-    lastListed: properties.last_listed,
+    ranks: number === 0 ? [] : [...properties.ranks],
+    silences: [...properties.silent_ticks],
     ticks: [...properties.ticks],
     places: (geometry?.type === 'Point' ? [geometry.coordinates] : geometry?.coordinates ?? []).map(([lon, lat]) => L.latLng(lat, lon)),
   }));

@@ -3,26 +3,31 @@
 import { badge, byId, colour, element, meter } from './dom.js';
 import { ALARMING_SILENCE_TICKS, duration } from './verdict.js';
 
+/** A fault or a reconnect hides a few ticks, in which a sum over the whole window hardly moves. */
+const BRIDGED_TICKS = 10;
+
 /** Remembers when each vehicle entered the list, and keeps its colour while it stays. */
 export class Stays {
   #byVehicle = new Map();
-  #seenWholeList = false;
+  #lastWholeTick = -Infinity;
 
   update({ tick, reason, matches }) {
     // An incomplete list is no evidence that a vehicle has left, or that it was not there before.
     const whole = reason !== 'incomplete';
+    const continues = tick - this.#lastWholeTick - 1 <= BRIDGED_TICKS;
+    if (!continues) this.#byVehicle.forEach((stay) => Object.assign(stay, { since: tick, atLeast: true }));
     if (whole) {
+      this.#lastWholeTick = tick;
       const listed = new Set(matches.map(({ vehicle }) => vehicle));
       this.#byVehicle = new Map([...this.#byVehicle].filter(([vehicle]) => listed.has(vehicle)));
     }
     const ranked = matches.map((match, index) => {
       if (!this.#byVehicle.has(match.vehicle)) {
-        this.#byVehicle.set(match.vehicle, { since: tick, atLeast: !this.#seenWholeList, shade: this.#freeShade() });
+        this.#byVehicle.set(match.vehicle, { since: tick, atLeast: !continues, shade: this.#freeShade() });
       }
       const { since, atLeast, shade } = this.#byVehicle.get(match.vehicle);
       return { ...match, rank: index + 1, colour: colour(shade), ticks: tick - since + 1, atLeast };
     });
-    this.#seenWholeList ||= whole;
     return ranked;
   }
 

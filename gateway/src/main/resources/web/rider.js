@@ -3,13 +3,15 @@
 import { call, LONGEST_SILENCE_MS, pastResults, persist, results, status as askStatus } from './api.js';
 import { byId, element, keepChecking, setText, showError } from './dom.js';
 import { MatchTable, Stays } from './list.js';
-import { pause, Refusal } from './servers.js';
+import { pause, Refusal, serverNow } from './servers.js';
 import { Trails } from './trails.js';
-import { ALARMING_SILENCE_TICKS, ENDED, isLast, OLD_PATHS, OVERDUE, REFUSED, timeOf, unless, verdictOn, WAITING } from './verdict.js';
+import { ALARMING_SILENCE_TICKS, ENDED, isLast, OLD_PATHS, OVERDUE, REFUSED, STARTS_LATER, timeOf, unless, verdictOn, WAITING } from './verdict.js';
 
 /** A query that this page adds ends by itself, in case the page dies before it can delete it. */
 const OWN_QUERY_TICKS = 8 * 3600;
 const OWN_K = 10;
+/** A new query's first result comes within so many. */
+const SOON_TICKS = 6;
 const SUGGESTIONS = 4;
 const KNOWN_QUERIES = 1000;
 /** How far back servers keep results. */
@@ -30,6 +32,10 @@ export class RiderView {
   #subject = [];
   #watch = new AbortController();
   #standing = Promise.resolve([]);
+  /** By id, the queries that the page has named a rider for. It stays with those when their ids are used again. */
+  #named = new Map();
+  #rider = null;
+  #status = null;
   /** The latest verdict, and the times at which it lapses without another result or without any word from the server. */
   #claim = null;
   /** The rider's latest tick with a position, and the list as it was then. It is kept for a reload. */
@@ -37,9 +43,9 @@ export class RiderView {
   /** The latest run of ticks that are known to have no position of the rider's. */
   #quiet = null;
 
-  constructor(map, go) {
+  constructor(map, bounds, go) {
     this.#go = go;
-    this.#trails = new Trails(map);
+    this.#trails = new Trails(map, bounds);
     this.#table = new MatchTable((rider) => go({ query: null, rider }), (vehicle) => this.#trails.highlight(vehicle));
     addEventListener('pagehide', () => {
       this.#watch.abort();
@@ -60,9 +66,14 @@ export class RiderView {
     this.#standing = persist(() => call(`v1/feeds/default/queries?limit=${KNOWN_QUERIES}`)).catch(() => []);
     const queries = await this.#standing;
     byId('known-riders').replaceChildren(...queries.map(({ rider }) => new Option(rider)));
-    const buttons = queries.slice(0, SUGGESTIONS).map(({ query, rider }) =>
-      Object.assign(element('button', '', rider), { type: 'button', onclick: () => this.#go({ rider: null, query }) }));
+    const buttons = queries.slice(0, SUGGESTIONS).map((query) =>
+      Object.assign(element('button', '', query.rider), { type: 'button', onclick: () => this.#pick(query) }));
     byId('suggestions').replaceChildren(buttons.length > 0 ? 'Riders with a query:' : '', ...buttons);
+  }
+
+  #pick(query) {
+    this.#named.set(query.query, query);
+    this.#go({ rider: null, query: query.query });
   }
 
   /** Watches a `query` or a `rider`, or with no kind nothing. A watch that is already running goes on, unless `afresh`. */
@@ -74,16 +85,20 @@ export class RiderView {
     const { signal } = (this.#watch = new AbortController());
     showError(null);
     this.#trails.tryAgain();
-    const outage = this.#claim && this.#verdictNow() === OVERDUE;
+    const outage = this.#claim && this.#isOverdue();
     if (!same) this.#clear();
     if (!kind) return;
     try {
       if (!isId(id)) throw new Refusal(400, `The address names the ${kind} “${id}”, but an id is a whole number.`);
       // What was said of the list stands, and lapses, until a new result replaces the list.
       if (!this.#claim) this.#say(outage ? OVERDUE : WAITING, Infinity);
-      const status = await persist(askStatus, signal, showError);
-      const query = await (kind === 'query' ? findQuery(id, signal) : addQuery(id, status, signal));
+      const known = kind === 'query' ? this.#named.get(id) : { rider: id, own: true };
+      if (known && this.#status) this.#introduce(known);
+      const status = (this.#status = await persist(askStatus, signal, showError));
+      const query = kind === 'query' ? known ?? await findQuery(id, signal) : await addQuery(id, status, signal);
       signal.throwIfAborted();
+      if (kind === 'query') this.#named.set(id, query);
+      this.#introduce(query);
       showError(null);
       keepInTouch(signal);
       await this.#run(query, status, signal);
@@ -97,6 +112,7 @@ export class RiderView {
 
   #clear() {
     this.#remember();
+    this.#rider = null;
     this.#seen = null;
     this.#quiet = null;
     byId('watching').hidden = true;
@@ -109,19 +125,43 @@ export class RiderView {
   #remember() {
     if (!this.#seen) return;
     const others = remembered().filter(({ rider }) => rider !== this.#seen.rider);
-    const last = [{ ...this.#seen, quiet: this.#quiet, paths: this.#trails.paths() }, ...others];
+    const verdict = this.#claim?.verdict;
+    const alarm = verdict?.state === 'silent' ? verdict.alarm ?? verdict : null;
+    this.#keepPaths();
+    const last = [{ ...this.#seen, quiet: this.#quiet, alarm }, ...others];
     sessionStorage.setItem(LAST_SEEN, JSON.stringify(last.slice(0, RIDERS_REMEMBERED)));
   }
 
-  async #run({ query, rider, own }, status, signal) {
+  /** The servers forget paths after a window, and an outage or a silence can last longer. */
+  #keepPaths() {
+    const paths = Object.entries({ ...this.#seen.paths, ...this.#trails.paths() });
+    const wanted = new Set([this.#seen.rider, ...this.#seen.matches.map(({ vehicle }) => vehicle)]);
+    this.#seen.paths = Object.fromEntries(paths.filter(([vehicle]) => wanted.has(vehicle)));
+  }
+
+  /** Names the rider, and brings back any alarm from an earlier visit. It asks no server, since none may answer. */
+  #introduce({ query, rider, own }) {
+    if (rider !== this.#rider) {
+      const news = this.#isOverdue() ? OVERDUE : WAITING;
+      this.#clear();
+      this.#rider = rider;
+      this.#seen = remembered().find((last) => last.rider === rider);
+      this.#quiet = this.#seen?.quiet;
+      this.#say(unless(this.#seen?.alarm, news), Infinity);
+      if (this.#seen?.alarm) this.#showHeld(this.#status);
+    }
     byId('watching').hidden = false;
     setText('rider-name', `Rider ${rider}`);
     setText('query-name', own ? '' : `query ${query}`);
+    this.#showVerdict();
+  }
+
+  async #run(query, status, signal) {
+    const { rider, own } = query;
     const manual = status.clock === 'manual';
     const inTicks = (ticks) => (manual ? Infinity : Date.now() + ticks * status.tick_ms);
-    this.#seen ??= remembered().find((last) => last.rider === rider);
-    this.#quiet ??= this.#seen?.quiet;
-    if (this.#claim.verdict === WAITING) this.#say(WAITING, inTicks(6));
+    const ahead = Math.max(0, (query.first_tick ?? 0) - closedTick(status));
+    if (this.#claim.verdict === WAITING) this.#say(ahead > SOON_TICKS ? STARTS_LATER : WAITING, inTicks(ahead + SOON_TICKS));
     const stays = new Stays();
     const standing = own ? await this.#likeQuery(rider) : query;
     const from = await this.#readPast(standing, status, signal, (result) =>
@@ -135,22 +175,23 @@ export class RiderView {
       const verdict = verdictOn(result, { seen: this.#seen, quiet: this.#quiet, awaited: standing !== undefined }, status);
       // The next result is due a tick after this one, and late a tick after that.
       this.#say(result.reason === 'incomplete' ? unless(this.#claim.verdict, verdict) : verdict, inTicks(2));
-      this.#show(rider, matches, result.tick, status);
+      this.#show(rider, matches, result, status);
     }
   }
 
   /** A query of the page's own has no past, but another for the same rider may. */
   async #likeQuery(rider) {
     const queries = await Promise.race([this.#standing, pause(STATUS_MS)]) ?? [];
-    return queries.find((other) => other.rider === rider && other.k >= OWN_K && !other.exclude?.length)?.query;
+    return queries.find((other) => other.rider === rider && other.k >= OWN_K && !other.exclude?.length);
   }
 
   /** Takes in the results that the servers still have, and returns the tick at which the live ones should start. */
   async #readPast(query, status, signal, take) {
     const manual = status.clock === 'manual';
-    const closed = manual ? status.fixed_through : Math.floor((status.now_ms - status.close_delay_ms) / status.tick_ms) - 1;
-    if (query !== undefined && closed > 0) {
-      const past = await pastResults(query, Math.max(0, closed - PAST_TICKS + 1), closed - 1, signal);
+    const closed = closedTick(status);
+    const from = Math.max(query?.first_tick ?? 0, closed - PAST_TICKS + 1);
+    if (query !== undefined && from < closed) {
+      const past = await pastResults(query, from, closed - 1, signal);
       if (!signal.aborted) past.forEach(take);
     }
     return manual && closed >= 0 ? closed : undefined;
@@ -169,21 +210,25 @@ export class RiderView {
     const tick = result.tick - silence;
     this.#quiet = { since: tick + 1, through: result.tick };
     if (silence < ALARMING_SILENCE_TICKS || this.#seen?.tick !== tick) {
-      this.#seen = { rider, tick, listTick: result.tick, matches };
+      this.#seen = { rider, tick, listTick: result.tick, matches, paths: this.#seen?.paths };
     }
   }
 
   /** Once the rider is silent, later lists only say who passes the spot, so the last one from the ride stays. */
-  #show(rider, matches, tick, status) {
-    const held = this.#claim.verdict.state === 'silent' && this.#seen;
-    setText('list-age', held ? `OLD: the list at ${timeOf(held.listTick, status)}` : '');
-    this.#table.show(held ? held.matches : matches, status);
-    if (held) {
-      const lastTick = isLast(held, this.#quiet) ? held.tick : Infinity;
-      this.#trails.hold({ vehicle: rider, lastTick }, held.matches, held.listTick, held.paths);
-    } else {
-      this.#trails.show({ vehicle: rider }, matches, tick);
-    }
+  #show(rider, matches, { tick, reason }, status) {
+    if (this.#seen) this.#keepPaths();
+    if (this.#claim.verdict.state === 'silent' && this.#seen) return this.#showHeld(status);
+    setText('list-age', '');
+    this.#table.show(matches, status);
+    const kept = reason === 'incomplete' ? this.#seen?.paths : {};
+    return this.#trails.show({ vehicle: rider }, matches, tick, kept);
+  }
+
+  #showHeld(status) {
+    const { rider, tick, listTick, matches, paths } = this.#seen;
+    setText('list-age', `OLD: the list at ${timeOf(listTick, status)}`);
+    this.#table.show(matches, status);
+    this.#trails.hold({ vehicle: rider, lastTick: isLast(this.#seen, this.#quiet) ? tick : Infinity }, matches, listTick, paths);
   }
 
   /** Without a time at which it is overdue, the verdict is final. */
@@ -193,9 +238,14 @@ export class RiderView {
     this.#showVerdict();
   }
 
-  #verdictNow() {
+  #isOverdue() {
     const { verdict, overdueAt, silentAt } = this.#claim;
-    if (Date.now() > Math.min(overdueAt, silentAt)) return unless(verdict, OVERDUE);
+    return (verdict.news ?? verdict) === OVERDUE || Date.now() > Math.min(overdueAt, silentAt);
+  }
+
+  #verdictNow() {
+    const { verdict } = this.#claim;
+    if (this.#isOverdue()) return unless(verdict, OVERDUE);
     return verdict.state === 'exact' && this.#trails.isBehind() ? OLD_PATHS : verdict;
   }
 
@@ -212,17 +262,21 @@ export class RiderView {
   }
 }
 
+/** By the clock, since a status that was asked for before the page was frozen can come long after. */
+const closedTick = (status) =>
+  (status.clock === 'manual' ? status.fixed_through : Math.floor((serverNow() - status.close_delay_ms) / status.tick_ms) - 1);
+
 const findQuery = (id, signal) => persist(() => call(`v1/queries/${id}`), signal, showError);
 
 async function addQuery(rider, status, signal) {
   const query = String(crypto.getRandomValues(new BigUint64Array(1))[0] >> 1n);
   const until = status.clock === 'manual' ? null : status.fixed_through + OWN_QUERY_TICKS;
   const body = JSON.stringify({ rider, k: OWN_K, feed: 'map', until_tick: until });
-  await persist(() => call(`v1/queries/${query}`, { method: 'PUT', body }), signal, showError);
+  const added = await persist(() => call(`v1/queries/${query}`, { method: 'PUT', body }), signal, showError);
   const end = () => persist(() => call(`v1/queries/${query}`, { method: 'DELETE', keepalive: true })).catch(() => {});
   if (signal.aborted) end();
   signal.addEventListener('abort', end);
-  return { query, rider, own: true };
+  return { ...added, rider, own: true };
 }
 
 /** Keeps the clock and the list of servers fresh, and leaves a server that has frozen with its connections open. */

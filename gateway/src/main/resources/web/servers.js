@@ -47,7 +47,7 @@ async function sendTo(server, path, options) {
 
 /**
  * The cluster's status. If the current server is slow to give it or has no majority, others are asked too, and the page
- * moves to the first that has one.
+ * moves to the first that has one, or else to any that answers.
  */
 export function findStatus() {
   asking ??= askAround().finally(() => { asking = null; });
@@ -57,9 +57,10 @@ export function findStatus() {
 async function askAround() {
   const own = statusOf(current);
   const inMajority = async (answer) => ((await answer).status.majority === false ? Promise.reject() : answer);
-  const others = async () => Promise.any(candidates().map((server) => inMajority(statusOf(server))));
   const prompt = await Promise.race([inMajority(own).catch(() => null), pause(HEAD_START_MS)]);
-  const { server, status } = prompt ?? await Promise.any([inMajority(own), others()]).catch(() => own);
+  const others = prompt ? [] : candidates().map(statusOf);
+  const { server, status } = prompt ?? await Promise.any([own, ...others].map(inMajority))
+    .catch(() => own.catch((error) => Promise.any(others).catch(() => Promise.reject(error))));
   members = status.servers;
   if (server !== current) {
     current = server;

@@ -12,6 +12,7 @@ const NO_PATHS = new Refusal(403, 'The list is shown without paths: they need a 
 
 export class Trails {
   #map;
+  #bounds;
   #layer = L.layerGroup();
   #drawn = new Map();
   #following = true;
@@ -21,9 +22,11 @@ export class Trails {
   /** When the oldest result that the picture does not show came. */
   #behindSince = Infinity;
   #shown = null;
+  #framed = null;
   #forbidden = false;
 
-  constructor(map) {
+  constructor(map, bounds) {
+    this.#bounds = bounds;
     this.#map = map;
     map.on('dragstart', () => this.#follow(false));
     byId('recentre').onclick = () => this.#follow(true);
@@ -42,6 +45,7 @@ export class Trails {
     this.#waiting = null;
     this.#behindSince = Infinity;
     this.#shown = null;
+    this.#framed = null;
     this.#layer.clearLayers();
     this.#drawn.clear();
     this.#follow(true);
@@ -74,7 +78,11 @@ export class Trails {
    */
   hold(rider, matches, tick, kept = {}) {
     if (tick !== this.#shown?.tick || rider.lastTick > (this.#shown.lastTick ?? tick)) {
-      this.show(rider, matches, tick, { ...kept, ...this.paths() });
+      const paths = { ...kept, ...this.paths() };
+      const wanted = wantedFor(rider, matches, tick);
+      // The servers may be out of reach.
+      if (!this.#shown) this.#render(wanted, wanted.map(({ vehicle }) => (paths[vehicle] ?? []).filter((at) => at.tick <= tick)));
+      this.show(rider, matches, tick, paths);
     }
   }
 
@@ -96,7 +104,11 @@ export class Trails {
       }
     } catch (error) {
       this.#forbidden = error.status === 403;
-      if (this.#forbidden) showError(NO_PATHS);
+      if (this.#forbidden) {
+        // What is drawn would stand still beside a list that goes on.
+        this.clear();
+        showError(NO_PATHS);
+      }
       if (error.status === 401) showError(error);
     } finally {
       this.#loading = false;
@@ -105,12 +117,17 @@ export class Trails {
 
   async #load({ rider, matches, tick, kept }) {
     const generation = this.#generation;
-    const wanted = [rider, ...matches.map((match) => ({ ...match, lastTick: tick - match.silent_ticks }))];
+    const wanted = wantedFor(rider, matches, tick);
     const paths = await Promise.all(wanted.map(({ vehicle }) => pathOf(vehicle, tick, kept[vehicle])));
     if (generation !== this.#generation) return;
     this.#behindSince = this.#waiting?.since ?? Infinity;
     this.#shown = { tick, lastTick: rider.lastTick };
-    const first = this.#drawn.size === 0;
+    this.#render(wanted, paths);
+  }
+
+  /** The rider comes first. */
+  #render(wanted, paths) {
+    const [rider, ...matches] = wanted;
     this.#drawn.forEach(({ line, marker }, vehicle) => {
       if (!wanted.some((trail, i) => trail.vehicle === vehicle && paths[i].length > 0)) {
         this.#layer.removeLayer(line).removeLayer(marker);
@@ -119,8 +136,16 @@ export class Trails {
     });
     wanted.forEach((trail, i) => paths[i].length > 0 && this.#draw(trail, paths[i], i === 0));
     // Where paths share a road, the best match lies on top, and the rider's wide line under all of them.
-    [...matches, wanted[0]].forEach(({ vehicle }) => this.#drawn.get(vehicle)?.line.bringToBack());
-    if (paths[0].length > 0 && this.#map.hasLayer(this.#layer)) this.#frame(this.#drawn.get(rider.vehicle).path, first);
+    [...matches, rider].forEach(({ vehicle }) => this.#drawn.get(vehicle)?.line.bringToBack());
+    if (!this.#map.hasLayer(this.#layer)) return;
+    if (paths[0].length > 0) {
+      this.#frame(this.#drawn.get(rider.vehicle).path, this.#framed !== 'path');
+      this.#framed = 'path';
+    } else if (!this.#framed) {
+      // Not the street of the rider before.
+      this.#map.fitBounds(this.#bounds, { animate: false });
+      this.#framed = 'city';
+    }
   }
 
   #draw({ vehicle, rank, colour, lastTick }, positions, isRider) {
@@ -153,6 +178,8 @@ export class Trails {
     byId('recentre').hidden = following || this.#drawn.size === 0;
   }
 }
+
+const wantedFor = (rider, matches, tick) => [rider, ...matches.map((match) => ({ ...match, lastTick: tick - match.silent_ticks }))];
 
 /**
  * Positions newer than the result are left out, so that the picture and the list agree. Kept ones supply what the servers

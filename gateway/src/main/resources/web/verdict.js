@@ -17,6 +17,7 @@ export const timeOf = (tick, status) =>
 const stale = (headline, explanation) => ({ state: 'stale', headline: `STALE: ${headline}`, explanation });
 
 export const WAITING = { state: 'waiting', headline: 'Waiting', explanation: 'for the next result' };
+export const STARTS_LATER = { ...WAITING, explanation: 'for the query to start' };
 export const OVERDUE = stale('no new results', 'The servers are late or out of reach. The list is old.');
 export const OLD_PATHS = stale('old paths', 'The list is current, but the paths on the map could not be loaded.');
 export const ENDED = stale('the query has ended', 'No more results will come.');
@@ -26,7 +27,7 @@ export const REFUSED = stale('no new results', 'The server refuses to send more.
 export function unless(earlier, news) {
   if (earlier?.state !== 'silent') return news;
   const alarm = earlier.alarm ?? earlier;
-  return { ...alarm, alarm, explanation: `${alarm.explanation} ${news.headline}.` };
+  return { ...alarm, alarm, news, explanation: `${alarm.explanation} ${news.headline}.` };
 }
 
 /** Whether the latest position that the page knows of is certain to be the rider's last. */

@@ -68,6 +68,16 @@ class MapFailoverBrowserTest extends MapInBrowser {
     }
 
     @Test
+    void theClusterViewTakesTheWordOfAServerWithoutAMajorityIfNoOtherAnswers() {
+        try (TestGateway first = startPair(null, null)) {
+            browser.get(first.uri("/?view=cluster").toString());
+            awaitText("#speaker", "As server 0 sees it");
+            api.cluster.majority = false;
+        }
+        awaitText("#problems", "Server 1 cannot reach a majority");
+    }
+
+    @Test
     void aServerThatDiesTakesNoStaleResultsOutOfTheLastMinute() {
         api = new TestGateway(Schedule.WALL);
         open("/?view=cluster");

@@ -15,14 +15,14 @@ import org.openqa.selenium.Keys;
 @EnabledIfSystemProperty(named = "browser", matches = "true")
 class MapIncidentBrowserTest extends MapInBrowser {
     private static final String PATHS = """
-            {"type":"FeatureCollection","query_text":"7","from_tick":10,"until_tick":30,"window":5,"features":[
-            {"properties":{"vehicle_text":"5","ticks":[9,10,30]},
+            {"type":"FeatureCollection","query_text":"7","from_tick":10,"until_tick":12,"window":2,"features":[
+            {"properties":{"vehicle_text":"5","ticks":[9,11,12],"silent_ticks":[4,0,0]},
              "geometry":{"type":"LineString","coordinates":[[20,10],[20,10.001],[20.002,10.001]]}},
-            {"properties":{"vehicle_text":"9223372036854775805","ticks":[29,30],"best_rank":1,"ticks_listed":2,
-             "first_listed":29,"last_listed":30},
+            {"properties":{"vehicle_text":"9223372036854775805","ticks":[11,12],"best_rank":1,"ticks_listed":2,
+             "ranks":[2,0,1],"silent_ticks":[3,null,0]},
              "geometry":{"type":"LineString","coordinates":[[20,10.001],[20.001,10.001]]}},
-            {"properties":{"vehicle_text":"<b>8</b>","ticks":[10],"best_rank":3,"ticks_listed":1,
-             "first_listed":10,"last_listed":10},
+            {"properties":{"vehicle_text":"<b>8</b>","ticks":[10],"best_rank":1,"ticks_listed":2,
+             "ranks":[1,1,0],"silent_ticks":[0,1,null]},
              "geometry":{"type":"Point","coordinates":[20,10]}}]}""";
 
     @Test
@@ -35,7 +35,14 @@ class MapIncidentBrowserTest extends MapInBrowser {
         awaitPaths(3);
         browser.findElement(By.id("incident-tick")).sendKeys(Keys.HOME);
         awaitText("#incident-time", "Tick 10");
-        assertThat(browser.findElement(By.id("incident-matches")).getText()).isEqualTo("2 <b>8</b> 3 1");
+        awaitText("#incident-matches", "1 <b>8</b> 1 2 2 " + FOLLOWER + " silent for 3 ticks 1 2");
+        awaitText("#incident-silence", "RIDER SILENT for 4 ticks");
+        assertThat(browser.findElements(By.cssSelector("#map .rider-dot"))).isEmpty();
+
+        browser.findElement(By.id("incident-tick")).sendKeys(Keys.RIGHT);
+        awaitText("#incident-time", "Tick 11");
+        assertThat(browser.findElement(By.id("incident-matches")).getText()).isEqualTo("1 <b>8</b> 1 2");
+        assertThat(browser.findElement(By.id("incident-silence")).getText()).isEmpty();
 
         choose(Files.writeString(folder.resolve("other.json"), "{\"features\":[]}"));
         awaitText("#incident-problem", "is not a paths.geojson");
