@@ -7,6 +7,8 @@ import io.tailwatch.runtime.disk.DurableFiles;
 import io.tailwatch.runtime.disk.PrivateFiles;
 import io.tailwatch.transport.ClusterConfig;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,16 +20,22 @@ import org.slf4j.LoggerFactory;
  */
 public record DataStamp(String graph, int shards, int window, Schedule schedule) {
     private static final Logger LOG = LoggerFactory.getLogger(DataStamp.class);
-    private static final String FILE = "stamp";
+
+    /** With the replicas, which are all that a backup needs. */
+    private static final String FILE = "raft/stamp";
+
+    /** Where releases up to 0.3.0 kept it. */
+    private static final String FORMER_FILE = "stamp";
 
     /** Refuses a folder that was stamped otherwise, stamps one that has no readable stamp, and makes it private. */
     public static void require(Path dataDir, ClusterConfig config, String graphFingerprint) {
         DataStamp wanted = of(config, graphFingerprint);
-        if (!wanted.isOn(dataDir)) {
-            wanted.write(dataDir.resolve(FILE), dataDir);
+        var _ = wanted.isIn(dataDir, FORMER_FILE);
+        if (!wanted.isIn(dataDir, FILE)) {
+            wanted.write(dataDir);
         }
         try {
-            PrivateFiles.restrict(dataDir, name -> name.matches("raft|scratch|(stamp|members\\.json).*"));
+            PrivateFiles.restrict(dataDir, name -> name.matches("raft|scratch|new-cluster|(stamp|members\\.json).*"));
         } catch (IOException e) {
             throw new BadInputException("cannot make the data folder " + dataDir + " private: " + e, e);
         }
@@ -35,16 +43,17 @@ public record DataStamp(String graph, int shards, int window, Schedule schedule)
 
     /** Refuses a folder that was stamped otherwise, and writes nothing. Says whether it has a stamp. */
     public static boolean check(Path dataDir, ClusterConfig config, String graphFingerprint) {
-        return of(config, graphFingerprint).isOn(dataDir);
+        DataStamp wanted = of(config, graphFingerprint);
+        return wanted.isIn(dataDir, FILE) || wanted.isIn(dataDir, FORMER_FILE);
     }
 
     private static DataStamp of(ClusterConfig config, String graphFingerprint) {
         return new DataStamp(graphFingerprint, config.shards(), config.window(), config.schedule());
     }
 
-    private boolean isOn(Path dataDir) {
+    private boolean isIn(Path dataDir, String name) {
         try {
-            DataStamp found = Json.read(DurableFiles.read(dataDir.resolve(FILE)), DataStamp.class);
+            DataStamp found = Json.read(DurableFiles.read(dataDir.resolve(name)), DataStamp.class);
             if (!found.graph.equals(graph)) {
                 throw new BadInputException(dataDir
                         + " holds positions on another road graph; start with that graph, or create a new cluster");
@@ -53,16 +62,19 @@ public record DataStamp(String graph, int shards, int window, Schedule schedule)
                 throw new BadInputException(dataDir + " was written with other settings: " + found + ", not " + this);
             }
             return true;
-        } catch (IOException missingOrDamaged) {
+        } catch (NoSuchFileException | DurableFiles.DamagedException missingOrDamaged) {
             LOG.debug("{} has no stamp", dataDir, missingOrDamaged);
             return false;
+        } catch (IOException e) {
+            throw new BadInputException("cannot read the data folder " + dataDir + ": " + e, e);
         }
     }
 
-    private void write(Path file, Path dataDir) {
+    private void write(Path dataDir) {
         try {
-            DurableFiles.createFolder(dataDir);
-            DurableFiles.replace(file, DurableFiles.seal(Json.write(this)));
+            DurableFiles.createFolder(dataDir.resolve("raft"));
+            DurableFiles.replace(dataDir.resolve(FILE), DurableFiles.seal(Json.write(this)));
+            Files.deleteIfExists(dataDir.resolve(FORMER_FILE));
         } catch (IOException e) {
             throw new BadInputException("cannot write to the data folder " + dataDir + ": " + e, e);
         }

@@ -2,42 +2,54 @@ package io.tailwatch.consensus;
 
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.transport.Founding;
 import io.tailwatch.transport.Member;
 import java.io.IOException;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What a starting server learns from a majority before it opens any replica: whether the cluster is new, and whether
+ * What a starting server learns from a majority before its replicas take part: whether the cluster is new, and whether
  * its own disk is an older copy. Afterwards it keeps up the counters that let others learn the same.
  *
- * <p>The cluster is founded only when every founder says that it has never seen it founded. The founding names their
- * disks, so a founder that hears of it late, or after a crash, still knows that its disk is not a replacement.
+ * <p>The cluster is founded only when every founder has never seen it founded, and its {@link Founder} agrees. The
+ * founding names their disks, so a founder that hears of it late, or after a crash, still knows that its disk is not a
+ * replacement.
  */
 final class DiskCheck {
-    /** @param seen the highest counter heard from the asker */
-    record Hello(long disk, @Nullable Map<Integer, Long> founding, long seen) {}
+    /** @param seen by group, the highest counter that the asker announced while it had a replica of it */
+    record Hello(long disk, @Nullable Map<Integer, Long> founding, boolean wouldFound, Map<Integer, Long> seen) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(DiskCheck.class);
     private static final String SUBJECT = "disk";
+
     /** Clears any counter of a former disk that only an absent server has seen. */
     private static final long COUNTER_LEAP = 1_000_000;
 
     private final LocalServer local;
     private final DiskRecord diskRecord;
+    private final Founding founding;
+    private final Founder founder;
     private final List<ReplicaFolder> folders;
+    private final long startedAt = LocalServer.millis();
+    private volatile boolean wouldFound;
     private volatile boolean admitted;
     private volatile String waitingFor = "the other servers";
 
-    DiskCheck(LocalServer local, List<ReplicaFolder> folders) {
+    DiskCheck(LocalServer local, Founder founder, List<ReplicaFolder> folders) {
         this.local = local;
         this.diskRecord = local.diskRecord();
+        this.founding = local.history().founding();
+        this.founder = founder;
         this.folders = folders;
     }
 
@@ -51,62 +63,148 @@ final class DiskCheck {
 
     Hello hello(int asker) {
         listen();
-        return new Hello(diskRecord.disk(), diskRecord.founding(), diskRecord.seen(asker));
+        Map<Integer, Long> seen = new HashMap<>();
+        IntStream.range(0, local.groups())
+                .filter(group -> diskRecord.seen(asker, group) > 0)
+                .forEach(group -> seen.put(group, diskRecord.seen(asker, group)));
+        return new Hello(diskRecord.disk(), diskRecord.founding(), wouldFound, seen);
     }
 
     void tryToEnter() throws IOException {
+        Optional<String> objection = diskRecord.founding() == null ? founder.objection() : Optional.empty();
+        wouldFound = diskRecord.founding() == null && objection.isEmpty();
         List<Integer> members = local.members();
         Map<Integer, Hello> hellos = local.messenger()
                 .survey(members, Messenger.Kind.HELLO, 0, Hello.class)
                 .join();
-        hellos.put(local.self(), new Hello(diskRecord.disk(), diskRecord.founding(), 0));
-        List<Map<Integer, Long>> foundings = hellos.values().stream()
+        hellos.put(local.self(), new Hello(diskRecord.disk(), diskRecord.founding(), wouldFound, Map.of()));
+
+        Optional<Map<Integer, Long>> known = hellos.values().stream()
                 .map(Hello::founding)
                 .filter(Objects::nonNull)
-                .toList();
-        List<Integer> founders =
-                local.config().members().stream().map(Member::id).toList();
-        if (foundings.isEmpty() && !hellos.keySet().containsAll(founders)) {
-            waitingFor = "servers " + absent(founders, hellos) + ": a new cluster needs all its founders once";
+                .max(Comparator.comparing(this::namesThisDisk));
+        Optional<String> obstacle =
+                known.isPresent() ? obstacleToJoining(members, hellos) : obstacleToFounding(hellos, objection);
+        if (obstacle.isPresent()) {
+            waitingFor = obstacle.get();
             return;
         }
-        if (hellos.size() <= members.size() / 2) {
-            waitingFor = "a majority to vouch for this disk; servers " + absent(members, hellos) + " do not answer";
-            return;
-        }
-        long seen = hellos.values().stream().mapToLong(Hello::seen).max().orElseThrow();
-        boolean behind = seen > diskRecord.counter();
-        if (behind) {
-            LOG.warn(
-                    "This disk is empty or older than the one that this server last ran on; its replicas will be rebuilt");
-            diskRecord.doubtAll(Doubt.LOST);
-        }
-        if (diskRecord.founding() == null) {
-            Map<Integer, Long> founding = foundings.stream()
-                    .max(Comparator.comparing(this::namesThisDisk))
-                    .orElseGet(() -> founders.stream()
-                            .collect(Collectors.toMap(
-                                    id -> id,
-                                    id -> Objects.requireNonNull(hellos.get(id)).disk())));
-            if (namesThisDisk(founding) && !behind) {
-                found();
+        Map<Integer, Long> disks = known.orElseGet(() -> disksOf(hellos));
+        if (known.isEmpty()) {
+            founder.beginFounding();
+            if (!founding.adopt(idOf(disks))) {
+                return;
             }
-            diskRecord.setFounding(founding);
+        } else if (hellos.keySet().containsAll(members)) {
+            // This takes effect only if every ledger was lost.
+            var _ = founding.adopt(DiskRecord.UNNAMED_FOUNDING);
         }
-        diskRecord.saveAt(behind ? seen + COUNTER_LEAP : diskRecord.counter() + 1);
-        announce();
-        admitted = true;
+        enter(disks, hellos);
     }
 
     /** Raises this disk's counter, and saves it with the others' and with the replicas' progress. */
     synchronized void advance() throws IOException {
         listen();
+        diskRecord.setFoundingId(founding.id());
         diskRecord.saveAt(diskRecord.counter() + 1);
         announce();
+        founder.consumeOrder();
+        if (founders().size() == 1 && local.members().size() > 1) {
+            founder.noteGrowth();
+        }
     }
 
-    private boolean namesThisDisk(Map<Integer, Long> founding) {
-        return Objects.equals(founding.get(local.self()), diskRecord.disk());
+    private Optional<String> obstacleToFounding(Map<Integer, Hello> hellos, Optional<String> ownObjection) {
+        List<Integer> founders = founders();
+        if (!local.members().equals(founders) || !founders.contains(local.self())) {
+            return Optional.of("a server that holds the cluster's data; servers " + absent(local.members(), hellos)
+                    + " do not answer");
+        }
+        if (ownObjection.isPresent()) {
+            return ownObjection;
+        }
+        if (!hellos.keySet().containsAll(founders)) {
+            return Optional.of("servers " + absent(founders, hellos) + ": a new cluster needs all its founders once");
+        }
+        List<Integer> unwilling = founders.stream()
+                .filter(server -> !Objects.requireNonNull(hellos.get(server)).wouldFound())
+                .toList();
+        if (!unwilling.isEmpty()) {
+            return Optional.of("servers " + unwilling + " to agree that the cluster is new; their problems say how");
+        }
+        return Optional.ofNullable(founding.id())
+                .filter(heard -> !heard.equals(idOf(disksOf(hellos))))
+                .map(_ -> "a server that holds the cluster's data");
+    }
+
+    private Optional<String> obstacleToJoining(List<Integer> members, Map<Integer, Hello> hellos) throws IOException {
+        if (hellos.size() <= members.size() / 2) {
+            return Optional.of(
+                    "a majority to vouch for this disk; servers " + absent(members, hellos) + " do not answer");
+        }
+        if (members.size() > 1) {
+            return Optional.empty();
+        }
+        // A disk from before the cluster grew knows of nobody to ask.
+        if (LocalServer.millis() - startedAt < local.tuning().vouchWait().toMillis()) {
+            return Optional.of("a call from any other server");
+        }
+        if (founder.mayHaveGrown(diskRecord.isCopy())) {
+            local.acceptedLoss().read();
+            if (!local.acceptedLoss().excuses(Groups.CONTROL)) {
+                return Optional.of("a call from any other server: this disk knows of none, but may be from before some"
+                        + " were added. To go on alone, and perhaps lose saved data, create "
+                        + local.acceptedLoss().file());
+            }
+            IntStream.range(0, local.groups()).forEach(group -> diskRecord.doubt(group, Doubt.OLD_COPY));
+            diskRecord.save();
+            founder.forgetGrowth();
+        }
+        return Optional.empty();
+    }
+
+    private void enter(Map<Integer, Long> foundingDisks, Map<Integer, Hello> hellos) throws IOException {
+        Map<Integer, Long> ahead = hellos.values().stream()
+                .flatMap(hello -> hello.seen().entrySet().stream())
+                .filter(seen -> seen.getValue() > diskRecord.counter())
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max));
+        if (!ahead.isEmpty()) {
+            LOG.warn(
+                    "This disk is empty or older than the one that this server last ran on; its replicas must catch up");
+            ahead.keySet().forEach(group -> diskRecord.doubt(group, diskRecord.isCopy() ? Doubt.OLD_COPY : Doubt.LOST));
+        }
+        diskRecord.setFoundingId(founding.id());
+        if (diskRecord.founding() == null) {
+            if (namesThisDisk(foundingDisks) && ahead.isEmpty()) {
+                found();
+            }
+            diskRecord.setFounding(foundingDisks);
+        }
+        diskRecord.saveAt(
+                ahead.values().stream().map(seen -> seen + COUNTER_LEAP).reduce(diskRecord.counter() + 1, Math::max));
+        founder.consumeOrder();
+        founder.noteFounded();
+        announce();
+        admitted = true;
+    }
+
+    private List<Integer> founders() {
+        return local.config().members().stream().map(Member::id).sorted().toList();
+    }
+
+    private static Map<Integer, Long> disksOf(Map<Integer, Hello> hellos) {
+        return hellos.entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, hello -> hello.getValue().disk()));
+    }
+
+    /** Disks' ids are random, and founders that act at once get the same from them. */
+    private static String idOf(Map<Integer, Long> disks) {
+        return Long.toHexString(disks.values().stream().reduce(0L, (a, b) -> a ^ b));
+    }
+
+    private boolean namesThisDisk(Map<Integer, Long> disks) {
+        return Objects.equals(disks.get(local.self()), diskRecord.disk());
     }
 
     private void found() throws IOException {
@@ -119,18 +217,24 @@ final class DiskCheck {
         }
     }
 
+    /** Only where this disk has caught up does it outdate another, so a start on a wrong mount condemns nothing. */
     private void announce() {
-        local.liveness()
-                .mention(
-                        SUBJECT,
-                        new ByteWriter(8).unsigned(diskRecord.counter()).toArray());
+        var out = new ByteWriter(32).unsigned(diskRecord.counter());
+        IntStream.range(0, local.groups())
+                .filter(group -> diskRecord.mark(group).doubt() == Doubt.NONE)
+                .forEach(out::unsigned);
+        local.liveness().mention(SUBJECT, out.toArray());
     }
 
     private void listen() {
         for (int server : local.members()) {
-            local.liveness()
-                    .announced(server, SUBJECT)
-                    .ifPresent(bytes -> diskRecord.saw(server, new ByteReader(bytes).unsigned()));
+            local.liveness().announced(server, SUBJECT).ifPresent(bytes -> {
+                var in = new ByteReader(bytes);
+                long counter = in.unsigned();
+                while (in.hasMore()) {
+                    diskRecord.saw(server, in.unsignedInt(), counter);
+                }
+            });
         }
     }
 

@@ -3,8 +3,10 @@ package io.tailwatch.consensus;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.runtime.disk.DurableFiles;
+import io.tailwatch.transport.Founding;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.security.SecureRandom;
@@ -13,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +40,11 @@ final class DiskRecord {
     /**
      * @param birth the identity of the file that this was written to; a copy has another
      * @param founding the founders' disks, or null if this disk has never seen the cluster founded
-     * @param seen the highest counter heard from each other server
-     * @param indispensable by group, like the restarts; the first release wrote neither
+     * @param foundingId see {@link Founding}; releases up to 0.3.0 wrote none
+     * @param seen the highest counter that such a release heard from each other server, which stands for every group
+     * @param seenIn the same by server, and by each group that it then had a replica of
+     * @param restarts by group; the first release wrote none
+     * @param brokenAtMillis see {@link History}
      */
     private record Page(
             String cluster,
@@ -46,12 +52,24 @@ final class DiskRecord {
             long disk,
             String birth,
             @Nullable Map<Integer, Long> founding,
+            @Nullable String foundingId,
             long counter,
             Map<Integer, Long> seen,
+            @Nullable Map<Integer, Map<Integer, Long>> seenIn,
             Map<Integer, Mark> marks,
-            @Nullable Map<Integer, List<Integer>> indispensable,
-            @Nullable Map<Integer, List<UnprovenRestart>> restarts) {}
+            @Nullable Map<Integer, List<UnprovenRestart>> restarts,
+            long brokenAtMillis) {
+        /** A disk whose ledger was lost has an empty founding, and takes the id from the others. */
+        @Nullable
+        String knownFoundingId() {
+            return foundingId == null && founding != null && !founding.isEmpty() ? UNNAMED_FOUNDING : foundingId;
+        }
+    }
 
+    /** The id of a founding from before they had any. */
+    static final String UNNAMED_FOUNDING = "0";
+
+    private static final String FILE = "ledger";
     private static final Logger LOG = LoggerFactory.getLogger(DiskRecord.class);
 
     private static final int RESTARTS_KEPT = 16;
@@ -60,22 +78,26 @@ final class DiskRecord {
     private final String cluster;
     private final int server;
     private final long disk;
+    private final boolean copied;
     private final Map<Integer, Long> seen = new ConcurrentHashMap<>();
     private final Map<Integer, Mark> marks = new ConcurrentHashMap<>();
     private volatile @Nullable Map<Integer, Long> founding;
+    private volatile @Nullable String foundingId;
     private volatile long counter;
     private volatile OptionalLong savingSince = OptionalLong.empty();
-    private final Map<Integer, List<Integer>> indispensable = new ConcurrentHashMap<>();
+    private final Map<Integer, Map<Integer, Long>> seenIn = new ConcurrentHashMap<>();
+    private final AtomicLong brokenAtMillis = new AtomicLong();
     private final Map<Integer, List<UnprovenRestart>> restarts = new ConcurrentHashMap<>();
     private volatile Runnable onUrgent = () -> {};
 
     DiskRecord(Path folder, String cluster, int server) throws IOException {
-        this.file = folder.resolve("ledger");
+        this.file = folder.resolve(FILE);
         this.cluster = cluster;
         this.server = server;
         DurableFiles.createFolder(folder);
         DurableFiles.sync(folder);
-        Page page = read();
+        Page page = read(file);
+        copied = page != null && !page.birth().equals(birth(file));
         if (page == null) {
             disk = new SecureRandom().nextLong();
             if (Files.exists(file) || ReplicaFolder.anyIn(folder)) {
@@ -87,23 +109,44 @@ final class DiskRecord {
                 throw new BadInputException("%s belongs to server %d of cluster %s, not to server %d of cluster %s"
                         .formatted(folder, page.server(), page.cluster(), server, cluster));
             }
-            boolean copied = !page.birth().equals(birth(file));
             disk = copied ? new SecureRandom().nextLong() : page.disk();
             founding = page.founding();
+            foundingId = page.knownFoundingId();
+            brokenAtMillis.set(page.brokenAtMillis());
             counter = page.counter();
             seen.putAll(page.seen());
             marks.putAll(page.marks());
-            indispensable.putAll(Objects.requireNonNullElse(page.indispensable(), Map.of()));
+            Objects.requireNonNullElse(page.seenIn(), Map.<Integer, Map<Integer, Long>>of())
+                    .forEach((other, counters) -> seenIn.put(other, new ConcurrentHashMap<>(counters)));
             restarts.putAll(Objects.requireNonNullElse(page.restarts(), Map.of()));
             if (copied) {
                 LOG.warn("{} is a copy, so its replicas wait until other servers vouch for them", folder);
-                doubtAll(Doubt.UNPROVEN);
+                marks.keySet().forEach(group -> doubt(group, Doubt.UNPROVEN));
             }
         }
         if (founding == null) {
             // Others may found the cluster on this disk's id as soon as they hear it.
             save();
         }
+    }
+
+    static @Nullable String foundingIdIn(Path folder) throws IOException {
+        Page page = read(folder.resolve(FILE));
+        return page == null ? null : page.knownFoundingId();
+    }
+
+    /** Whether this start found the ledger to be a copy. */
+    boolean isCopy() {
+        return copied;
+    }
+
+    @Nullable
+    String foundingId() {
+        return foundingId;
+    }
+
+    void setFoundingId(@Nullable String foundingId) {
+        this.foundingId = foundingId;
     }
 
     long disk() {
@@ -123,12 +166,14 @@ final class DiskRecord {
         return counter;
     }
 
-    long seen(int other) {
-        return seen.getOrDefault(other, 0L);
+    long seen(int other, int group) {
+        return Math.max(
+                seen.getOrDefault(other, 0L),
+                seenIn.getOrDefault(other, Map.of()).getOrDefault(group, 0L));
     }
 
-    void saw(int other, long itsCounter) {
-        seen.merge(other, itsCounter, Math::max);
+    void saw(int other, int group, long itsCounter) {
+        seenIn.computeIfAbsent(other, _ -> new ConcurrentHashMap<>()).merge(group, itsCounter, Math::max);
     }
 
     Mark mark(int group) {
@@ -139,13 +184,12 @@ final class DiskRecord {
         marks.put(group, mark);
     }
 
-    List<Integer> indispensable(int group) {
-        return indispensable.getOrDefault(group, List.of());
+    long brokenAtMillis() {
+        return brokenAtMillis.get();
     }
 
-    void setIndispensable(int group, List<Integer> voters) {
-        if (!voters.equals(indispensable(group))) {
-            indispensable.put(group, voters);
+    void noteBreak(long millis) {
+        if (brokenAtMillis.getAndAccumulate(millis, Math::max) < millis) {
             onUrgent.run();
         }
     }
@@ -169,10 +213,6 @@ final class DiskRecord {
 
     void doubt(int group, Doubt doubt) {
         marks.computeIfPresent(group, (_, mark) -> new Mark(mark.doubt().worse(doubt), mark.term(), mark.committed()));
-    }
-
-    void doubtAll(Doubt doubt) {
-        marks.keySet().forEach(group -> doubt(group, doubt));
     }
 
     synchronized void save() throws IOException {
@@ -202,7 +242,18 @@ final class DiskRecord {
         Files.createFile(temporary);
         var born = Files.readAttributes(temporary, BasicFileAttributes.class).creationTime();
         Page page = new Page(
-                cluster, server, disk, birth(temporary), founding, newCounter, seen, marks, indispensable, restarts);
+                cluster,
+                server,
+                disk,
+                birth(temporary),
+                founding,
+                founding == null ? null : foundingId,
+                newCounter,
+                seen,
+                seenIn,
+                marks,
+                restarts,
+                brokenAtMillis.get());
         Files.write(temporary, DurableFiles.seal(Json.write(page)));
         // A file system without creation times reports the modification time instead.
         Files.setLastModifiedTime(temporary, born);
@@ -210,10 +261,11 @@ final class DiskRecord {
         counter = newCounter;
     }
 
-    private @Nullable Page read() {
+    /** Any other failure may pass, and is no reason to give up what the ledger says. */
+    private static @Nullable Page read(Path file) throws IOException {
         try {
             return Json.read(DurableFiles.read(file), Page.class);
-        } catch (IOException missingOrDamaged) {
+        } catch (NoSuchFileException | DurableFiles.DamagedException lost) {
             return null;
         }
     }

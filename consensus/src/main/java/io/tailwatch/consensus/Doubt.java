@@ -4,6 +4,7 @@ package io.tailwatch.consensus;
 enum Doubt {
     NONE("its disk looks whole, but so would a volume snapshot"),
     UNPROVEN("its files are a copy, or the end of its log is unreadable"),
+    OLD_COPY("its files are a copy, and older than those that this server last ran on"),
     LOST("its files are new, old or damaged");
 
     private final String reason;

@@ -6,66 +6,116 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.apache.ratis.server.protocol.TermIndex;
 
 /**
  * A bound on all that a replica can have promised before it started: it acknowledged no entry past {@code last}, and
  * voted in no term past {@code term}. A replica that honours the fence breaks no promise, whatever its disk forgot.
  *
- * @param proven false if it rests on some {@link Leeway}
+ * @param leeway what it rests on in place of proof
  */
-record Fence(long term, TermIndex last, boolean proven) {
-    /** What may stand in for proof. */
+record Fence(long term, TermIndex last, Leeway leeway) {
+    /** What may stand in for proof. A disk's own word never does, since a volume snapshot shows no fault. */
     enum Leeway {
-        NONE,
-        /** Proof is slow to come, so a disk that shows no fault is taken at its word, unless an indispensable voter is away. */
-        OWN_WORD,
+        NONE("it has proof"),
+        /** Every voter answers, from copies of the files: the cluster has been moved or restored. Any other leeway allows this. */
+        COPIES("every voter has answered, from copies of its files"),
+        /** All that a disk can have forgotten has expired. */
+        EXPIRED("all that is in doubt has expired"),
         /** The operator accepts that entries may be lost. */
-        ACCEPT_LOSS
+        ACCEPT_LOSS("the loss was accepted");
+
+        private final String reason;
+
+        Leeway(String reason) {
+            this.reason = reason;
+        }
+
+        String reason() {
+            return reason;
+        }
     }
 
     /**
-     * The fence that these replicas' statuses prove, if they prove one.
+     * The fence that these replicas' statuses give, if they give one.
      *
-     * <p>Every majority that this replica was part of holds at least n/2 of the n − 1 other voters, so any (n + 1)/2 of
-     * them include one that knows the entry or the term. The voters are those of the longest log: had a later set been
-     * committed, a majority of this one would hold it, and so would one of those asked.
+     * <p>The voters are those of the longest log: had a later set been committed, a majority of this one would hold it.
+     * During a change each set counts apart, since the old alone committed what came before and the new alone commits
+     * what follows. A sole voter has no witness, so every server must show that it holds no later log.
      */
-    static Optional<Fence> from(int self, Map<Integer, ReplicaStatus> statuses, Leeway leeway) {
+    static Optional<Fence> from(int self, List<Integer> members, Map<Integer, ReplicaStatus> statuses, Leeway allowed) {
         ReplicaStatus newest = newest(statuses.values());
-        List<ReplicaStatus> voters = newest.voters().stream()
-                .filter(statuses::containsKey)
-                .map(statuses::get)
+        if (newest.voters().isEmpty()) {
+            return Optional.empty();
+        }
+        List<Integer> alone = List.of(self);
+        boolean sole = newest.voters().equals(alone);
+        // A log that has the change away from a sole voter has all that it committed.
+        List<Witnesses> sets = newest.voterSets().stream()
+                .filter(voters -> sole || !voters.equals(alone))
+                .map(voters -> new Witnesses(self, voters, statuses))
                 .toList();
-        int needed = (newest.voters().size() + 1) / 2;
-        long witnesses = newest.voters().stream()
-                .filter(voter -> voter != self
-                        && statuses.getOrDefault(voter, ReplicaStatus.ABSENT).doubt() == Doubt.NONE)
-                .count();
-        // Copies that nothing contradicts count once everyone is heard, or a cluster could never be moved or restored.
-        boolean allAgree = voters.size() == newest.voters().size()
-                && voters.stream().filter(voter -> voter.doubt() != Doubt.LOST).count() >= needed;
-        boolean proven = witnesses >= needed || allAgree;
-        // With fewer than n/2 of them away, every majority that this replica was lately part of has another here.
-        long missed = voters.stream()
-                .flatMap(voter -> voter.indispensable().stream())
-                .distinct()
-                .filter(voter -> newest.voters().contains(voter) && !statuses.containsKey(voter))
-                .count();
-        boolean ownWord = leeway == Leeway.OWN_WORD
-                && statuses.getOrDefault(self, ReplicaStatus.ABSENT).doubt() == Doubt.NONE
-                && voters.size() > newest.voters().size() / 2
-                && missed < newest.voters().size() / 2;
-        if (!proven && !ownWord && leeway != Leeway.ACCEPT_LOSS) {
+        boolean complete = !sole || statuses.keySet().containsAll(members);
+        boolean couldElect = sets.stream().allMatch(Witnesses::areAMajority);
+
+        Leeway used;
+        if (complete && sets.stream().allMatch(Witnesses::prove)) {
+            used = Leeway.NONE;
+        } else if (allowed != Leeway.NONE && complete && sets.stream().allMatch(Witnesses::wereRestored)) {
+            used = Leeway.COPIES;
+        } else if (couldElect && (allowed == Leeway.ACCEPT_LOSS || (allowed == Leeway.EXPIRED && complete))) {
+            used = allowed;
+        } else {
             return Optional.empty();
         }
         long term =
                 statuses.values().stream().mapToLong(ReplicaStatus::term).max().orElseThrow();
-        return Optional.of(new Fence(term, newest.last(), proven));
+        return Optional.of(new Fence(term, newest.last(), used));
     }
 
-    Fence leapt() {
-        return new Fence(term + UnprovenRestart.TERM_LEAP, last, proven);
+    /** What one set of voters has answered. */
+    private record Witnesses(int self, List<Integer> voters, Map<Integer, ReplicaStatus> statuses) {
+        /** Any (n + 1)/2 of n voters include one of every majority. This replica counts only when all have answered. */
+        boolean prove() {
+            return count(voter -> doubtOf(voter) == Doubt.NONE && (voter != self || allAnswer())) >= enough();
+        }
+
+        /** Copies that were taken one after another outdate each other, and the newest then stands. */
+        boolean wereRestored() {
+            long uncontradicted = count(voter -> doubtOf(voter) == Doubt.NONE || doubtOf(voter) == Doubt.UNPROVEN);
+            long copies = count(voter -> doubtOf(voter) == Doubt.UNPROVEN || doubtOf(voter) == Doubt.OLD_COPY);
+            return allAnswer() && (uncontradicted >= enough() || copies == voters.size());
+        }
+
+        boolean areAMajority() {
+            return count(statuses::containsKey) > voters.size() / 2;
+        }
+
+        private boolean allAnswer() {
+            return statuses.keySet().containsAll(voters);
+        }
+
+        private int enough() {
+            return (voters.size() + 1) / 2;
+        }
+
+        private long count(Predicate<Integer> test) {
+            return voters.stream().filter(test).count();
+        }
+
+        private Doubt doubtOf(int voter) {
+            return statuses.getOrDefault(voter, ReplicaStatus.ABSENT).doubt();
+        }
+    }
+
+    boolean proven() {
+        return leeway == Leeway.NONE;
+    }
+
+    Fence leapt(long heardTerm, long nowMillis) {
+        return new Fence(
+                UnprovenRestart.leap(Math.max(term, heardTerm), nowMillis, leeway == Leeway.EXPIRED), last, leeway);
     }
 
     static ReplicaStatus newest(Collection<ReplicaStatus> statuses) {

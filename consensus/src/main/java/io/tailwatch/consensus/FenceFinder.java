@@ -2,14 +2,13 @@ package io.tailwatch.consensus;
 
 import io.tailwatch.runtime.Futures;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -33,12 +32,13 @@ final class FenceFinder {
     private final TargetPlacement placement;
     private final Executor thread;
     private final RepeatedFailure failures;
-    private final Path acceptLoss;
+    private final Patience patience;
 
     private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
     private long askAllAt;
     private long contentAt = LocalServer.millis();
     private volatile @Nullable String problem;
+    private List<Integer> awaited = List.of();
 
     FenceFinder(
             LocalServer local,
@@ -48,7 +48,7 @@ final class FenceFinder {
             TargetPlacement placement,
             Executor thread,
             RepeatedFailure failures,
-            Path acceptLoss) {
+            Patience patience) {
         this.local = local;
         this.group = group;
         this.keeper = keeper;
@@ -56,7 +56,7 @@ final class FenceFinder {
         this.placement = placement;
         this.thread = thread;
         this.failures = failures;
-        this.acceptLoss = acceptLoss;
+        this.patience = patience;
         restartWait();
     }
 
@@ -68,9 +68,9 @@ final class FenceFinder {
         long now = LocalServer.millis();
         Replica replica = keeper.replica();
         boolean unfenced = replica != null && !keeper.gate().hasFence();
-        int patience = directory.involves(group, local.self()) ? LEADERLESS_MILLIS : DROPPED_MILLIS;
+        int quietMillis = directory.involves(group, local.self()) ? LEADERLESS_MILLIS : DROPPED_MILLIS;
         boolean content = replica != null
-                ? !unfenced && (replica.info().isLeader() || keeper.gate().silentMillis() < patience)
+                ? !unfenced && (replica.info().isLeader() || keeper.gate().silentMillis() < quietMillis)
                 : keeper.isEmpty() && directory.leader(group).isPresent();
         // A server that should hold no replica waits before it asks. At the start of a large cluster no leader is
         // known yet, and every server would otherwise ask every other about every group.
@@ -80,7 +80,11 @@ final class FenceFinder {
             restartWait();
         } else if (asking.isDone() && !stranger && (unfenced || now >= askAllAt)) {
             Set<Integer> servers = new HashSet<>(replica == null ? List.of() : replica.voters());
+            boolean alone = servers.equals(Set.of(local.self()));
             Fence.Leeway leeway = now >= askAllAt ? widen(servers, now) : Fence.Leeway.NONE;
+            if (alone) {
+                servers.addAll(local.members());
+            }
             asking = Futures.after(
                     local.messenger().survey(servers, Messenger.Kind.STATUS, group, ReplicaStatus.class),
                     thread,
@@ -92,7 +96,7 @@ final class FenceFinder {
     private Fence.Leeway widen(Set<Integer> servers, long now) {
         local.members().stream().filter(local.liveness()::isUp).forEach(servers::add);
         askAllAt = now + RECHECK_MILLIS;
-        return Files.exists(acceptLoss) ? Fence.Leeway.ACCEPT_LOSS : Fence.Leeway.OWN_WORD;
+        return patience.leeway();
     }
 
     /** The wait for proof starts anew, as when the replica has just been opened. */
@@ -124,6 +128,15 @@ final class FenceFinder {
             return;
         }
         statuses.put(local.self(), own.get());
+        try {
+            decide(asked, statuses, leeway);
+        } catch (IOException e) {
+            failures.note(e);
+        }
+    }
+
+    private void decide(@Nullable Replica replica, Map<Integer, ReplicaStatus> statuses, Fence.Leeway offered)
+            throws IOException {
         List<Integer> voters = Fence.newest(statuses.values()).voters();
         long waited = LocalServer.millis() - contentAt;
         // A voter whose server is up is most likely still opening its files.
@@ -131,49 +144,104 @@ final class FenceFinder {
                 && voters.stream()
                         .anyMatch(voter ->
                                 !statuses.containsKey(voter) && local.liveness().isUp(voter));
-        Optional<Fence> fence = Fence.from(local.self(), statuses, proofIsNear ? Fence.Leeway.NONE : leeway);
-        if (asked != null && fence.isPresent() && !keeper.gate().caughtUp(asked)) {
-            adopt(asked, fence.get(), statuses);
-            keeper.replay(asked);
+        boolean leaderless = statuses.values().stream().noneMatch(ReplicaStatus::settledLeader);
+        boolean voter = voters.contains(local.self());
+        Fence.Leeway leeway = voter && leaderless && !proofIsNear ? offered : Fence.Leeway.NONE;
+        Optional<Fence> fence = Fence.from(local.self(), local.members(), statuses, leeway);
+        if (replica != null) {
+            if (fence.isPresent() && !keeper.gate().caughtUp(replica)) {
+                adopt(replica, fence.get(), statuses);
+                keeper.replay(replica);
+            }
+            if (leaderless && keeper.gate().hasFence()) {
+                followLeap(replica, statuses);
+            }
         }
         if (keeper.isDamaged() && fence.isPresent()) {
-            keeper.setAsideDamaged(fence.get().proven(), fence.get().term());
+            keeper.setAsideDamaged(
+                    fence.get().proven() || fence.get().leeway() == Fence.Leeway.EXPIRED,
+                    fence.get().term());
         }
-        boolean voter = voters.contains(local.self());
-        if (fence.isEmpty()
+        if (offered == Fence.Leeway.NONE || waited <= LEADERLESS_MILLIS) {
+            return;
+        }
+        if (voters.isEmpty()) {
+            decideWithoutReplicas(statuses, offered);
+        } else if (fence.isEmpty()
                 && voter
                 && !proofIsNear
-                && leeway != Fence.Leeway.NONE
-                && waited > LEADERLESS_MILLIS
-                && !keeper.gate().hasFence()) {
-            complain(voters, statuses);
+                && (replica == null || !keeper.gate().caughtUp(replica))) {
+            complain(statuses, unheard(voters, statuses));
+        } else {
+            problem = null;
         }
-        boolean leaderless = statuses.values().stream().noneMatch(ReplicaStatus::settledLeader);
-        if (keeper.isEmpty() && voter && fence.isPresent() && leaderless && waited > LEADERLESS_MILLIS) {
+        if (keeper.isEmpty() && voter && fence.isPresent() && leaderless) {
             asking = fetchSnapshot(statuses);
         }
     }
 
-    private void adopt(Replica replica, Fence fence, Map<Integer, ReplicaStatus> statuses) {
+    /** One server acts for all, and only once each has said that it has nothing. */
+    private void decideWithoutReplicas(Map<Integer, ReplicaStatus> statuses, Fence.Leeway leeway) throws IOException {
+        if (!statuses.keySet().containsAll(local.members())
+                || placement.of(group).getFirst() != local.self()) {
+            problem = null;
+        } else if (leeway == Fence.Leeway.COPIES) {
+            complain(statuses, List.of());
+        } else {
+            keeper.beginAnew(leeway);
+        }
+    }
+
+    private void adopt(Replica replica, Fence fence, Map<Integer, ReplicaStatus> statuses) throws IOException {
         LOG.debug("The replica of {} has {}", Groups.name(group), fence);
-        if (fence.proven() || keeper.gate().hasFence()) {
+        if (fence.proven()) {
             keeper.gate().setFence(fence);
             return;
         }
+        if (keeper.gate().fence().filter(held -> held.reachedBy(fence.last())).isPresent()) {
+            // It is only waiting to be sent that log.
+            return;
+        }
+        long now = local.liveness().nowMillis();
+        Fence leapt = fence.leapt(directory.term(group), now);
+        keeper.giveUpAfter(leapt);
+        if (fence.leeway() != Fence.Leeway.EXPIRED) {
+            local.history().noteBreak(now);
+        }
+        raiseTerm(replica, leapt.term());
+        keeper.gate().setFence(leapt);
+        LOG.warn(
+                "The replica of {} goes on from entry {} without proof from servers {}, since {}",
+                Groups.name(group),
+                fence.last().getIndex(),
+                unheard(replica.voters(), statuses),
+                fence.leeway().reason());
+    }
+
+    /** A voter whose fence has leapt refuses every candidate of an earlier term without a word. */
+    private void followLeap(Replica replica, Map<Integer, ReplicaStatus> statuses) {
+        long highest =
+                statuses.values().stream().mapToLong(ReplicaStatus::term).max().orElseThrow();
+        if (highest - replica.info().getCurrentTerm() >= UnprovenRestart.LEAST_LEAP) {
+            raiseTerm(replica, highest);
+        }
+    }
+
+    private void raiseTerm(Replica replica, long term) {
         try {
-            replica.raiseTerm(fence.leapt().term());
-            keeper.gate().setFence(fence.leapt());
-            LOG.warn(
-                    "The replica of {} goes on from entry {} without proof from servers {}",
-                    Groups.name(group),
-                    fence.last().getIndex(),
-                    unheard(replica.voters(), statuses));
+            replica.raiseTerm(term);
         } catch (IOException e) {
             LOG.debug("The replica of {} is no voter yet", Groups.name(group), e);
         }
     }
 
+    /** The voters whose word is missing, or, where there is no other voter, the servers that do not answer. */
     private List<Integer> unheard(List<Integer> voters, Map<Integer, ReplicaStatus> statuses) {
+        if (voters.size() <= 1) {
+            return local.members().stream()
+                    .filter(server -> !statuses.containsKey(server))
+                    .toList();
+        }
         return voters.stream()
                 .filter(voter -> voter != local.self())
                 .filter(voter ->
@@ -201,6 +269,7 @@ final class FenceFinder {
                 (bytes, failure) -> {
                     try {
                         if (failure == null && bytes.length > 0 && keeper.isEmpty()) {
+                            keeper.learnOf(Fence.newest(statuses.values()).restarts());
                             keeper.install(Snapshot.decode(bytes));
                         }
                     } catch (IOException e) {
@@ -209,14 +278,26 @@ final class FenceFinder {
                 });
     }
 
-    private void complain(List<Integer> voters, Map<Integer, ReplicaStatus> statuses) {
+    private void complain(Map<Integer, ReplicaStatus> statuses, List<Integer> servers) {
         Doubt doubt = statuses.getOrDefault(local.self(), ReplicaStatus.ABSENT).doubt();
-        String message = ("nothing vouches for the replica of %s: %s. It waits for servers %s with their own disks;"
-                        + " to go on without them, and perhaps lose saved data, create %s")
-                .formatted(Groups.name(group), doubt.reason(), unheard(voters, statuses), acceptLoss);
-        if (!message.equals(problem)) {
+        OptionalLong left = patience.millisLeft();
+        String message =
+                "nothing vouches for the replica of %s: %s. %s%s; to go on now, and perhaps lose saved data, create %s"
+                        .formatted(
+                                Groups.name(group),
+                                doubt.reason(),
+                                servers.isEmpty()
+                                        ? "No other server has one, so it waits"
+                                        : "It waits for servers " + servers + " with their own disks",
+                                left.isEmpty()
+                                        ? ", however long"
+                                        : ", at most %d s more, until the positions in doubt have expired"
+                                                .formatted(Math.ceilDiv(left.getAsLong(), 1_000)),
+                                local.acceptedLoss().file());
+        if (problem == null || !servers.equals(awaited)) {
             LOG.warn("{}", message);
         }
+        awaited = servers;
         problem = message;
     }
 }

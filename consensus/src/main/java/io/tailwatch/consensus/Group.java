@@ -4,7 +4,6 @@ import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +32,7 @@ final class Group {
     private final ThreadPoolExecutor thread;
     private final ReplicaKeeper keeper;
     private final LeaderDirectory directory;
+    private final Patience patience;
     private final FenceFinder fenceFinder;
     private final Succession succession;
     private final ReplicaMover mover;
@@ -49,7 +49,6 @@ final class Group {
             LeaderDirectory directory,
             TargetPlacement placement,
             AtomicBoolean feeding,
-            Path acceptLoss,
             ScheduledExecutorService timer) {
         this.timer = timer;
         self = local.self();
@@ -58,7 +57,8 @@ final class Group {
         this.directory = directory;
         thread = OwnThread.named("group-" + number);
         failures = new RepeatedFailure(Groups.name(number), LocalServer::millis);
-        fenceFinder = new FenceFinder(local, number, keeper, directory, placement, this::submit, failures, acceptLoss);
+        patience = new Patience(local, number, directory);
+        fenceFinder = new FenceFinder(local, number, keeper, directory, placement, this::submit, failures, patience);
         succession = new Succession(local, number, keeper, this::submit, failures, () -> placement.of(number));
         mover = new ReplicaMover(local, number, placement, directory, feeding);
     }
@@ -89,6 +89,7 @@ final class Group {
         if (replica != null) {
             replica.withdrawProposalsUnlessLeading();
         }
+        patience.review(keeper.isVouchedFor());
         // Most groups of a large cluster are elsewhere, and then need no thread here.
         if (keeper.isEmpty()
                 && !keeper.holdsReplacedFiles()
@@ -148,6 +149,7 @@ final class Group {
             fenceFinder.tend();
             mover.forgetStepUnlessLeading(replica);
             if (replica != null) {
+                directory.assumeVoters(number, replica.voters());
                 replica.keepAlive();
                 succession.tend(replica);
                 mover.tend(replica);
@@ -178,7 +180,7 @@ final class Group {
             } else if (kind == Messenger.Kind.GIVE_SNAPSHOT) {
                 var in = new ByteReader(request, Messenger.HEADER);
                 keeper.noteProgress();
-                keeper.setAsideIfUndone(List.of(Json.read(in.block(), UnprovenRestart[].class)));
+                keeper.learnOf(List.of(Json.read(in.block(), UnprovenRestart[].class)));
                 reply = keeper.install(Snapshot.decode(in.block())) ? new byte[1] : reply;
                 tend();
             } else if (replica == null || replica.failure().isPresent()) {

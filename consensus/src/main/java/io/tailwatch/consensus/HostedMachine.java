@@ -41,6 +41,7 @@ final class HostedMachine extends BaseStateMachine {
     private final Supplier<Optional<? extends Throwable>> damage;
     private @Nullable Machine machine;
     private volatile Snapshot snapshot;
+    private volatile LogPlace given;
     private volatile @Nullable Throwable failure;
 
     HostedMachine(
@@ -57,6 +58,7 @@ final class HostedMachine extends BaseStateMachine {
         damage = machine::damage;
         voterChanges.put(snapshot.voters().getIndex(), snapshot.voters());
         setLastAppliedTermIndex(snapshot.at());
+        given = new LogPlace(snapshot.at().getTerm(), snapshot.at().getIndex());
     }
 
     void restore() {
@@ -65,6 +67,11 @@ final class HostedMachine extends BaseStateMachine {
                 machine.restore(new Machine.Checkpoint(snapshot.at().getIndex(), snapshot.state()));
             }
         }
+    }
+
+    /** The last entry that the machine has been given. */
+    LogPlace given() {
+        return given;
     }
 
     Snapshot snapshot() {
@@ -131,6 +138,7 @@ final class HostedMachine extends BaseStateMachine {
                 return CompletableFuture.completedFuture(SKIPPED);
             }
             try {
+                given = new LogPlace(entry.getTerm(), entry.getIndex());
                 byte[] reply = machine.apply(entry.getIndex(), bytes.slice());
                 updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
                 return CompletableFuture.completedFuture(Message.valueOf(UnsafeByteOperations.unsafeWrap(reply)));
@@ -144,8 +152,14 @@ final class HostedMachine extends BaseStateMachine {
     @Override
     public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto voters) {
         // Every term begins with such an entry.
-        if (term - voterChanges.lastEntry().getValue().getTerm() >= UnprovenRestart.TERM_LEAP) {
-            onRestart.accept(new UnprovenRestart(term, index));
+        if (term - voterChanges.lastEntry().getValue().getTerm() >= UnprovenRestart.LEAST_LEAP) {
+            UnprovenRestart restart = new UnprovenRestart(term, index);
+            onRestart.accept(restart);
+            synchronized (machineLock) {
+                if (machine != null && failure == null && restart.followsExpiry()) {
+                    machine.expireAsOf(UnprovenRestart.millisOf(term));
+                }
+            }
         }
         var entry = LogEntryProto.newBuilder().setTerm(term).setIndex(index).setConfigurationEntry(voters);
         voterChanges.put(index, entry.build());

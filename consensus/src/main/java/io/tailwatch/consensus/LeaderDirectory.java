@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,12 +46,15 @@ final class LeaderDirectory {
     private final Map<Integer, Heard> groups = new ConcurrentHashMap<>();
     private final Map<Integer, ByteBuffer> lastAnnounced = new HashMap<>();
     private final Set<Integer> caughtUp = ConcurrentHashMap.newKeySet();
-    private final List<List<Integer>> founding;
+
+    /** The voters of each group until its leader is heard. */
+    private final List<List<Integer>> assumed;
+
     private @Nullable List<Claim> own;
 
     LeaderDirectory(ClusterConfig config, Liveness liveness) {
         this.liveness = liveness;
-        founding = TargetPlacement.founding(config);
+        assumed = new CopyOnWriteArrayList<>(TargetPlacement.founding(config));
     }
 
     OptionalInt leader(int group) {
@@ -60,6 +64,13 @@ final class LeaderDirectory {
                 : OptionalInt.empty();
     }
 
+    /** This server's own replica knows better than the founders' placement, however the cluster has changed. */
+    void assumeVoters(int group, List<Integer> voters) {
+        if (!groups.containsKey(group)) {
+            assumed.set(group, voters);
+        }
+    }
+
     long term(int group) {
         Heard heard = groups.get(group);
         return heard == null ? 0 : heard.claim().term();
@@ -67,7 +78,7 @@ final class LeaderDirectory {
 
     List<Integer> replicas(int group) {
         Heard heard = groups.get(group);
-        return heard == null ? founding.get(group) : heard.claim().ready();
+        return heard == null ? assumed.get(group) : heard.claim().ready();
     }
 
     boolean hasQuorum(int group) {
@@ -77,19 +88,19 @@ final class LeaderDirectory {
 
     private List<Integer> voters(int group) {
         Heard heard = groups.get(group);
-        return heard == null ? founding.get(group) : heard.claim().voters();
+        return heard == null ? assumed.get(group) : heard.claim().voters();
     }
 
     /** See {@link HostedGroups#ready}. */
     boolean isReady(int self) {
-        for (int group = 0; group < founding.size(); group++) {
+        for (int group = 0; group < assumed.size(); group++) {
             // A replica that comes here later catches up before it votes.
             if (leader(group).isPresent()
                     && (replicas(group).contains(self) || !voters(group).contains(self))) {
                 caughtUp.add(group);
             }
         }
-        return IntStream.range(0, founding.size())
+        return IntStream.range(0, assumed.size())
                 .noneMatch(group -> voters(group).contains(self) && !caughtUp.contains(group) && hasQuorum(group));
     }
 
@@ -116,7 +127,7 @@ final class LeaderDirectory {
     }
 
     long shardsLedBy(int server) {
-        return IntStream.range(1, founding.size())
+        return IntStream.range(1, assumed.size())
                 .filter(group -> leader(group).equals(OptionalInt.of(server)))
                 .count();
     }

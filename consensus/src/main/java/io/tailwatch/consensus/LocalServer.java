@@ -12,6 +12,8 @@ record LocalServer(
         Liveness liveness,
         Messenger messenger,
         DiskRecord diskRecord,
+        History history,
+        AcceptedLoss acceptedLoss,
         Tuning tuning,
         Runnable onLeadChange) {
     static long millis() {

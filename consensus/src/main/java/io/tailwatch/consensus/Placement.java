@@ -74,10 +74,10 @@ final class Placement {
         return groups;
     }
 
-    /** The first servers that are up, taken from each zone in turn. */
+    /** The first servers that are up, taken from each zone in turn. Any three of four vouch for each other after a restart. */
     private List<Integer> controlVoters(List<Integer> up, List<Integer> all) {
         List<Integer> voters = new ArrayList<>();
-        while (voters.size() < (all.size() >= CONTROL_VOTERS ? CONTROL_VOTERS : copies)) {
+        while (voters.size() < Math.min(CONTROL_VOTERS, all.size())) {
             voters.add(all.stream()
                     .filter(server -> !voters.contains(server))
                     .min(Comparator.<Integer, Boolean>comparing(server -> !up.contains(server))

@@ -1,11 +1,13 @@
 package io.tailwatch.consensus;
 
+import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.runtime.Futures;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Drain;
+import io.tailwatch.transport.Founding;
 import io.tailwatch.transport.Liveness;
-import io.tailwatch.transport.Member;
+import io.tailwatch.transport.Network;
 import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Topic;
 import java.io.IOException;
@@ -14,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +29,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +41,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(RatisGroups.class);
+    private static final String FOLDER = "raft";
     private static final int POKE_MILLIS = 200;
     private static final int RECORD_MILLIS = 500;
     private static final int DISK_CHECK_MILLIS = 50;
@@ -64,21 +69,32 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     private long complainAt = LocalServer.millis() + COMPLAIN_MILLIS;
 
     /**
-     * Raft traffic travels over {@code peers}, so it has their address and their TLS.
+     * Raft traffic travels over the network's connections, so it has their address and their TLS.
      *
+     * @param configFolder where the {@link FoundingRecord} is
+     * @param network was started with {@link #foundingIn} the data folder
      * @throws BadInputException if the folder belongs to another server or cluster, or has a newer format
      */
-    public RatisGroups(ClusterConfig config, Member self, Path dataDir, Peers peers, Liveness liveness) {
-        this(config, self, dataDir, peers, liveness, Tuning.DEFAULT);
+    public RatisGroups(ClusterConfig config, Path dataDir, Path configFolder, Network network) {
+        this(config, dataDir, configFolder, network, network, Tuning.DEFAULT);
     }
 
-    RatisGroups(ClusterConfig config, Member self, Path dataDir, Peers peers, Liveness liveness, Tuning tuning) {
+    RatisGroups(ClusterConfig config, Path dataDir, Path configFolder, Peers peers, Network network, Tuning tuning) {
         this.peers = peers;
-        folder = dataDir.resolve("raft");
+        Liveness liveness = network.liveness();
+        folder = dataDir.resolve(FOLDER);
         try {
-            DiskRecord diskRecord = new DiskRecord(folder, config.clusterId(), self.id());
+            DiskRecord diskRecord = new DiskRecord(folder, config.clusterId(), network.self());
             local = new LocalServer(
-                    config, self.id(), liveness, new Messenger(peers, liveness), diskRecord, tuning, this::pokeSoon);
+                    config,
+                    network.self(),
+                    liveness,
+                    new Messenger(peers, liveness),
+                    diskRecord,
+                    new History(network.founding(), diskRecord, liveness),
+                    new AcceptedLoss(folder, config.shards() + 1),
+                    tuning,
+                    this::pokeSoon);
             lost = ReplicaFolder.setAsideIn(folder);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot use " + folder + ": " + e, e);
@@ -86,15 +102,24 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         folders = IntStream.range(0, local.groups())
                 .mapToObj(group -> new ReplicaFolder(folder, config.clusterId(), group))
                 .toList();
-        diskCheck = new DiskCheck(local, folders);
+        diskCheck = new DiskCheck(
+                local, new Founder(new FoundingRecord(configFolder, config.clusterId()), dataDir), folders);
         directory = new LeaderDirectory(config, liveness);
         placement = new TargetPlacement(config, liveness, tuning.replaceAfter());
+    }
+
+    /** The founding that the replicas in a data folder come from, if it has any. */
+    public static Founding foundingIn(Path dataDir) {
+        try {
+            return new Founding(DiskRecord.foundingIdIn(dataDir.resolve(FOLDER)));
+        } catch (IOException e) {
+            throw new BadInputException("cannot read the data folder " + dataDir + ": " + e, e);
+        }
     }
 
     @Override
     public void start(IntFunction<Machine> newMachine) {
         AtomicBoolean feeding = new AtomicBoolean();
-        Path acceptLoss = folder.resolve("accept-loss");
         groups = IntStream.range(0, local.groups())
                 .mapToObj(number -> {
                     ReplicaKeeper keeper = new ReplicaKeeper(
@@ -103,7 +128,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
                             folders.get(number),
                             new Takeover(number, local.liveness(), directory),
                             newMachine);
-                    return new Group(local, number, keeper, directory, placement, feeding, acceptLoss, poker);
+                    return new Group(local, number, keeper, directory, placement, feeding, poker);
                 })
                 .toList();
         peers.serve(Topic.REPLICAS, this::handle);
@@ -111,9 +136,10 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         repeat(poker, "tend the groups", POKE_MILLIS, this::poke);
         local.liveness().onVerdict(this::pokeSoon);
         local.liveness().onAnnouncement(LeaderDirectory.SUBJECT, this::pokeSoon);
+        local.liveness().onAnnouncement(History.SUBJECT, this::pokeSoon);
         local.liveness().onAnnouncement(Drain.SUBJECT, this::pokeSoon);
-        // Reading the logs overlaps the wait for other servers. A sole voter would elect itself without any fence.
-        if (local.diskRecord().founding() != null && local.config().members().size() > 1) {
+        // Reading the logs overlaps the wait for other servers.
+        if (local.diskRecord().founding() != null) {
             groups.forEach(Group::preload);
         }
         chores.execute(this::enter);
@@ -200,11 +226,29 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     }
 
     @Override
+    public LogPlace applied(int group) {
+        Replica replica = replica(group);
+        return replica == null ? LogPlace.NONE : replica.machine().given();
+    }
+
+    @Override
+    public boolean wasUndone(int group, LogPlace place) {
+        TermIndex entry = TermIndex.valueOf(place.term(), place.index());
+        return local.diskRecord().restarts(group).stream().anyMatch(restart -> restart.undid(entry));
+    }
+
+    @Override
+    public Optional<String> history() {
+        return Optional.ofNullable(local.history().name());
+    }
+
+    @Override
     public List<String> problems() {
         List<String> problems = new ArrayList<>(failingChores.values());
         if (!diskCheck.admitted()) {
             problems.add("waiting for " + diskCheck.waitingFor());
         }
+        local.history().founding().problem().ifPresent(problems::add);
         lost.forEach(files -> problems.add("saved data was lost: its group went on without entries that are in " + files
                 + ". Results since then may be wrong; move the folder away to end this report"));
         groups.forEach(group -> group.problem().ifPresent(problems::add));
@@ -247,6 +291,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     }
 
     private void poke() {
+        local.history().refresh();
         directory.refresh(
                 groups.stream().flatMap(group -> group.claim().stream()).toList());
         if (diskCheck.admitted()) {
@@ -276,6 +321,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
 
     private void record() throws IOException {
         diskCheck.advance();
+        local.acceptedLoss().read();
         lost = ReplicaFolder.setAsideIn(folder);
     }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
@@ -49,6 +50,38 @@ final class RatisInternals {
             }
         } catch (ReflectiveOperationException e) {
             throw new IOException("cannot close a segment of " + log, e);
+        }
+    }
+
+    /**
+     * Ratis's public call works only on a running replica, whose timer may have fired by then. A paused replica still becomes
+     * a candidate, with no timer and no election, so it is made a follower again.
+     */
+    static void pauseElections(RaftServer.Division replica, boolean paused) throws IOException {
+        synchronized (replica) {
+            try {
+                Object role = field(replica, "role");
+                method(role, "setLeaderElectionPause", boolean.class).invoke(role, paused);
+                if (replica.getInfo().isCandidate()) {
+                    method(
+                                    replica,
+                                    "changeToFollower",
+                                    long.class,
+                                    boolean.class,
+                                    boolean.class,
+                                    Object.class,
+                                    AtomicBoolean.class)
+                            .invoke(
+                                    replica,
+                                    replica.getInfo().getCurrentTerm(),
+                                    true,
+                                    false,
+                                    "paused",
+                                    new AtomicBoolean());
+                }
+            } catch (ReflectiveOperationException e) {
+                throw new IOException("cannot pause the elections of " + replica, e);
+            }
         }
     }
 

@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -23,6 +24,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -54,6 +56,7 @@ final class Replica implements AutoCloseable {
     private final ArrayDeque<Long> checkpoints = new ArrayDeque<>();
     private long purgedFreelyAt = LocalServer.millis();
     private boolean closed;
+    private boolean electionsPaused;
 
     /** One write is timed at a time. */
     private volatile Write timed = new Write(-1, 0);
@@ -88,6 +91,10 @@ final class Replica implements AutoCloseable {
                 .build();
         try {
             machine.restore();
+            electionsPaused = snapshot.hasSoleVoter();
+            if (electionsPaused) {
+                RatisInternals.pauseElections(server.getDivision(groupId), true);
+            }
             server.start();
             division = server.getDivision(groupId);
             RatisInternals.useVoteFile(log(), new VoteFile(folder.vote(), log().loadMetadata(), machine::fail));
@@ -187,6 +194,26 @@ final class Replica implements AutoCloseable {
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    /** The voters, and during a change those before it too. */
+    List<List<Integer>> voterSets() {
+        RaftConfiguration conf = division.getRaftConf();
+        return Stream.of(conf.getCurrentPeers(), conf.getPreviousPeers())
+                .filter(peers -> !peers.isEmpty())
+                .map(peers -> peers.stream()
+                        .map(peer -> RatisNames.server(peer.getId()))
+                        .sorted()
+                        .toList())
+                .toList();
+    }
+
+    /** A replica that may take itself for the sole voter opens with its elections paused, until this allows them. */
+    void reviewElections(boolean allowed) throws IOException {
+        if (electionsPaused) {
+            RatisInternals.pauseElections(division, !allowed);
+            electionsPaused = !allowed;
+        }
     }
 
     long votersIndex() {

@@ -148,7 +148,17 @@ final class ReplicaFolder {
 
     /** Keeps the files for the operator, out of the replica's way. */
     void setAside(long term) throws IOException {
-        DurableFiles.publish(root, root.resolveSibling(LOST_PREFIX + root.getFileName() + "-term-" + term));
+        DurableFiles.publish(root, lost(term));
+    }
+
+    /** Keeps for the operator what was cut off or replaced, if anything. The folder itself reports the loss. */
+    void setAsideReplaced(long term) throws IOException {
+        DurableFiles.createFolder(replaced);
+        DurableFiles.publish(replaced, lost(term));
+    }
+
+    private Path lost(long term) {
+        return root.resolveSibling(LOST_PREFIX + root.getFileName() + "-term-" + term);
     }
 
     void moveToReplaced() throws IOException {

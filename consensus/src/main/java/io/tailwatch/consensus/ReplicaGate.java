@@ -2,11 +2,11 @@ package io.tailwatch.consensus;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -26,7 +26,6 @@ final class ReplicaGate {
     private final Predicate<List<UnprovenRestart>> undone;
     private volatile @Nullable Fence fence;
     private volatile long heardAt = LocalServer.millis();
-    private volatile long inStepAt = Long.MIN_VALUE;
     private volatile CompletableFuture<?> writing = CompletableFuture.completedFuture(null);
 
     /** {@code undone} is asked before a leader's entries replace any here, and true refuses them. */
@@ -42,6 +41,10 @@ final class ReplicaGate {
         this.fence = fence;
     }
 
+    Optional<Fence> fence() {
+        return Optional.ofNullable(fence);
+    }
+
     boolean hasFence() {
         return fence != null;
     }
@@ -51,30 +54,37 @@ final class ReplicaGate {
         return now != null && now.reachedBy(replica.last());
     }
 
+    /** As a sole voter, which asks nobody for a vote, and so never passes this gate. */
+    boolean mayElectItself(Replica replica) {
+        Fence now = fence;
+        return now != null
+                && now.reachedBy(replica.last())
+                && now.admitsLeader(replica.info().getCurrentTerm());
+    }
+
     /** During a write its own flush index may be wrong, and an election that it cannot go on with costs a second. */
     boolean mayStand(Replica replica) {
         return caughtUp(replica) && writing.isDone();
     }
 
-    /** Whether all that the fence asks for is on disk. */
+    /** Whether all that the fence asks for is on disk. One without proof vouches for nothing until the group has gone on. */
     boolean secured(Replica replica) {
         Fence now = fence;
         long flushed = replica.log().getFlushIndex();
         TermIndex last = flushed >= replica.last().getIndex()
                 ? replica.last()
                 : replica.log().getTermIndex(flushed);
-        return writing.isDone() && now != null && last != null && now.reachedBy(last);
+        return writing.isDone()
+                && now != null
+                && last != null
+                && now.reachedBy(last)
+                && (now.proven() || replica.machine().getLastAppliedTermIndex().getTerm() >= now.term());
     }
 
     /** A write that was under way when the last replica closed never ends. */
     void reopened() {
         writing = CompletableFuture.completedFuture(null);
         noteHeard();
-    }
-
-    /** When this follower last had on disk all that its leader had committed. */
-    long inStepAt() {
-        return inStepAt;
     }
 
     long silentMillis() {
@@ -135,12 +145,6 @@ final class ReplicaGate {
                 return REFUSED;
             }
         }
-        long through = request.getPreviousLog().getIndex() + request.getEntriesCount();
-        // Appends that lay in a socket during a pause say nothing of the present, and the majority has lapsed by then.
-        boolean whole = request.hasPreviousLog()
-                && through >= request.getLeaderCommit()
-                && local.liveness().hasMajority();
-        long arrivedAt = heardAt;
         var written = new CompletableFuture<Void>();
         if (current && request.getEntriesCount() > 0) {
             writing = written;
@@ -158,9 +162,6 @@ final class ReplicaGate {
                 return Messenger.REFUSED;
             }
             written.complete(null);
-            if (whole && reply.getResult() == AppendResult.SUCCESS) {
-                inStepAt = arrivedAt;
-            }
             return new AppendReply(caughtUp(replica) ? replica.info().getLastAppliedIndex() : -1, reply).encode();
         });
     }

@@ -40,7 +40,6 @@ final class ReplicaKeeper {
     private final IntFunction<Machine> newMachine;
     private final ReplicaGate gate;
     private final Takeover takeover;
-    private final IndispensableVoters indispensable;
 
     private volatile @Nullable Replica replica;
     private volatile Closed closed = Closed.FOR_NOW;
@@ -48,7 +47,6 @@ final class ReplicaKeeper {
     private volatile boolean holdsReplacedFiles = true;
     private volatile @Nullable String trouble;
     private long openAt = LocalServer.millis();
-    private long ledAt = Long.MIN_VALUE;
     private int failures;
     private long closedVotersIndex = Long.MAX_VALUE;
     private long failedAtIndex = -1;
@@ -61,8 +59,6 @@ final class ReplicaKeeper {
         this.folder = folder;
         this.newMachine = newMachine;
         this.gate = new ReplicaGate(local, folder, takeover, this::setAsideIfUndone);
-        indispensable =
-                new IndispensableVoters(local.liveness(), local.diskRecord().indispensable(group));
     }
 
     @Nullable
@@ -110,15 +106,16 @@ final class ReplicaKeeper {
         TermIndex last = open.last();
         return Optional.of(new ReplicaStatus(
                 local.diskRecord().mark(group).doubt(),
-                open.info().getCurrentTerm(),
+                Math.max(
+                        open.info().getCurrentTerm(),
+                        gate.fence().map(Fence::term).orElse(0L)),
                 last.getTerm(),
                 last.getIndex(),
-                open.voters(),
+                open.voterSets(),
                 open.votersIndex(),
                 open.leads() && open.votersSettled(),
                 missesLeader(open),
                 open.isReplaying(),
-                noteIndispensable(open),
                 local.diskRecord().restarts(group)));
     }
 
@@ -159,7 +156,7 @@ final class ReplicaKeeper {
         } else {
             replay(open);
             noteProgress();
-            noteIndispensable(open);
+            open.reviewElections(gate.mayElectItself(open));
             if (open.info().isLeader()) {
                 gate.noteHeard();
             }
@@ -183,41 +180,78 @@ final class ReplicaKeeper {
         }
     }
 
-    private List<Integer> noteIndispensable(Replica open) {
-        long now = LocalServer.millis();
-        List<Integer> others =
-                open.voters().stream().filter(voter -> voter != local.self()).toList();
-        if (open.leads()
-                && local.liveness().hasMajority()
-                && others.stream().filter(local.liveness()::isUp).count() >= (others.size() + 1) / 2) {
-            ledAt = now;
-        }
-        List<Integer> voters = indispensable.update(now, Math.max(ledAt, gate.inStepAt()), others);
-        local.diskRecord().setIndispensable(group, voters);
-        return voters;
+    /** Whether this replica holds all that it may have promised. Never waits. */
+    boolean isVouchedFor() {
+        return gate.hasFence() && local.diskRecord().mark(group).doubt() == Doubt.NONE;
     }
 
-    /** True if the group has gone on without entries that this replica knows were committed. Its files are then kept. */
+    /** For a replica that is about to start from a snapshot, which does not show the restarts before it. */
+    void learnOf(List<UnprovenRestart> restarts) {
+        setAsideIfUndone(restarts);
+        restarts.forEach(restart -> local.diskRecord().noteRestart(group, restart));
+    }
+
+    /**
+     * True if the group has gone on without entries that this replica knows were committed. Its files are then kept, unless
+     * the group had waited until those entries expired.
+     */
     boolean setAsideIfUndone(List<UnprovenRestart> restarts) {
         TermIndex committed = local.diskRecord().mark(group).entry();
-        Optional<UnprovenRestart> undoing =
-                restarts.stream().filter(restart -> restart.undid(committed)).findFirst();
-        if (undoing.isPresent()) {
-            LOG.error(
-                    "SAVED DATA WAS LOST: {} went on without entry {}, which this server had seen committed. Another server's disk was rolled back, or a loss was accepted",
-                    Groups.name(group),
-                    committed);
-            try {
-                close();
-                if (folder.exists()) {
-                    folder.setAside(undoing.get().term());
-                }
-                delete();
-            } catch (IOException e) {
-                failed("cannot be set aside", e, isDiskFull());
-            }
+        List<UnprovenRestart> undoing =
+                restarts.stream().filter(restart -> restart.undid(committed)).toList();
+        if (undoing.isEmpty()) {
+            return false;
         }
-        return undoing.isPresent();
+        Optional<UnprovenRestart> loss =
+                undoing.stream().filter(restart -> !restart.followsExpiry()).findFirst();
+        try {
+            close();
+            if (loss.isEmpty()) {
+                LOG.warn(
+                        "Rebuilding the replica of {}, which went on once entry {} had expired",
+                        Groups.name(group),
+                        committed);
+            } else {
+                logLoss(committed);
+                if (folder.exists()) {
+                    folder.setAside(loss.get().term());
+                }
+            }
+            delete();
+        } catch (IOException e) {
+            failed("cannot be set aside", e, isDiskFull());
+        }
+        return true;
+    }
+
+    /** The group is to go on from a fence without proof. Reports it if this disk shows that entries are lost by that. */
+    void giveUpAfter(Fence fence) throws IOException {
+        DiskRecord.Mark mark = local.diskRecord().mark(group);
+        if (mark.committed() > fence.last().getIndex()) {
+            if (fence.leeway() != Fence.Leeway.EXPIRED) {
+                logLoss(mark.entry());
+                folder.setAsideReplaced(fence.term());
+            }
+            local.diskRecord().setMark(group, DiskRecord.Mark.LOST);
+        }
+    }
+
+    private void logLoss(TermIndex committed) {
+        LOG.error(
+                "SAVED DATA WAS LOST: {} goes on without entry {}, which this server had seen committed. A backup was restored, or a loss was accepted",
+                Groups.name(group),
+                committed);
+    }
+
+    /** No server has a replica, so the group starts from nothing, with this server as its sole voter. */
+    void beginAnew(Fence.Leeway leeway) throws IOException {
+        long term = UnprovenRestart.leap(0, local.liveness().nowMillis(), false);
+        if (isDamaged()) {
+            setAsideDamaged(false, term);
+        } else if (leeway != Fence.Leeway.EXPIRED) {
+            folder.setAsideReplaced(term);
+        }
+        var _ = install(Snapshot.founding(List.of(local.self())));
     }
 
     /** The applied entry is on disk with its term, which the current term and the last entry may not be yet. */

@@ -6,26 +6,28 @@ import org.apache.ratis.server.protocol.TermIndex;
 /**
  * What a server tells of its replica of a group.
  *
- * @param voters empty if it has no replica
+ * @param voterSets the voters, and during a change those before it too; empty if it has no replica
  * @param settledLeader it leads the group, and its voters are committed
  * @param missesLeader it has no leader that it means to keep, and could vote for another now
  * @param replaying it has many committed entries yet to apply, and could not lead until it has
- * @param indispensable see {@link IndispensableVoters}
  */
 record ReplicaStatus(
         Doubt doubt,
         long term,
         long lastTerm,
         long lastIndex,
-        List<Integer> voters,
+        List<List<Integer>> voterSets,
         long votersIndex,
         boolean settledLeader,
         boolean missesLeader,
         boolean replaying,
-        List<Integer> indispensable,
         List<UnprovenRestart> restarts) {
     static final ReplicaStatus ABSENT =
-            new ReplicaStatus(Doubt.LOST, 0, 0, 0, List.of(), 0, false, false, false, List.of(), List.of());
+            new ReplicaStatus(Doubt.LOST, 0, 0, 0, List.of(), 0, false, false, false, List.of());
+
+    List<Integer> voters() {
+        return voterSets.stream().flatMap(List::stream).distinct().sorted().toList();
+    }
 
     TermIndex last() {
         return TermIndex.valueOf(lastTerm, lastIndex);

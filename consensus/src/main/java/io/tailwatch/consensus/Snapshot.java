@@ -24,6 +24,12 @@ record Snapshot(TermIndex at, LogEntryProto voters, byte[] state) {
         return new Snapshot(TermIndex.valueOf(1, 0), entry.build(), new byte[0]);
     }
 
+    /** Whether it is from when the group had one voter, or was getting its second. No group ever shrinks to one. */
+    boolean hasSoleVoter() {
+        RaftConfigurationProto sets = voters.getConfigurationEntry();
+        return sets.getPeersCount() == 1 || sets.getOldPeersCount() == 1;
+    }
+
     static Snapshot decode(byte[] bytes) throws IOException {
         ByteReader in = new ByteReader(bytes);
         return new Snapshot(

@@ -7,7 +7,7 @@ import java.time.Duration;
  *
  * @param checkpointEvery the log is purged two checkpoints behind the newest
  * @param replaceAfter how long a server may be down before its replicas move
- * @param vouchWait how long a disk that shows no fault waits for proof before it is taken at its word
+ * @param vouchWait how long a replica asks only its voters for proof, and a server alone waits for others to call
  * @param steadyAfter how long a follower must have kept up before it is handed the lead
  */
 record Tuning(

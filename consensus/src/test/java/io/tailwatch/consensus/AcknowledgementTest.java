@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.runtime.disk.Syncs;
 import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Founding;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
 import java.io.IOException;
@@ -55,7 +56,16 @@ class AcknowledgementTest {
                 ClusterConfig.FORMAT, cluster, List.of(new Member(0, "", 0, 0)), 1, 60, Schedule.WALL, "cost");
         var tuning = TestCluster.tuning(Duration.ofHours(1), Duration.ofHours(1));
         var record = new DiskRecord(disk, cluster, SELF);
-        local = new LocalServer(config, SELF, allUp, new Messenger(new NoPeers(SELF), allUp), record, tuning, () -> {});
+        local = new LocalServer(
+                config,
+                SELF,
+                allUp,
+                new Messenger(new NoPeers(SELF), allUp),
+                record,
+                new History(new Founding(null), record, allUp),
+                new AcceptedLoss(disk, 2),
+                tuning,
+                () -> {});
         folder = new ReplicaFolder(disk, cluster, 1);
         folder.install(Snapshot.founding(List.of(1, 2, SELF)), false);
         keeper = new ReplicaKeeper(
@@ -318,7 +328,7 @@ class AcknowledgementTest {
 
     private void open() throws IOException {
         keeper.tend();
-        keeper.gate().setFence(new Fence(1, TermIndex.valueOf(1, 0), true));
+        keeper.gate().setFence(new Fence(1, TermIndex.valueOf(1, 0), Fence.Leeway.NONE));
     }
 
     private Replica replica() {

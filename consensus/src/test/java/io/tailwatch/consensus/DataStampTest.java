@@ -18,10 +18,24 @@ class DataStampTest {
     }
 
     @Test
+    void theStampOfAnEarlierReleaseMovesInWithTheReplicas(@TempDir Path folder) throws IOException {
+        Path data = folder.resolve("data");
+        DataStamp.require(data, config(60), "first");
+        Files.move(data.resolve("raft/stamp"), data.resolve("stamp"));
+        assertThatThrownBy(() -> DataStamp.require(data, config(60), "second")).hasMessageContaining("another road");
+
+        DataStamp.require(data, config(60), "first");
+        Path restored = Files.createDirectory(folder.resolve("restored"));
+        Files.move(data.resolve("raft"), restored.resolve("raft"));
+        assertThatThrownBy(() -> DataStamp.require(restored, config(60), "second"))
+                .hasMessageContaining("another road");
+    }
+
+    @Test
     void refusesAnotherGraphOrWindowEvenAfterDamage(@TempDir Path folder) throws IOException {
         Path data = folder.resolve("data");
         DataStamp.require(data, config(60), "first");
-        Files.writeString(data.resolve("stamp"), "damaged bytes");
+        Files.writeString(data.resolve("raft/stamp"), "damaged bytes");
         DataStamp.require(data, config(60), "first");
 
         assertThatThrownBy(() -> DataStamp.require(data, config(60), "second"))

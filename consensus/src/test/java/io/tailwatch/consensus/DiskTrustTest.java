@@ -51,18 +51,14 @@ class DiskTrustTest {
             cluster.commit(SHARD, 100, 100);
             cluster.awaitWhole(SHARD, 0, 1, 2);
             Path disk = cluster.disk(1);
-            Path old = folder.resolve("old");
-            cluster.stop(1);
-            TestCluster.copyTree(disk, old);
+            Path old;
             if (harm == Harm.OLD_SNAPSHOT) {
-                Files.delete(old.resolve("ledger"));
-                Files.createLink(old.resolve("ledger"), disk.resolve("ledger"));
-                cluster.start(1);
-                cluster.awaitWhole(SHARD, 0, 1, 2);
+                old = cluster.snapshot(1);
                 cluster.mute(2);
             } else {
+                old = folder.resolve("old");
+                TestCluster.copyTree(cluster.snapshot(1), old);
                 cluster.stop(2);
-                cluster.start(1);
             }
             cluster.commit(SHARD, 500, 100);
             if (harm == Harm.OLD_SNAPSHOT) {
@@ -75,7 +71,7 @@ class DiskTrustTest {
             cluster.start(1, 2);
             await(
                     "a complaint or a leader",
-                    () -> waits(cluster, 1) || cluster.findLeader(SHARD).isPresent());
+                    () -> cluster.waits(1) || cluster.findLeader(SHARD).isPresent());
             OptionalInt early = cluster.findLeader(SHARD);
             cluster.start(0);
             assertThat(cluster.tally(cluster.leader(SHARD), SHARD).count()).isEqualTo(600);
@@ -86,17 +82,72 @@ class DiskTrustTest {
 
     @Test
     @Execution(CONCURRENT)
-    void aMajorityResumesAloneWithItsOwnLogs() {
+    void aMajorityWithItsOwnLogsWaitsForTheThirdAndSaysForHowLong() {
         try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
             cluster.startAll();
             cluster.commit(SHARD, 50, 1_000);
             cluster.stop(0, 1, 2);
+
             cluster.start(1, 2);
-            cluster.commit(SHARD, 1, 8);
-            cluster.awaitWhole(SHARD, 1, 2);
+            await("complaints", () -> cluster.waits(1) && cluster.waits(2));
+            assertThat(cluster.get(1).problems())
+                    .anyMatch(line -> line.matches(".* shard 0: .* servers \\[0] .* at most \\d+ s more.*"));
+            assertThat(cluster.findLeader(SHARD)).isEmpty();
             cluster.start(0);
-            cluster.awaitWhole(SHARD, 0);
+            cluster.commit(SHARD, 1, 8);
+            cluster.awaitWhole(SHARD, 0, 1, 2);
         }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aStartOnEmptyFoldersDoesNotCondemnTheRealDisks() throws Exception {
+        try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
+            cluster.startAll();
+            cluster.commit(SHARD, 50, 100);
+            cluster.stop(0, 1, 2);
+            Path first = Files.move(cluster.disk(0), folder.resolve("unmounted-0"));
+            Path second = Files.move(cluster.disk(1), folder.resolve("unmounted-1"));
+            cluster.startAll();
+            await("complaints", () -> cluster.waits(0) && cluster.waits(1));
+
+            cluster.stop(0, 1);
+            cluster.rollBack(0, first);
+            cluster.rollBack(1, second);
+            cluster.start(0, 1);
+            cluster.commit(SHARD, 1, 8);
+            cluster.awaitWhole(SHARD, 0, 1, 2);
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aLoneServerThatKnowsOfALossWaitsAndThenReportsIt() throws Exception {
+        try (var cluster = new TestCluster(folder, 1, 1, TestCluster.WHOLE_LOG)) {
+            cluster.startAll();
+            cluster.commit(SHARD, 50, 100);
+            cluster.stop(0);
+            Path segment = segments(cluster.disk(0)).getLast();
+            byte[] bytes = Files.readAllBytes(segment);
+            bytes[2_000] ^= 4;
+            Files.write(segment, bytes);
+
+            cluster.start(0);
+            await("a complaint", () -> cluster.waits(0));
+            assertThat(cluster.findLeader(SHARD)).isEmpty();
+            Files.createFile(cluster.disk(0).resolve("accept-loss"));
+            assertThat(cluster.tally(cluster.leader(SHARD), SHARD).count()).isBetween(1L, 49L);
+            await("the report", () -> cluster.reports(0, "saved data was lost"));
+            assertThat(ReplicaFolder.setAsideIn(cluster.disk(0)).getFirst()).isNotEmptyDirectory();
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aLedgerThatCannotBeReadIsNotTakenForLost() throws IOException {
+        Files.createDirectory(folder.resolve("ledger"));
+
+        assertThatThrownBy(() -> new DiskRecord(folder, "a", 1)).isInstanceOf(IOException.class);
     }
 
     @Test
@@ -131,10 +182,11 @@ class DiskTrustTest {
             cluster.start(1, 2);
             await(
                     "no second founding",
-                    () -> cluster.get(1).problems().toString().contains("needs all its founders"));
+                    () -> cluster.get(1).problems().toString().contains("the cluster was founded"));
             cluster.start(0);
-            await("complaints", () -> waits(cluster, 1) && waits(cluster, 2));
+            await("complaints", () -> cluster.waits(0) && cluster.waits(1) && cluster.waits(2));
             assertThat(cluster.findLeader(SHARD)).isEmpty();
+            Files.createFile(cluster.disk(0).resolve("accept-loss"));
             Files.createFile(cluster.disk(1).resolve("accept-loss"));
             Files.createFile(cluster.disk(2).resolve("accept-loss"));
             cluster.awaitWhole(SHARD, 0, 1, 2);
@@ -166,8 +218,10 @@ class DiskTrustTest {
             cluster.stop(0, 1, 2);
             cluster.deafen();
             cluster.start(0, 1);
+            await("server 1 joins the founding", () -> cluster.get(1).replica(SHARD) != null);
+            cluster.start(2);
             cluster.commit(SHARD, 5, 8);
-            cluster.awaitWhole(SHARD, 0, 1);
+            cluster.awaitWhole(SHARD, 0, 1, 2);
         }
     }
 
@@ -186,10 +240,6 @@ class DiskTrustTest {
                 folder.resolve("ledger"),
                 ByteBuffer.allocate(8).putInt((int) crc.getValue()).putInt(2).array());
         assertThatThrownBy(() -> new DiskRecord(folder, "a", 1)).hasMessageContaining("has format 2");
-    }
-
-    private static boolean waits(TestCluster cluster, int server) {
-        return cluster.get(server).problems().toString().contains("nothing vouches for the replica of shard 0");
     }
 
     private static void harm(Harm harm, Path disk, Path old) throws IOException {

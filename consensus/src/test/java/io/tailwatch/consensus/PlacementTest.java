@@ -25,7 +25,7 @@ class PlacementTest {
             List<List<Integer>> placement = Placement.of(shards, up, down, Zones.NONE);
             int members = up.size() + down.size();
 
-            assertThat(placement.getFirst()).doesNotHaveDuplicates().hasSize(members >= 5 ? 5 : Math.min(3, members));
+            assertThat(placement.getFirst()).doesNotHaveDuplicates().hasSize(Math.min(5, members));
             List<List<Integer>> ofShards = placement.subList(1, placement.size());
             for (List<Integer> holders : ofShards) {
                 assertThat(holders).doesNotHaveDuplicates().hasSize(Math.min(3, members));

@@ -181,11 +181,11 @@ class ReplicationTest {
             cluster.startAll();
             cluster.commit(SHARD, 10, 4_000);
             cluster.awaitWhole(SHARD, 0, 1, 2);
-            cluster.stop(2);
+            cluster.mute(2);
             cluster.commit(SHARD, 100, 4_000);
             await("a purge past the replica", () -> firstIndex(cluster, 0) > 50 && firstIndex(cluster, 1) > 50);
             cluster.stop(1);
-            cluster.start(2);
+            cluster.unmute(2);
             cluster.commit(SHARD, 10, 4_000);
             cluster.awaitWhole(SHARD, 0, 2);
             assertThat(cluster.tally(2, SHARD).restored()).isTrue();

@@ -5,12 +5,13 @@ import static io.tailwatch.consensus.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
-import io.tailwatch.runtime.disk.DurableFiles;
-import java.io.IOException;
-import java.nio.file.Files;
+import io.tailwatch.model.Schedule;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -23,7 +24,9 @@ class RollbackTest {
     enum Laggard {
         CUT_OFF_AS_THE_SNAPSHOT_IS_TAKEN,
         CUT_OFF_THEN_RESTARTED,
-        KILLED_BEFORE_THE_SNAPSHOT
+        KILLED_BEFORE_THE_SNAPSHOT,
+        /** This leaves the same disks as a power cut. */
+        KILLED_AS_THE_SNAPSHOT_IS_TAKEN
     }
 
     private static final Duration SNAPSHOT_AGE = Duration.ofSeconds(2);
@@ -40,12 +43,15 @@ class RollbackTest {
             if (laggard == Laggard.KILLED_BEFORE_THE_SNAPSHOT) {
                 cluster.stop(2);
                 commitFor(cluster, SNAPSHOT_AGE);
+            } else if (laggard == Laggard.KILLED_AS_THE_SNAPSHOT_IS_TAKEN) {
+                cluster.stop(2);
             } else {
                 cluster.cutOff(2);
             }
-            takeSnapshot(cluster);
+            Path snapshot = cluster.snapshot(1);
             commitFor(cluster, SNAPSHOT_AGE);
-            rollBack(cluster);
+            cluster.stop(0, 1);
+            cluster.rollBack(1, snapshot);
             if (laggard == Laggard.CUT_OFF_THEN_RESTARTED) {
                 cluster.stop(2);
             }
@@ -70,68 +76,55 @@ class RollbackTest {
         }
     }
 
-    /** The one case that looks exactly like a power cut. The loss must come out when the intact replica returns. */
-    @ParameterizedTest
+    /** Nothing tells this from a power cut that server 0 did not survive. */
+    @Test
     @Execution(CONCURRENT)
-    @ValueSource(booleans = {false, true})
-    void aLossThatCouldNotBeKnownIsReportedAndItsFilesAreKept(boolean purged) throws Exception {
-        var tuning = purged ? TestCluster.tuning(Duration.ofSeconds(1), Duration.ofHours(1)) : TestCluster.WHOLE_LOG;
-        try (var cluster = new TestCluster(folder, 3, 1, tuning)) {
+    void aShardGoesOnOnceAllInDoubtHasExpiredAndTheControlGroupDoesNot() throws Exception {
+        var quick = new Schedule(false, 25, 10);
+        try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG, quick)) {
             begin(cluster);
-            if (purged) {
-                await(
-                        "a checkpoint",
-                        () -> cluster.get(1).replica(SHARD).machine().snapshot().state().length > 0);
-            }
+            Optional<String> history = cluster.get(0).history();
             cluster.stop(2);
-            takeSnapshot(cluster);
+            Path snapshot = cluster.snapshot(1);
             long kept = cluster.acknowledged(SHARD);
-            commitFor(cluster, SNAPSHOT_AGE);
-            rollBack(cluster);
+            cluster.commit(SHARD, 40, 100);
+            cluster.commit(Groups.CONTROL, 5, 100);
+            cluster.stop(0, 1);
+            cluster.rollBack(1, snapshot);
+            long lastInDoubt = quick.tickAt(System.currentTimeMillis()) + 2;
+
             cluster.start(1, 2);
+            await("the time left", () -> cluster.reports(1, " s more"));
             cluster.forgetAfter(SHARD, kept);
-            await("new entries", () -> {
-                cluster.commit(SHARD, 10, 4_000);
-                return !purged
-                        || cluster.get(cluster.leader(SHARD))
-                                        .replica(SHARD)
-                                        .log()
-                                        .getStartIndex()
-                                > 200;
-            });
+            cluster.commit(SHARD, 5, 8);
+            long expiredAsOf = cluster.tally(cluster.leader(SHARD), SHARD).expiredAsOf();
+            assertThat(quick.lastClosedAt(expiredAsOf) - Schedule.KEPT_TICKS - 2L * cluster.config.window())
+                    .isGreaterThanOrEqualTo(lastInDoubt);
+            assertThat(cluster.findLeader(Groups.CONTROL)).isEmpty();
 
             cluster.start(0);
-
-            await("the report", () -> cluster.get(0).problems().toString().contains("saved data was lost"));
-            await("the rebuilt replica", () -> cluster.tally(0, SHARD).count() == cluster.acknowledged(SHARD));
-            cluster.stop(0);
-            cluster.start(0);
-            assertThat(cluster.get(0).problems().toString()).contains("saved data was lost");
-            try (var lost = Files.newDirectoryStream(cluster.disk(0), "lost-group-1-*")) {
-                for (Path files : lost) {
-                    assertThat(files.resolve("checkpoint")).exists();
-                    DurableFiles.deleteTree(files);
-                }
-            }
+            cluster.awaitWhole(Groups.CONTROL, 0, 1, 2);
             cluster.awaitWhole(SHARD, 0, 1, 2);
+            assertThat(cluster.get(1).history()).isEqualTo(history);
         }
     }
 
     @Test
     @Execution(CONCURRENT)
-    void theLastTwoResumeWithoutAServerThatWasLongGone() throws Exception {
+    void theLastTwoWaitForAServerThatWasLongGone() throws Exception {
         try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG).behindRelays()) {
             begin(cluster);
             cluster.stop(0);
             commitFor(cluster, SNAPSHOT_AGE);
             cluster.stop(1);
-            Thread.sleep(SNAPSHOT_AGE);
             cluster.start(1);
-            cluster.commit(SHARD, 1, 8);
+            await("a complaint", () -> cluster.waits(1));
             cluster.stop(1, 2);
             cluster.start(1, 2);
-            cluster.commit(SHARD, 1, 8);
+            await("complaints", () -> cluster.waits(1) && cluster.waits(2));
+            assertThat(cluster.findLeader(SHARD)).isEmpty();
             cluster.start(0);
+            cluster.commit(SHARD, 1, 8);
             cluster.awaitWhole(SHARD, 0, 1, 2);
         }
     }
@@ -139,16 +132,42 @@ class RollbackTest {
     @ParameterizedTest
     @Execution(CONCURRENT)
     @ValueSource(ints = {0, 1})
-    void aSurvivorThatSawTwoProcessesEndResumesWithEither(int returning) throws Exception {
+    void aSurvivorThatSawTwoProcessesEndResumesWithBoth(int first) throws Exception {
         try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
             begin(cluster);
             cluster.stop(0);
             commitFor(cluster, SNAPSHOT_AGE);
             cluster.stop(1);
-            Thread.sleep(SNAPSHOT_AGE);
-            cluster.start(returning);
+            cluster.start(first);
+            await("a complaint", () -> cluster.waits(first) && cluster.reports(first, "servers [" + (1 - first) + "]"));
+            assertThat(cluster.findLeader(SHARD)).isEmpty();
+            cluster.start(1 - first);
             cluster.commit(SHARD, 1, 8);
-            cluster.awaitWhole(SHARD, returning, 2);
+            cluster.awaitWhole(SHARD, 0, 1, 2);
+        }
+    }
+
+    @ParameterizedTest
+    @Execution(CONCURRENT)
+    @ValueSource(ints = {4, 5})
+    void theControlGroupOfFourOrFiveResumesWithoutOneAndLosesNothing(int servers) throws Exception {
+        try (var cluster = new TestCluster(folder, servers, 1, TestCluster.WHOLE_LOG)) {
+            int[] all = IntStream.range(0, servers).toArray();
+            int[] rest = IntStream.range(1, servers).toArray();
+            cluster.startAll();
+            cluster.commit(Groups.CONTROL, 20, 100);
+            cluster.awaitWhole(Groups.CONTROL, all);
+            cluster.stop(2);
+            cluster.commit(Groups.CONTROL, 20, 100);
+            cluster.stop(Arrays.stream(all).filter(server -> server != 2).toArray());
+
+            cluster.start(rest);
+            cluster.commit(Groups.CONTROL, 1, 8);
+            await(
+                    "all 41",
+                    () -> Arrays.stream(rest)
+                            .allMatch(server ->
+                                    cluster.tally(server, Groups.CONTROL).count() == 41));
         }
     }
 
@@ -163,20 +182,5 @@ class RollbackTest {
             cluster.commit(SHARD, 1, 100);
             Thread.sleep(time.dividedBy(40));
         }
-    }
-
-    /** The link keeps the record's inode and creation time, as a volume snapshot does. */
-    private void takeSnapshot(TestCluster cluster) throws IOException {
-        Path old = Files.createDirectory(folder.resolve("old"));
-        Files.createLink(old.resolve("ledger"), cluster.disk(1).resolve("ledger"));
-        for (String group : new String[] {"group-0", "group-1"}) {
-            TestCluster.copyTree(cluster.disk(1).resolve(group), old.resolve(group));
-        }
-    }
-
-    private void rollBack(TestCluster cluster) throws IOException {
-        cluster.stop(0, 1);
-        DurableFiles.deleteTree(cluster.disk(1));
-        Files.move(folder.resolve("old"), cluster.disk(1));
     }
 }

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Counts entries, each of which must carry the next number, so any loss, repeat or disorder shows. */
 final class Tally implements Machine {
+    private volatile long expiredAsOf;
     private volatile long count;
     private volatile long wrong;
     private volatile boolean restored;
@@ -75,6 +76,15 @@ final class Tally implements Machine {
         index = checkpoint.index();
         count = ByteBuffer.wrap(checkpoint.state()).getLong();
         restored = true;
+    }
+
+    @Override
+    public void expireAsOf(long millis) {
+        expiredAsOf = millis;
+    }
+
+    long expiredAsOf() {
+        return expiredAsOf;
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.tailwatch.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.model.Schedule;
+import io.tailwatch.runtime.disk.DurableFiles;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.LocalNetworks;
 import io.tailwatch.transport.Member;
@@ -11,7 +12,9 @@ import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Relays;
 import io.tailwatch.transport.Topic;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
@@ -45,6 +48,7 @@ final class TestCluster implements AutoCloseable {
 
     final LocalNetworks networks;
     final ClusterConfig config;
+    private final Path folder;
     private final Tuning tuning;
     private final List<Member> members;
     private final Map<Integer, RatisGroups> running = new ConcurrentHashMap<>();
@@ -62,12 +66,17 @@ final class TestCluster implements AutoCloseable {
     private volatile BiPredicate<Integer, byte[]> lost = (_, _) -> false;
 
     TestCluster(Path folder, int servers, int shards, Tuning tuning) {
+        this(folder, servers, shards, tuning, Schedule.WALL);
+    }
+
+    TestCluster(Path folder, int servers, int shards, Tuning tuning, Schedule schedule) {
+        this.folder = folder;
         networks = new LocalNetworks(folder);
         members = new ArrayList<>(
                 IntStream.range(0, servers).mapToObj(LocalNetworks::member).toList());
         // Ratis names its JMX beans after the group, so clusters that share this process need ids of their own.
         config = new ClusterConfig(
-                ClusterConfig.FORMAT, folder.toString(), List.copyOf(members), shards, 60, Schedule.WALL, "cost");
+                ClusterConfig.FORMAT, folder.toString(), List.copyOf(members), shards, 60, schedule, "cost");
         this.tuning = tuning;
     }
 
@@ -86,6 +95,50 @@ final class TestCluster implements AutoCloseable {
                 Files.copy(path, to.resolve(from.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
             }
         }
+    }
+
+    /**
+     * As of the server's volume: the link keeps the ledger's inode and creation time. A server that runs may rename a
+     * file meanwhile, and the copy is then made again.
+     */
+    Path snapshot(int server) throws IOException {
+        Path disk = disk(server);
+        while (true) {
+            Path snapshot = Files.createTempDirectory(folder, "snapshot");
+            Files.createLink(snapshot.resolve("ledger"), disk.resolve("ledger"));
+            try {
+                List<Path> before = replicaFiles(disk);
+                for (Path path : before) {
+                    Files.copy(path, snapshot.resolve(disk.relativize(path)));
+                }
+                if (before.equals(replicaFiles(disk))) {
+                    return snapshot;
+                }
+            } catch (NoSuchFileException | UncheckedIOException renamed) {
+                DurableFiles.deleteTree(snapshot);
+            }
+        }
+    }
+
+    private static List<Path> replicaFiles(Path disk) throws IOException {
+        try (Stream<Path> paths = Files.walk(disk)) {
+            return paths.filter(path -> disk.relativize(path).toString().startsWith("group-"))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    void rollBack(int server, Path snapshot) throws IOException {
+        DurableFiles.deleteTree(disk(server));
+        Files.move(snapshot, disk(server));
+    }
+
+    boolean reports(int server, String problem) {
+        return get(server).problems().toString().contains(problem);
+    }
+
+    boolean waits(int server) {
+        return reports(server, "nothing vouches for the replica of shard 0");
     }
 
     RatisGroups get(int server) {
@@ -139,24 +192,33 @@ final class TestCluster implements AutoCloseable {
 
     void start(int... servers) {
         Arrays.stream(servers).forEach(this::disk);
-        for (int server : servers) {
-            Member member = members.get(server);
-            Network network = networks.start(relayed ? relays.seenBy(server, config) : config, member);
-            if (members.size() > config.members().size()) {
-                network.liveness().setMembers(members.size(), List.copyOf(members));
-            }
-            Peers peers = new MutablePeers(network);
-            RatisGroups groups =
-                    new RatisGroups(config, member, networks.dataDir(server), peers, network.liveness(), tuning);
-            groups.start(group -> {
-                beforeOpening.run();
-                Tally tally = new Tally();
-                tallies.put(List.of(server, group), tally);
-                everyTally.add(tally);
-                return tally;
-            });
-            running.put(server, groups);
+        Arrays.stream(servers)
+                .forEach(server ->
+                        start(server, members.size() > config.members().size()));
+    }
+
+    /** It knows only of the servers that its disk names. */
+    void startUnaware(int server) {
+        start(server, false);
+    }
+
+    private void start(int server, boolean toldOfMembers) {
+        Member member = members.get(server);
+        Path data = disk(server).resolveSibling(".").normalize();
+        Network network =
+                networks.start(relayed ? relays.seenBy(server, config) : config, member, RatisGroups.foundingIn(data));
+        if (toldOfMembers) {
+            network.liveness().setMembers(members.size(), List.copyOf(members));
         }
+        RatisGroups groups = new RatisGroups(config, data, folder, new MutablePeers(network), network, tuning);
+        groups.start(group -> {
+            beforeOpening.run();
+            Tally tally = new Tally();
+            tallies.put(List.of(server, group), tally);
+            everyTally.add(tally);
+            return tally;
+        });
+        running.put(server, groups);
     }
 
     void add() {

@@ -102,7 +102,7 @@ final class LogCluster implements AutoCloseable {
     void start(int id) {
         Member self = config.members().get(id);
         Network network = networks.start(config, self);
-        var groups = new RatisGroups(config, self, networks.dataDir(id), network, network.liveness());
+        var groups = new RatisGroups(config, networks.dataDir(id), networks.dataDir(id), network);
         var clock = new TickClock(config.schedule(), network.liveness());
         var free = new AtomicLong(DISK_BYTES);
         var log = new ShardedLog(

@@ -48,7 +48,8 @@ public final class Server implements AutoCloseable {
     /** What has been started, newest first. */
     private final ArrayDeque<AutoCloseable> started = new ArrayDeque<>();
 
-    private @Nullable Core core;
+    private volatile @Nullable Core core;
+    private boolean closed;
 
     private Server() {}
 
@@ -63,7 +64,7 @@ public final class Server implements AutoCloseable {
         return server;
     }
 
-    private void assemble(Identity identity, ServerOptions options) {
+    private synchronized void assemble(Identity identity, ServerOptions options) {
         ClusterConfig config = identity.config();
         Member self = identity.self();
         Path data = options.data();
@@ -96,7 +97,15 @@ public final class Server implements AutoCloseable {
         Secrets secrets = Secrets.read(identity, options.configFile(), platform);
         Vertx vertx = Network.newVertx();
         started.push(() -> vertx.close().await());
-        Network network = own(new Network(vertx, config, self, data, graph, identity.keys(), InstantSource.system()));
+        Network network = own(new Network(
+                vertx,
+                config,
+                self,
+                data,
+                graph,
+                identity.keys(),
+                InstantSource.system(),
+                RatisGroups.foundingIn(data)));
 
         Liveness liveness = network.liveness();
         Warmth.COLD.announce(liveness);
@@ -105,7 +114,11 @@ public final class Server implements AutoCloseable {
             Warmth.WARM.announce(liveness);
         });
 
-        RatisGroups groups = own(new RatisGroups(config, self, data, network, liveness));
+        RatisGroups groups = own(new RatisGroups(
+                config,
+                data,
+                options.configFile().toAbsolutePath().resolveSibling(".").normalize(),
+                network));
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         var writeBack = platform.newDiskLoop("scratch-syncs");
         Core parts = new Core(
@@ -151,6 +164,19 @@ public final class Server implements AutoCloseable {
 
         secrets.followKeys(network, platform);
         LOG.info("Server {} listens on {}", self.id(), identity.urlOf(self));
+        var _ = parts.control()
+                .view()
+                .whenUndone()
+                .thenRun(() -> Thread.ofPlatform().name("restart").start(() -> startAfresh(options)));
+    }
+
+    /** Queries, maps, regions, results and streams all come from a control state that is lost, and none can go back. */
+    private synchronized void startAfresh(ServerOptions options) {
+        if (!closed) {
+            LOG.error("The control group has gone on without changes that this server had seen. It starts afresh");
+            closeParts();
+            assemble(Identity.read(options), options);
+        }
     }
 
     /** Gives this server's work to the others, and closes it. Returns in time to exit within 25 s, even if its disk hangs. */
@@ -174,6 +200,11 @@ public final class Server implements AutoCloseable {
     /** Stops at once, which the others take for a crash. */
     @Override
     public synchronized void close() {
+        closed = true;
+        closeParts();
+    }
+
+    private void closeParts() {
         while (!started.isEmpty()) {
             try {
                 started.pop().close();

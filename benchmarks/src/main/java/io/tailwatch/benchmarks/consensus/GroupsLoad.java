@@ -49,7 +49,7 @@ public final class GroupsLoad {
         Member self = members.get(Integer.parseInt(args[0]));
         Path data = Path.of(args[1]);
         Network network = new Network(Network.newVertx(), config, self, data, "none", null, InstantSource.system());
-        var groups = new RatisGroups(config, self, data, network, network.liveness());
+        var groups = new RatisGroups(config, data, data, network);
         groups.start(_ -> new Marker());
 
         byte[] entry = new byte[ENTRY_BYTES];

@@ -157,7 +157,7 @@ public final class LogBenchmark implements Callable<Integer> {
         for (Member member : config.members()) {
             Network network = networks.get(member.id());
             Path data = loopback.dataOf(member);
-            var groups = new RatisGroups(config, member, data, network, network.liveness());
+            var groups = new RatisGroups(config, data, data, network);
             var log = new ShardedLog(
                     config,
                     roads,

@@ -1,5 +1,6 @@
 package io.tailwatch.faults.inject;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.load.Load;
 import io.tailwatch.faults.load.Wire;
@@ -227,17 +228,18 @@ public final class Injector {
         history.accept(new Event.Outage(List.of(server), fromMs, System.currentTimeMillis()));
     }
 
-    /** The others must recover from a power cut by themselves. */
+    /** After a power cut, the groups that need the late server's word must wait for it, and the rest must not. */
     private void restartWithout(int late, Roles roles) throws IOException, InterruptedException {
+        JsonNode before = Load.status(wire);
+        List<Integer> others = roles.allBut(List.of(late));
         bed.kill(roles.servers());
         Thread.sleep(PAUSE);
-        for (int server : roles.allBut(List.of(late))) {
+        for (int server : others) {
             bed.start(server);
         }
-        for (int server : roles.allBut(List.of(late))) {
-            operator.awaitReady(server);
-        }
+        operator.awaitOnlyWaitsFor(late, others, before);
         Thread.sleep(PAUSE);
+        operator.awaitOnlyWaitsFor(late, others, before);
         bed.start(late);
     }
 

@@ -85,6 +85,43 @@ public final class Operator {
         return status.isOk() && Replies.json(status).path("problems").toString().contains(problem);
     }
 
+    /**
+     * Waits until just those groups have no leader whose three voters included the absent server, and each of their other
+     * voters says that it waits for that one.
+     */
+    void awaitOnlyWaitsFor(int absent, List<Integer> servers, JsonNode before)
+            throws StuckException, InterruptedException {
+        await("for the groups to resume, or to name server " + absent, () -> {
+            for (int server : servers) {
+                Exchange exchange = wire.call(server, "GET", "/v1/status", TIMEOUT);
+                if (!exchange.isOk() || !waitsOnlyFor(absent, server, before, Replies.json(exchange))) {
+                    return Optional.of(exchange.toString());
+                }
+            }
+            return Optional.empty();
+        });
+    }
+
+    private static boolean waitsOnlyFor(int absent, int server, JsonNode before, JsonNode now) {
+        for (int shard = -1; shard < before.path("shards").size(); shard++) {
+            List<Integer> voters =
+                    Roles.ids(before.at(shard < 0 ? "/control_voters" : "/shards/" + shard + "/replicas"));
+            boolean led = now.at(shard < 0 ? "/control_leader" : "/shards/" + shard + "/leader")
+                    .isInt();
+            boolean mustWait = voters.size() == REPLICAS && voters.contains(absent);
+            String line =
+                    "nothing vouches for the replica of " + (shard < 0 ? "the control group" : "shard " + shard) + ":";
+            boolean saysSo = now.path("problems")
+                    .valueStream()
+                    .map(JsonNode::asText)
+                    .anyMatch(problem -> problem.startsWith(line) && problem.contains("servers [" + absent + "]"));
+            if (led == mustWait || saysSo != (mustWait && voters.contains(server))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     void awaitReady(int server) throws StuckException, InterruptedException {
         await("for server " + server + " to be ready", () -> unready(server));
     }

@@ -1,0 +1,92 @@
+package io.tailwatch.consensus;
+
+import io.tailwatch.runtime.disk.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This server's say in whether the cluster is new. It agrees on an operator's order, which serves once. Without one it
+ * agrees only if the {@link FoundingRecord} is blank, and can be made to say otherwise before anything is founded.
+ */
+final class Founder {
+    private static final Logger LOG = LoggerFactory.getLogger(Founder.class);
+
+    private final FoundingRecord record;
+    private final Path order;
+
+    /** A founding that fails on a full disk must be able to try again. */
+    private boolean wroteRecord;
+
+    private boolean notedGrowth;
+
+    Founder(FoundingRecord record, Path dataDir) {
+        this.record = record;
+        order = dataDir.resolve("new-cluster");
+    }
+
+    /** Why this server, which has no history, does not agree to found the cluster. */
+    Optional<String> objection() {
+        if (wroteRecord || Files.exists(order)) {
+            return Optional.empty();
+        }
+        if (record.saysFounded()) {
+            return Optional.of("a server that holds the cluster's data: this disk is empty, and " + record.folder()
+                    + " shows that the cluster was founded. If all its data is gone for good, create " + order
+                    + " on each founder to begin again");
+        }
+        return record.isWritable()
+                ? Optional.empty()
+                : Optional.of("a server that holds the cluster's data, or an order: if the cluster is new, create "
+                        + order + " on each founder");
+    }
+
+    /** Comes before the first step of a founding. */
+    void beginFounding() throws IOException {
+        if (!Files.exists(order)) {
+            record.write();
+            wroteRecord = true;
+        }
+    }
+
+    /** Once this disk durably has a history. */
+    void noteFounded() {
+        try {
+            record.write();
+        } catch (IOException readOnly) {
+            LOG.debug("Cannot record the founding in {}", record.folder(), readOnly);
+        }
+    }
+
+    /** An order that stayed would excuse a later loss of the replicas. */
+    void consumeOrder() throws IOException {
+        if (Files.deleteIfExists(order)) {
+            DurableFiles.sync(order.resolveSibling("."));
+        }
+    }
+
+    void noteGrowth() {
+        try {
+            if (!notedGrowth) {
+                notedGrowth = true;
+                record.writeGrown();
+            }
+        } catch (IOException readOnly) {
+            LOG.debug("Cannot record the growth in {}", record.folder(), readOnly);
+        }
+    }
+
+    /** Whether a disk that knows of no other server may be from before there were any. */
+    boolean mayHaveGrown(boolean diskIsCopy) {
+        return record.saysGrown() || (diskIsCopy && (record.namesLaterServers() || !record.isWritable()));
+    }
+
+    void forgetGrowth() throws IOException {
+        if (record.isWritable()) {
+            record.forgetGrown();
+        }
+    }
+}

@@ -1,0 +1,142 @@
+package io.tailwatch.consensus;
+
+import static io.tailwatch.consensus.TestCluster.SHARD;
+import static io.tailwatch.consensus.TestCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+
+import io.tailwatch.runtime.disk.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Founders whose disks are empty, or from before the cluster grew. */
+class FoundedOnceTest {
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @Execution(CONCURRENT)
+    @ValueSource(booleans = {false, true})
+    void aLoneFounderThatStartsFirstWaitsForTheServersThatWereAdded(boolean rolledBack) throws IOException {
+        try (var cluster = new TestCluster(folder, 1, 1, TestCluster.WHOLE_LOG)) {
+            cluster.startAll();
+            cluster.commit(SHARD, 5, 8);
+            cluster.stop(0);
+            Path snapshot = cluster.snapshot(0);
+            cluster.start(0);
+            growToThree(cluster);
+            cluster.stop(0, 1, 2);
+            if (rolledBack) {
+                cluster.rollBack(0, snapshot);
+            } else {
+                DurableFiles.deleteTree(cluster.disk(0));
+            }
+
+            cluster.startUnaware(0);
+            await(
+                    "a complaint or a leader",
+                    () -> cluster.reports(0, rolledBack ? "may be from before" : "the cluster was founded")
+                            || cluster.findLeader(SHARD).isPresent());
+            assertThat(cluster.findLeader(SHARD)).isEmpty();
+            cluster.start(1, 2);
+            cluster.awaitWhole(SHARD, 0, 1, 2);
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void onlyAnOrderOnEveryFounderBeginsAgainAndItServesOnce() throws IOException {
+        try (var cluster = new TestCluster(folder, 2, 1, TestCluster.WHOLE_LOG)) {
+            cluster.startAll();
+            cluster.commit(SHARD, 5, 8);
+            String first = cluster.get(0).history().orElseThrow();
+            restartEmpty(cluster);
+
+            Files.createFile(order(cluster, 0));
+            await("the wait for the other", () -> cluster.reports(0, "servers [1] to agree"));
+            Files.createFile(order(cluster, 1));
+            cluster.forgetAfter(SHARD, 0);
+            cluster.commit(SHARD, 1, 8);
+            assertThat(cluster.get(0).history()).isEqualTo(cluster.get(1).history());
+            assertThat(cluster.get(0).history().orElseThrow()).isNotEqualTo(first);
+
+            restartEmpty(cluster);
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aSecondFoundingByMistakeNeverMeetsTheFirst() throws IOException {
+        try (var cluster = new TestCluster(folder, 1, 1, TestCluster.WHOLE_LOG)) {
+            cluster.startAll();
+            growToThree(cluster);
+            long saved = cluster.acknowledged(SHARD);
+            cluster.stop(0, 1, 2);
+            DurableFiles.deleteTree(cluster.disk(0));
+            Files.createFile(order(cluster, 0));
+            cluster.startUnaware(0);
+            cluster.forgetAfter(SHARD, 0);
+            cluster.commit(SHARD, 100, 8);
+
+            cluster.start(1, 2);
+            await("reports", () -> IntStream.range(0, 3).allMatch(id -> cluster.reports(id, "another history")));
+            cluster.stop(0);
+            DurableFiles.deleteTree(cluster.disk(0));
+            cluster.start(0);
+            cluster.forgetAfter(SHARD, saved);
+            cluster.commit(SHARD, 1, 8);
+            await("the first history", () -> cluster.tally(0, SHARD).count() == saved + 1);
+        }
+    }
+
+    /** Ratis elects a sole voter on a timer of 1.5 s at most, and asks nobody. */
+    @Test
+    @Execution(CONCURRENT)
+    void aFounderRefilledFromWhenItWasTheSoleVoterDoesNotElectItself() throws Exception {
+        try (var cluster = new TestCluster(folder, 1, 1, TestCluster.WHOLE_LOG)) {
+            cluster.startAll();
+            growToThree(cluster);
+            cluster.stop(0);
+            DurableFiles.deleteTree(cluster.disk(0));
+            cluster.commit(SHARD, 5, 8);
+            cluster.lose((server, request) -> server != 0 && Messenger.kind(request) == Messenger.Kind.STATUS);
+
+            cluster.start(0);
+            await("the checkpoint", () -> cluster.get(0).replica(SHARD) != null);
+            assertThat(cluster.get(0).replica(SHARD).voters()).containsExactly(0);
+            Thread.sleep(3_000);
+            assertThat(cluster.get(0).replica(SHARD).last().getIndex()).isZero();
+            cluster.lose((_, _) -> false);
+            cluster.commit(SHARD, 5, 8);
+            cluster.awaitWhole(SHARD, 0, 1, 2);
+        }
+    }
+
+    private static void growToThree(TestCluster cluster) {
+        cluster.commit(SHARD, 20, 8);
+        cluster.add();
+        cluster.add();
+        cluster.commit(SHARD, 20, 8);
+        cluster.awaitWhole(SHARD, 0, 1, 2);
+        cluster.awaitWhole(Groups.CONTROL, 0, 1, 2);
+    }
+
+    private static void restartEmpty(TestCluster cluster) throws IOException {
+        cluster.stop(0, 1);
+        DurableFiles.deleteTree(cluster.disk(0));
+        DurableFiles.deleteTree(cluster.disk(1));
+        cluster.startAll();
+        await("both refusals", () -> cluster.reports(0, "new-cluster") && cluster.reports(1, "new-cluster"));
+    }
+
+    private static Path order(TestCluster cluster, int server) {
+        return cluster.disk(server).resolveSibling("new-cluster");
+    }
+}

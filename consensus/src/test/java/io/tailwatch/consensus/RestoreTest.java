@@ -1,0 +1,198 @@
+package io.tailwatch.consensus;
+
+import static io.tailwatch.consensus.TestCluster.SHARD;
+import static io.tailwatch.consensus.TestCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+
+import io.tailwatch.runtime.disk.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Backups, and losses that an operator accepts. */
+class RestoreTest {
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @Execution(CONCURRENT)
+    @ValueSource(booleans = {false, true})
+    void anAcceptedLossIsReportedAndItsFilesAreKept(boolean purged) throws Exception {
+        try (var cluster = new TestCluster(folder, 3, 1, purged ? TestCluster.PURGING : TestCluster.WHOLE_LOG)) {
+            begin(cluster);
+            cluster.stop(0, 1, 2);
+            List<Path> snapshots = List.of(cluster.snapshot(1), cluster.snapshot(2));
+            long kept = cluster.acknowledged(SHARD);
+            cluster.startAll();
+            cluster.commit(SHARD, 40, 100);
+            cluster.awaitWhole(SHARD, 0);
+            cluster.stop(0, 1, 2);
+            cluster.rollBack(1, snapshots.get(0));
+            cluster.rollBack(2, snapshots.get(1));
+
+            acceptLossAndStart(cluster, 1, 2);
+            cluster.forgetAfter(SHARD, kept);
+            await("new entries", () -> {
+                cluster.commit(SHARD, 10, 4_000);
+                return !purged
+                        || cluster.get(cluster.leader(SHARD))
+                                        .replica(SHARD)
+                                        .log()
+                                        .getStartIndex()
+                                > 200;
+            });
+            cluster.start(0);
+            await("the report", () -> cluster.reports(0, "lost-group-1-"));
+            await("the rebuilt replica", () -> cluster.tally(0, SHARD).count() == cluster.acknowledged(SHARD));
+            await("the control group", () -> cluster.get(0).ready());
+
+            cluster.stop(0);
+            cluster.start(0);
+            assertThat(cluster.reports(0, "saved data was lost")).isTrue();
+            for (Path files : ReplicaFolder.setAsideIn(cluster.disk(0))) {
+                assertThat(files.resolve("checkpoint")).exists();
+                DurableFiles.deleteTree(files);
+            }
+            cluster.awaitWhole(SHARD, 0, 1, 2);
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void whatFollowsARestoreOutlivesAnEarlierRestartFromTheSameBackup() throws IOException {
+        try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
+            begin(cluster);
+            cluster.stop(0, 1, 2);
+            List<Path> backups = List.of(backUp(cluster, 0), backUp(cluster, 1));
+            long kept = cluster.acknowledged(SHARD);
+            acceptLossAndStart(cluster, 1, 2);
+            cluster.commit(SHARD, 30, 100);
+            await("the entries", () -> cluster.tally(2, SHARD).count() == kept + 30);
+            LogPlace lost = cluster.get(2).applied(SHARD);
+            Optional<String> lostHistory = cluster.get(2).history();
+            cluster.stop(1, 2);
+
+            restore(cluster, 0, backups.get(0));
+            restore(cluster, 1, backups.get(1));
+            acceptLossAndStart(cluster, 0, 1);
+            cluster.forgetAfter(SHARD, kept);
+            cluster.commit(SHARD, 10, 8);
+            cluster.start(2);
+
+            await("the report", () -> cluster.reports(2, "lost-group-1-"));
+            await("the rebuilt replica", () -> cluster.tally(2, SHARD).count() == kept + 10);
+            assertThat(cluster.get(2).wasUndone(SHARD, lost)).isTrue();
+            assertThat(cluster.get(2).wasUndone(SHARD, cluster.get(0).applied(SHARD)))
+                    .isFalse();
+            await(
+                    "one history",
+                    () -> cluster.get(2).history().equals(cluster.get(0).history()));
+            assertThat(cluster.get(2).history()).isNotEqualTo(lostHistory);
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void anAcceptedLossExcusesNoLaterOne() throws IOException {
+        try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
+            begin(cluster);
+            cluster.stop(0, 1, 2);
+            acceptLossAndStart(cluster, 1, 2);
+            cluster.commit(SHARD, 1, 8);
+            assertThat(cluster.disk(1).resolve("accept-loss")).doesNotExist();
+
+            cluster.stop(1, 2);
+            cluster.start(1, 2);
+            await("a complaint", () -> cluster.waits(1) && cluster.waits(2));
+            assertThat(cluster.findLeader(SHARD)).isEmpty();
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aBackupOfOneServerAfterAnotherStartsFromItsNewestCopy() throws Exception {
+        try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
+            begin(cluster);
+            Optional<String> before = cluster.get(0).history();
+            List<Path> backups = new ArrayList<>();
+            for (int server = 0; server < 3; server++) {
+                cluster.commit(SHARD, 5, 8);
+                cluster.awaitWhole(SHARD, 0, 1, 2);
+                // Two turns of the counters, so that each copy outdates those before it.
+                Thread.sleep(1_200);
+                cluster.stop(server);
+                backups.add(backUp(cluster, server));
+                cluster.start(server);
+                cluster.awaitWhole(Groups.CONTROL, 0, 1, 2);
+                cluster.awaitWhole(SHARD, 0, 1, 2);
+            }
+            assertThat(cluster.get(0).history()).isEqualTo(before);
+            cluster.stop(0, 1, 2);
+            for (int server = 0; server < 3; server++) {
+                restore(cluster, server, backups.get(server));
+            }
+
+            cluster.start(2, 1, 0);
+            cluster.awaitWhole(SHARD, 0, 1, 2);
+            await(
+                    "a new history",
+                    () -> IntStream.range(0, 3)
+                            .noneMatch(server -> cluster.get(server).history().equals(before)));
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aShardThatHasLostEveryReplicaBeginsAnewOnceTheLossIsAccepted() throws IOException {
+        try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
+            begin(cluster);
+            cluster.stop(0, 1, 2);
+            for (int server = 0; server < 3; server++) {
+                DurableFiles.deleteTree(cluster.disk(server).resolve("group-" + SHARD));
+            }
+            cluster.startAll();
+            await("a complaint", () -> IntStream.range(0, 3).anyMatch(cluster::waits));
+            int first = IntStream.range(0, 3).filter(cluster::waits).findFirst().orElseThrow();
+
+            Files.createFile(cluster.disk(first).resolve("accept-loss"));
+            cluster.forgetAfter(SHARD, 0);
+            cluster.commit(SHARD, 3, 8);
+            await("the report", () -> cluster.reports(first, "saved data was lost"));
+            await("three replicas", () -> cluster.get(first).replicas(SHARD).size() == 3);
+        }
+    }
+
+    private static void begin(TestCluster cluster) {
+        cluster.startAll();
+        cluster.commit(SHARD, 20, 100);
+        cluster.awaitWhole(SHARD, 0, 1, 2);
+    }
+
+    private static void acceptLossAndStart(TestCluster cluster, int... servers) throws IOException {
+        for (int server : servers) {
+            Files.createFile(cluster.disk(server).resolve("accept-loss"));
+        }
+        cluster.start(servers);
+    }
+
+    private Path backUp(TestCluster cluster, int server) throws IOException {
+        Path backup = folder.resolve("backup-" + server);
+        TestCluster.copyTree(cluster.disk(server), backup);
+        return backup;
+    }
+
+    private static void restore(TestCluster cluster, int server, Path backup) throws IOException {
+        DurableFiles.deleteTree(cluster.disk(server));
+        TestCluster.copyTree(backup, cluster.disk(server));
+    }
+}
