@@ -244,6 +244,7 @@ class ShardedLogTest {
             }
 
             cluster.start((left + 1) % 3);
+            cluster.start((left + 2) % 3);
             await("one seal for the outage", () -> log.sealedThrough(0) >= tick.getAsLong() - 3);
         }
     }
