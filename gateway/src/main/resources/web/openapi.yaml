@@ -19,6 +19,9 @@ paths:
       responses:
         '200':
           description: Batches of positions.bin. Each tick ends with an empty one.
+          headers:
+            Tailwatch-Cluster: {description: The cluster's id. Lists of all queries have it too., schema: {type: string}}
+            Tailwatch-History: {description: 'Changes when the cluster is founded, is restored or accepts a loss.', schema: {type: string}}
           content: {application/octet-stream: {}}
         default: {$ref: '#/components/responses/Error'}
     post:
@@ -96,13 +99,15 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [queries, fixed_through, forgotten_through]
+                required: [queries, fixed_through, forgotten_through, cluster_id, history]
                 properties:
                   queries: {type: array, items: {$ref: '#/components/schemas/Query'}}
                   next_after: {$ref: '#/components/schemas/Whole'}
                   next_after_text: {$ref: '#/components/schemas/IdText'}
                   fixed_through: {type: integer, format: int64, description: The queries of ticks up to this one are final.}
                   forgotten_through: {type: integer, format: int64, description: A query that ended by this tick may be missing.}
+                  cluster_id: {type: string}
+                  history: {type: string, description: 'As in the header Tailwatch-History, and empty until the server knows it.'}
         default: {$ref: '#/components/responses/Error'}
   /v1/queries/version:
     get:

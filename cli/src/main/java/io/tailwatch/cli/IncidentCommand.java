@@ -5,6 +5,7 @@ import io.tailwatch.model.Result;
 import io.tailwatch.model.wire.ResultJson;
 import io.tailwatch.runtime.disk.DurableFiles;
 import io.tailwatch.tools.archive.ArchiveFolder;
+import io.tailwatch.tools.archive.Histories;
 import io.tailwatch.tools.archive.Incident;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -43,13 +45,25 @@ final class IncidentCommand implements Callable<Integer> {
             description = "Where to write results.jsonl and paths.geojson.")
     private Path out;
 
+    @Option(
+            names = "--history",
+            paramLabel = "N",
+            description = "If the cluster was restored: which of its histories to read, from 1.")
+    private @Nullable Integer history;
+
     @Override
     public Integer call() throws IOException {
         if (from < 0 || until < from || until > 1L << 62) {
             throw new BadInputException(
                     "--from and --until must be ticks, with --from first, not %d and %d".formatted(from, until));
         }
-        Incident incident = new Incident(new ArchiveFolder(archive), graph, query, from, until);
+        Histories histories = new Histories(new ArchiveFolder(archive));
+        Incident incident = new Incident(
+                history == null ? histories.serving(from, until) : histories.numbered(history),
+                graph,
+                query,
+                from,
+                until);
         DurableFiles.createFolder(out);
         List<Result> results = incident.results();
         byte[] paths = incident.paths(results);

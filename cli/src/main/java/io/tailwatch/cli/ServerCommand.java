@@ -3,7 +3,9 @@ package io.tailwatch.cli;
 import io.tailwatch.runtime.disk.PrivateFiles;
 import io.tailwatch.server.Server;
 import io.tailwatch.server.ServerOptions;
+import io.tailwatch.tools.ServerProcess;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,7 @@ final class ServerCommand implements Callable<Integer> {
         PrivateFiles.fromNowOn();
         // Netty unpacks its libraries there for a moment. The temporary folder is often mounted noexec.
         System.getProperties().putIfAbsent("io.netty.native.workdir", data.toString());
+        Optional.ofNullable(System.getenv(ServerProcess.ENDS_WITH)).ifPresent(pid -> endWith(Long.parseLong(pid)));
         var server = new CompletableFuture<Server>();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopForSignal(server)));
         try {
@@ -58,6 +61,14 @@ final class ServerCommand implements Callable<Integer> {
         }
         Thread.sleep(Long.MAX_VALUE);
         return 0;
+    }
+
+    /** A command that is killed outright cannot stop its temporary servers. */
+    private static void endWith(long pid) {
+        var _ = ProcessHandle.of(pid)
+                .<CompletableFuture<?>>map(ProcessHandle::onExit)
+                .orElse(CompletableFuture.completedFuture(null))
+                .thenRun(() -> Runtime.getRuntime().halt(Main.FAILED));
     }
 
     /** The JVM would exit with 128 and the signal's number. A server that is still starting has no work to give away. */

@@ -16,6 +16,8 @@ import io.tailwatch.tools.Stint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -23,6 +25,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A real server process whose ticks a client closes. */
 @Timeout(300)
@@ -31,6 +34,59 @@ class ManualClockTest {
 
     @TempDir
     Path folder;
+
+    @Test
+    void theServersOfAReplayThatIsKilledEndToo() throws Exception {
+        Run.succeeding(folder, "graph generate --intersections 100 --out @/g");
+        Files.writeString(folder.resolve("p.csv"), "tick,vehicle,edge,offset_m\n0,1,0,0\n");
+        Files.writeString(folder.resolve("q.csv"), "query,rider,k,from_tick,until_tick\n1,1,5,0,100000000\n");
+        List<String> command = new ArrayList<>(List.of(
+                ProcessHandle.current().info().command().orElseThrow(),
+                "--add-modules=jdk.incubator.vector",
+                "-Djava.io.tmpdir=" + folder,
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName()));
+        command.addAll(
+                List.of("replay --graph g --positions p.csv --queries q.csv --servers 1 --out o".split(" ", -1)));
+        Process replay = new ProcessBuilder(command)
+                .directory(folder.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        List<ProcessHandle> servers = List.of();
+        try {
+            while (servers.isEmpty() && replay.isAlive()) {
+                Thread.sleep(20);
+                servers = replay.children()
+                        .filter(child -> child.info().command().orElse("").endsWith("java"))
+                        .toList();
+            }
+            replay.destroyForcibly().waitFor();
+
+            assertThat(servers.getFirst().onExit()).succeedsWithin(Duration.ofSeconds(60));
+            assertThat(folder.resolve("o")).doesNotExist();
+        } finally {
+            replay.destroyForcibly();
+            servers.forEach(ProcessHandle::destroyForcibly);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "one wrong clock names the first tick", withExceptions = AssertionError.class)
+    void aQueryBeginsAtTheTicksOfMostPositions() throws Exception {
+        Run.succeeding(folder, "graph generate --intersections 100 --out @/g");
+        var settings = new ClusterSettings(1, null, "manual", 1, 4, null, null, null, null);
+        try (LocalCluster cluster = LocalCluster.startTemporary(folder.resolve("g"), settings, 1, Stint.LIGHT);
+                TailwatchClient client = new TailwatchClient(cluster.clientOptions())) {
+            client.send(new PositionBatch(UNIX_TICK + 100_000_000, new long[] {9}, new int[1], new int[1]))
+                    .join();
+            client.send(new PositionBatch(UNIX_TICK, new long[] {1, 2}, new int[2], new int[2]))
+                    .join();
+
+            assertThat(client.addQuery(Query.of(7, 1, 10)).firstTick()).isEqualTo(UNIX_TICK);
+        }
+    }
 
     @Test
     void reportsTheLookupsOfARegionThatWasRebuiltAfterAGap() throws IOException {

@@ -57,6 +57,10 @@ public final class Control {
         return view;
     }
 
+    String history() {
+        return here.groups().history().orElse("");
+    }
+
     Loop loop() {
         return here.loop();
     }

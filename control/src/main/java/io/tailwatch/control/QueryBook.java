@@ -112,6 +112,11 @@ public interface QueryBook {
      */
     Page begunOrEndedSince(long tick, long afterId, int limit);
 
+    /** Changes when the cluster is founded, is restored or accepts a loss. Empty while that is not known. */
+    default String history() {
+        return "";
+    }
+
     /** The newest tick whose set of queries can no longer change, or -1. */
     long fixedThrough();
 

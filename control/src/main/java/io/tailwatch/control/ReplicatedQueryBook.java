@@ -47,6 +47,11 @@ public final class ReplicatedQueryBook implements QueryBook {
                 () -> view.state().version());
     }
 
+    @Override
+    public String history() {
+        return control.history();
+    }
+
     /** Through the log, since a leader that has been deposed without knowing it would give an old one. */
     @Override
     public CompletableFuture<Long> version() {

@@ -154,7 +154,12 @@ public final class LocalCluster implements AutoCloseable {
         for (Member member : members) {
             ServerProcess server = ServerProcess.of(folder, member, graph, members.size(), threads, stint);
             servers.add(server);
-            server.start();
+            server.start(
+                    temporary
+                            ? Map.of(
+                                    ServerProcess.ENDS_WITH,
+                                    Long.toString(ProcessHandle.current().pid()))
+                            : Map.of());
         }
     }
 

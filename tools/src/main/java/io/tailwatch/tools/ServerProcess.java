@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One server of a {@link LocalCluster}. It can be stopped and started again. */
 public final class ServerProcess {
+    /** The environment variable with the id of a process that the server must not outlive. */
+    public static final String ENDS_WITH = "TAILWATCH_ENDS_WITH";
+
     private final Member member;
     private final URI url;
     private final Path data;

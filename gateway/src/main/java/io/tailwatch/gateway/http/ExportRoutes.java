@@ -105,6 +105,7 @@ final class ExportRoutes {
         private final HttpServerResponse response;
         private final Context eventLoop;
         private final long until;
+        private final Source source = Source.of(parts);
         private long tick;
         private int shard;
         private boolean admitted;
@@ -177,7 +178,12 @@ final class ExportRoutes {
             if (response.closed() || response.ended()) {
                 return;
             }
+            if (!source.equals(Source.of(parts))) {
+                fail(new Refusal(503, "the cluster's history has changed; ask again"));
+                return;
+            }
             if (!response.headWritten()) {
+                source.nameIn(response);
                 response.setChunked(true).putHeader("Content-Type", PositionBatchCodec.MEDIA_TYPE);
             }
             untakenSinceNanos = OptionalLong.of(parts.platform().nanos());

@@ -60,13 +60,17 @@ final class QueryListing {
             @Nullable Long nextAfter,
             @Nullable String nextAfterText,
             long fixedThrough,
-            long forgottenThrough) {}
+            long forgottenThrough,
+            String clusterId,
+            String history) {}
 
+    private final Gateway.Parts parts;
     private final QueryBook book;
     private final QueryRoutes queries;
     private final Executor encoder;
 
     QueryListing(Gateway.Parts parts, QueryRoutes queries) {
+        this.parts = parts;
         this.queries = queries;
         book = parts.book();
         encoder = parts.platform().workers(Priority.BACKGROUND);
@@ -75,7 +79,7 @@ final class QueryListing {
     CompletableFuture<?> standing(RoutingContext request) {
         long after = after(request);
         int limit = limit(request);
-        return queries.sync()
+        return synced(request)
                 .thenApplyAsync(
                         _ -> {
                             QueryBook.Page page = book.standing(after, limit);
@@ -92,9 +96,9 @@ final class QueryListing {
         long from = Numbers.tick("from", request.request().getParam("from", "0"));
         long after = after(request);
         int limit = limit(request);
-        return queries.sync()
+        return synced(request)
                 .thenApplyAsync(
-                        _ -> {
+                        source -> {
                             QueryBook.Page page = book.begunOrEndedSince(from, after, limit);
                             return Json.write(new HistoryPage(
                                     page.queries().stream()
@@ -103,9 +107,19 @@ final class QueryListing {
                                     nextAfter(page),
                                     LargeIds.text(nextAfter(page)),
                                     page.fixedThrough(),
-                                    page.forgottenThrough()));
+                                    page.forgottenThrough(),
+                                    source.clusterId(),
+                                    source.history()));
                         },
                         encoder);
+    }
+
+    private CompletableFuture<Source> synced(RoutingContext request) {
+        return queries.sync().thenApply(_ -> {
+            Source source = Source.of(parts);
+            source.nameIn(request.response());
+            return source;
+        });
     }
 
     private static long after(RoutingContext request) {

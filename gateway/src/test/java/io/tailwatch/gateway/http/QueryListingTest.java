@@ -47,7 +47,8 @@ class QueryListingTest {
         api.send("PUT", "/v1/queries/7", "{'rider':5,'from_tick':3}");
         api.cluster.book.fix(4);
         api.get("/v1/queries/history?from=2")
-                .assertJson("{'queries':[{'query':7,'rider':5,'k':10,'feed':'default','exclude':[],'from_tick':3,"
-                        + "'first_tick':3,'added_version':1}],'fixed_through':4,'forgotten_through':-1}");
+                .assertJson(
+                        "{'queries':[{'query':7,'rider':5,'k':10,'feed':'default','exclude':[],'from_tick':3,"
+                                + "'first_tick':3,'added_version':1}],'fixed_through':4,'forgotten_through':-1,'cluster_id':'test','history':''}");
     }
 }

@@ -1,6 +1,5 @@
 package io.tailwatch.tools.archive;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.wire.Json;
@@ -11,7 +10,9 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
@@ -20,26 +21,38 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An archive on disk: {@code archive.json}, and files of consecutive ticks, each named for its first. A file needs no
+ * One history of a cluster on disk: {@code archive.json}, and files of consecutive ticks, each named for its first. A file needs no
  * other to be read, so any can be deleted or copied away.
  */
 public record ArchiveFolder(Path path) {
-    private static final int FORMAT = 1;
+    static final int FORMAT = 2;
+
+    /** It names no history. */
+    private static final int OLDEST_FORMAT = 1;
+
     private static final Pattern NAME = Pattern.compile("(\\d{19})\\.ticks");
 
-    /** What results depend on, besides positions and queries. The graph is given by its fingerprint. */
-    record Origin(int format, String clusterId, String graph, int window) {
-        static Origin of(JsonNode status) {
-            if (!status.has("cluster_id")) {
-                throw new BadInputException("the cluster's release is too old to list its queries for an archive");
-            }
-            return new Origin(
-                    FORMAT,
-                    status.path("cluster_id").asText(),
-                    status.path("graph").asText(),
-                    status.path("window").asInt());
+    /**
+     * What results depend on, besides positions and queries. The graph is given by its fingerprint.
+     *
+     * @param servedFrom its ticks before this one lead up to it, but subscribers may have had them from another history
+     */
+    record Origin(
+            int format,
+            String clusterId,
+            String graph,
+            int window,
+            @Nullable String history,
+            long servedFrom) {
+        boolean isSameCluster(Origin other) {
+            return clusterId.equals(other.clusterId) && graph.equals(other.graph) && window == other.window;
+        }
+
+        Origin servingFrom(long tick) {
+            return new Origin(format, clusterId, graph, window, history, tick);
         }
     }
 
@@ -60,24 +73,24 @@ public record ArchiveFolder(Path path) {
     }
 
     Origin origin() throws IOException {
-        if (!Files.exists(originFile())) {
+        if (!exists()) {
             throw new BadInputException(path + " holds no archive: it has no archive.json");
         }
         Origin origin = Json.MAPPER.readValue(originFile().toFile(), Origin.class);
-        if (origin.format() != FORMAT) {
-            throw new BadInputException("%s has format %d, but this version reads format %d"
+        if (origin.format() < OLDEST_FORMAT || origin.format() > FORMAT) {
+            throw new BadInputException("%s has format %d, but this version reads formats up to %d"
                     .formatted(originFile(), origin.format(), FORMAT));
         }
         return origin;
     }
 
-    /** Makes it that cluster's archive, unless it is another's. */
-    void claimFor(Origin cluster) throws IOException {
-        if (!Files.exists(originFile())) {
-            DurableFiles.replace(originFile(), Json.write(cluster));
-        } else if (!origin().equals(cluster)) {
-            throw new BadInputException(path + " is the archive of another cluster; give each a folder of its own");
-        }
+    boolean exists() {
+        return Files.exists(originFile());
+    }
+
+    void create(Origin origin) throws IOException {
+        DurableFiles.createFolder(path);
+        DurableFiles.replace(originFile(), Json.write(origin));
     }
 
     /** By first tick. */
@@ -144,6 +157,21 @@ public record ArchiveFolder(Path path) {
 
     static String describe(long fromTick, long untilTick) {
         return fromTick == untilTick ? "tick " + fromTick : "ticks " + fromTick + " to " + untilTick;
+    }
+
+    /** The oldest and newest of these ticks that it has, if any. */
+    LongSummaryStatistics ticksAmong(long fromTick, long untilTick) throws IOException {
+        LongSummaryStatistics ticks = new LongSummaryStatistics();
+        for (Path file : fromTick > untilTick
+                ? List.<Path>of()
+                : filesOf(fromTick, untilTick).values()) {
+            read(file, untilTick, frame -> {
+                if (frame.kind() == Frame.POSITIONS && frame.tick() >= fromTick) {
+                    ticks.accept(frame.tick());
+                }
+            });
+        }
+        return ticks;
     }
 
     /** The newest whole tick. */

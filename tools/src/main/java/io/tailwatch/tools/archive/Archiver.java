@@ -9,6 +9,7 @@ import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.runtime.disk.DurableFiles;
 import io.tailwatch.tools.ListedQuery;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.StandardOpenOption;
@@ -24,6 +25,9 @@ public final class Archiver {
     /** This many of the newest fixed ticks may not have closed yet. */
     private static final int OPEN_TICKS = 3;
 
+    private static final String FIRST_QUERY = "/v1/queries/history?limit=1";
+    private static final String TOO_OLD = "the cluster is of an earlier release; use that release's archive";
+
     private static final Duration PAUSE = Duration.ofSeconds(1);
     private static final Duration CHORES_EVERY = Duration.ofSeconds(10);
     private static final int TICKS_BETWEEN_REPORTS = 60;
@@ -34,10 +38,17 @@ public final class Archiver {
     }
 
     private final Connector connector;
-    private final ArchiveFolder folder;
+    private final Histories histories;
     private final Duration kept;
     private final Consumer<String> out;
-    private final ArchiveWriter writer;
+
+    /** Of the history that is being followed. */
+    private ArchiveFolder folder;
+
+    private ArchiveWriter writer;
+
+    /** That cluster's id and history, as each export and list of queries must name them. */
+    private String source = "";
 
     /** The newest tick in the archive, and the next to ask for. Any between them have been missed. */
     private OptionalLong lastTick = OptionalLong.empty();
@@ -53,6 +64,7 @@ public final class Archiver {
 
     public Archiver(Connector connector, ArchiveFolder folder, Duration kept, Consumer<String> out) {
         this.connector = connector;
+        histories = new Histories(folder);
         this.folder = folder;
         this.kept = kept;
         this.out = out;
@@ -64,12 +76,11 @@ public final class Archiver {
         DurableFiles.createFolder(folder.path());
         try (FileChannel lock = FileChannel.open(
                         folder.path().resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-                writer) {
+                Closeable _ = () -> writer.close()) {
             if (lock.tryLock() == null) {
                 throw new BadInputException("another archive is being written in " + folder.path());
             }
-            lastTick = folder.lastTick();
-            nextTick = lastTick.orElse(-1) + 1;
+            open(folder);
             // Before anything is written, since the disk may be full.
             doChores();
             while (true) {
@@ -84,8 +95,10 @@ public final class Archiver {
 
     private void follow(TailwatchClient client) throws IOException, InterruptedException {
         JsonNode status = client.status();
-        ArchiveFolder.Origin origin = ArchiveFolder.Origin.of(status);
-        folder.claimFor(origin);
+        if (!status.has("cluster_id")) {
+            throw new BadInputException(TOO_OLD);
+        }
+        claim(status, client.request("GET", FIRST_QUERY, null));
         long fixedThrough = status.path("fixed_through").asLong();
         if (fixedThrough < 0) {
             // Until its first tick, nobody knows where a cluster's ticks begin.
@@ -95,18 +108,70 @@ public final class Archiver {
         for (boolean searched = false; ; searched = true) {
             try (PositionExport export = client.export(nextTick, Query.FOREVER)) {
                 while (true) {
-                    archive(client, export.next());
+                    PositionBatch tick = export.next();
+                    archive(client, tick);
                 }
             } catch (ClientException e) {
                 if (e.status() != 404) {
                     throw e;
                 }
+                // Another cluster's 404 says nothing of this one's log.
+                requireSource(sourceOf(client.request("GET", FIRST_QUERY, null)));
                 // The log moves on during the search, and single steps then overtake it.
                 nextTick = searched ? nextTick + 1 : oldestInLog(client, nextTick, fixedThrough - OPEN_TICKS);
                 if (nextTick > fixedThrough) {
                     return;
                 }
             }
+        }
+    }
+
+    private void open(ArchiveFolder history) throws IOException {
+        writer.close();
+        folder = history;
+        writer = new ArchiveWriter(history);
+        lastTick = history.lastTick();
+        nextTick = lastTick.orElse(-1) + 1;
+        queriesThrough = -1;
+    }
+
+    /** Turns to the folder of the history that a list of queries names. */
+    private void claim(JsonNode status, JsonNode page) throws IOException {
+        String clusterId = status.path("cluster_id").asText();
+        String history = page.path("history").asText();
+        if (!page.has("history")) {
+            throw new BadInputException(TOO_OLD);
+        }
+        if (history.isEmpty()) {
+            throw new ClientException(503, "the server has not heard of the cluster's founding");
+        }
+        source = clusterId + " " + history;
+        requireSource(sourceOf(page));
+        // A cluster that has just been restored is still at its backup's tick.
+        long currentTick = status.path("clock").asText().equals("manual")
+                ? status.path("fixed_through").asLong() + 1
+                : status.path("now_ms").asLong() / status.path("tick_ms").asLong();
+        ArchiveFolder claimed = histories.claim(new ArchiveFolder.Origin(
+                ArchiveFolder.FORMAT,
+                clusterId,
+                status.path("graph").asText(),
+                status.path("window").asInt(),
+                history,
+                currentTick));
+        if (!claimed.equals(folder)) {
+            open(claimed);
+            out.accept("The cluster has been restored or upgraded. This history of it is kept in " + claimed.path());
+        }
+    }
+
+    private static String sourceOf(JsonNode page) {
+        return page.path("cluster_id").asText() + " " + page.path("history").asText();
+    }
+
+    /** Any request may reach another cluster, as through a load balancer, or this one after a restore. */
+    private void requireSource(String replying) {
+        if (!replying.equals(source)) {
+            throw new ClientException(503, "another cluster answers, or this one has been restored");
         }
     }
 
@@ -157,6 +222,7 @@ public final class Archiver {
         LongSummaryStatistics forgotten = new LongSummaryStatistics();
         List<ListedQuery> changed = ListedQuery.readAll(
                 client, "/v1/queries/history?limit=" + Query.MAX_PER_REQUEST + "&from=" + from, page -> {
+                    requireSource(sourceOf(page));
                     fixed.accept(page.path("fixed_through").asLong());
                     forgotten.accept(page.path("forgotten_through").asLong());
                 });
@@ -193,7 +259,9 @@ public final class Archiver {
     private void doChores() throws IOException {
         if (System.nanoTime() - choresNanos >= CHORES_EVERY.toNanos()) {
             choresNanos = System.nanoTime();
-            folder.deleteWrittenBefore(Instant.now().minus(kept), writer.openFile());
+            for (ArchiveFolder history : histories.all().values()) {
+                history.deleteWrittenBefore(Instant.now().minus(kept), writer.openFile());
+            }
         }
     }
 }

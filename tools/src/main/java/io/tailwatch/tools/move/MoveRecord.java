@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param from the old cluster's id
  * @param onBoth the ids of the queries that stood on both clusters in {@code seenTick}
+ * @param seenVersion the new cluster's version just before that
  * @param readyTick when a run first said that subscribers may move. From then on, clients may have left the old cluster.
  */
 record MoveRecord(
@@ -21,6 +22,7 @@ record MoveRecord(
         String from,
         Set<Long> onBoth,
         long seenTick,
+        long seenVersion,
         @Nullable Long readyTick) {
     private static final int FORMAT = 1;
 
@@ -35,18 +37,18 @@ record MoveRecord(
                 return stored;
             }
         }
-        return new MoveRecord(FORMAT, from, Set.of(), -1, null);
+        return new MoveRecord(FORMAT, from, Set.of(), -1, -1, null);
     }
 
     void write(Path file) throws IOException {
         DurableFiles.replace(file, Json.write(this));
     }
 
-    MoveRecord seeing(Set<Long> ids, long tick) {
-        return new MoveRecord(format, from, ids, tick, readyTick);
+    MoveRecord seeing(Set<Long> ids, long tick, long version) {
+        return new MoveRecord(format, from, ids, tick, version, readyTick);
     }
 
     MoveRecord ready() {
-        return readyTick == null ? new MoveRecord(format, from, onBoth, seenTick, seenTick) : this;
+        return readyTick == null ? new MoveRecord(format, from, onBoth, seenTick, seenVersion, seenTick) : this;
     }
 }

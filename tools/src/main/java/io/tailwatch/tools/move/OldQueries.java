@@ -2,6 +2,7 @@ package io.tailwatch.tools.move;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.client.ClientException;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.Query;
@@ -56,7 +57,8 @@ public record OldQueries(TailwatchClient client, List<String> feeds, List<Long> 
         long fixedThrough = client.status().path("fixed_through").asLong();
         for (long id : Stream.concat(ids.stream(), likely.stream()).toList()) {
             if (!found.containsKey(id)) {
-                find(client, id)
+                show(client, id)
+                        .map(ListedQuery::of)
                         .filter(query -> query.standing().lastTick() > fixedThrough)
                         .ifPresent(query -> found.put(id, query));
             }
@@ -69,19 +71,28 @@ public record OldQueries(TailwatchClient client, List<String> feeds, List<Long> 
         return ids.stream()
                 .gather(Gatherers.mapConcurrent(REQUESTS_AT_ONCE, id -> {
                     try {
-                        return find(client, id);
+                        return show(client, id).map(OldQueries::standing);
                     } catch (InterruptedException e) {
                         throw new CompletionException(e);
                     }
                 }))
                 .flatMap(Optional::stream)
-                .collect(Collectors.toMap(ListedQuery::query, ListedQuery::standing));
+                .collect(Collectors.toMap(standing -> standing.query().id(), standing -> standing));
+    }
+
+    private static StandingQuery standing(JsonNode shown) {
+        StandingQuery standing = ListedQuery.of(shown).standing();
+        return new StandingQuery(
+                standing.query(),
+                standing.firstTick(),
+                standing.lastTick(),
+                shown.path("added_version").asLong());
     }
 
     /** The newest query with the id, also if it has lately ended. */
-    private static Optional<ListedQuery> find(TailwatchClient client, long id) throws InterruptedException {
+    private static Optional<JsonNode> show(TailwatchClient client, long id) throws InterruptedException {
         try {
-            return Optional.of(ListedQuery.of(client.request("GET", "/v1/queries/" + id, null)));
+            return Optional.of(client.request("GET", "/v1/queries/" + id, null));
         } catch (ClientException e) {
             if (e.status() == 404) {
                 return Optional.empty();

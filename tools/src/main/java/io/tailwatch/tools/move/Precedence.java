@@ -14,20 +14,22 @@ record Precedence(MoveRecord record, long oldTick) {
 
     /** Whether the query that stands on the new cluster has been ended or replaced on the old one. */
     boolean isOver(StandingQuery onNew, Optional<StandingQuery> newestOnOld) {
+        boolean idWasShared = record.onBoth().contains(onNew.query().id());
+        boolean wasShared = idWasShared && onNew.addedVersion() <= record.seenVersion();
         if (newestOnOld.isEmpty()) {
             // The old cluster has forgotten it, or never had it.
-            return record.onBoth().contains(onNew.query().id())
-                    && (record.readyTick() == null || onNew.firstTick() <= record.seenTick());
+            return wasShared || (idWasShared && record.readyTick() == null);
         }
         StandingQuery onOld = newestOnOld.get();
         if (!onOld.query().equals(onNew.query())) {
-            return onNew.firstTick() < onOld.firstTick() && (record.readyTick() == null || beganWhenAdded(onOld));
+            return wasShared
+                    || (onNew.firstTick() < onOld.firstTick() && (record.readyTick() == null || beganWhenAdded(onOld)));
         }
         boolean ranTogether = onNew.firstTick() < onOld.lastTick();
         boolean beganTogether = onNew.firstTick() <= Math.max(onOld.lastTick(), onOld.firstTick() + APART_TICKS);
         boolean ended =
                 onOld.lastTick() <= oldTick || onOld.lastTick() < onOld.query().untilTick();
-        return ended && (record.readyTick() == null ? beganTogether : ranTogether);
+        return ended && (wasShared || (record.readyTick() == null ? beganTogether : ranTogether));
     }
 
     /**

@@ -193,7 +193,7 @@ final class QueryCopy {
         Set<Long> onBoth = new HashSet<>(started);
         onBoth.addAll(idsOf(seen.old().queries().stream()
                 .filter(query -> query.equals(seen.onNew().get(query.query())))));
-        keep(record.seeing(onBoth, seen.oldTick()));
+        keep(record.seeing(onBoth, seen.oldTick(), seen.version()));
     }
 
     private Optional<String> problem(Difference seen, Set<Long> withheld, int uncopied) throws InterruptedException {

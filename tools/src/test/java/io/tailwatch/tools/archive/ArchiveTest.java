@@ -52,7 +52,11 @@ class ArchiveTest {
                 new RoadGraph.Edges(new int[] {0, 3}, new int[] {0, 1}, new int[] {1, 2}, new int[] {1200, 1200}));
         GraphFolder.write(graph, folder.resolve("graph"));
         archive = new ArchiveFolder(Files.createDirectory(folder.resolve("archive")));
-        archive.claimFor(new ArchiveFolder.Origin(1, "test", GraphFolder.fingerprint(folder.resolve("graph")), WINDOW));
+        // As release 0.3.0 wrote it.
+        Files.writeString(
+                archive.path().resolve("archive.json"),
+                "{\"format\":1,\"cluster_id\":\"test\",\"graph\":\"%s\",\"window\":%d}"
+                        .formatted(GraphFolder.fingerprint(folder.resolve("graph")), WINDOW));
         SplittableRandom random = new SplittableRandom(1);
         for (int tick = 0; tick < 300; tick++) {
             PositionBatch.Builder batch = new PositionBatch.Builder(tick);
@@ -208,12 +212,31 @@ class ArchiveTest {
     }
 
     @Test
+    void eachTickIsAnsweredFromTheHistoryThatServedIt() throws IOException {
+        write(0, 99, query(5, 10, null));
+        Histories histories = new Histories(archive);
+        ArchiveFolder before = archive;
+        var restored = new ArchiveFolder.Origin(2, "test", archive.origin().graph(), WINDOW, "restored", 150);
+        archive = histories.claim(restored);
+        write(50, 299, query(6, 10, null));
+
+        assertThat(histories.claim(restored.servingFrom(300)))
+                .isEqualTo(archive)
+                .isNotEqualTo(before);
+        assertThat(histories.serving(60, 99)).isEqualTo(before);
+        assertThat(histories.serving(150, 160)).isEqualTo(archive);
+        assertThatThrownBy(() -> histories.serving(110, 120)).hasMessageContaining("only from tick 150");
+        assertThatThrownBy(() -> histories.serving(140, 160)).hasMessageContaining("history 2 served ticks 150 to 160");
+        assertThatThrownBy(() -> histories.serving(90, 160)).hasMessageContaining("history 1 served ticks 90 to 99");
+    }
+
+    @Test
     void refusesAnotherGraphOrCluster() throws IOException {
         write(0, 20, query(5, 10, null));
         Files.writeString(folder.resolve("graph/edges.csv"), "\n", StandardOpenOption.APPEND);
 
         assertThatThrownBy(() -> incident(10, 20)).hasMessageContaining("is not the graph");
-        assertThatThrownBy(() -> archive.claimFor(new ArchiveFolder.Origin(1, "other", "", WINDOW)))
+        assertThatThrownBy(() -> new Histories(archive).claim(new ArchiveFolder.Origin(2, "other", "", WINDOW, "h", 0)))
                 .hasMessageContaining("another cluster");
     }
 

@@ -14,12 +14,13 @@ class PrecedenceTest {
     private static final Query OTHER_RIDE = Query.of(7, 6, 3);
     private static final Query BOOKED = new Query(7, 5, 3, "app", List.of(), 900, 5000);
 
-    private static final MoveRecord SEEN = new MoveRecord(1, "old", Set.of(7L), 200, null);
+    private static final MoveRecord SEEN = new MoveRecord(1, "old", Set.of(7L), 200, 200, null);
     private static final Precedence BEFORE_READY = new Precedence(SEEN, 1000);
     private static final Precedence AFTER_READY = new Precedence(SEEN.ready(), 1000);
 
     private static StandingQuery standing(Query query, long firstTick) {
-        return new StandingQuery(query, firstTick, query.untilTick());
+        // Each is added in its first tick, and the versions count ticks.
+        return new StandingQuery(query, firstTick, query.untilTick(), firstTick);
     }
 
     private static Optional<StandingQuery> ended(Query query, long firstTick, long lastTick) {
@@ -71,6 +72,8 @@ class PrecedenceTest {
             assertThat(either.isOver(standing(RIDE, 110), ended(RIDE, 100, 300)))
                     .isTrue();
             assertThat(either.isOver(standing(RIDE, 110), Optional.empty())).isTrue();
+            assertThat(either.isOver(new StandingQuery(BOOKED, 900, 5000, 110), ended(BOOKED, 900, 300)))
+                    .isTrue();
             assertThat(either.isOver(standing(RIDE, 110), Optional.of(standing(OTHER_RIDE, 301))))
                     .isTrue();
         }

@@ -1,0 +1,14 @@
+package io.tailwatch.gateway.http;
+
+import io.vertx.core.http.HttpServerResponse;
+
+/** Whose positions and queries a reply has. One address can lead to another cluster, or to one that was restored. */
+record Source(String clusterId, String history) {
+    static Source of(Gateway.Parts parts) {
+        return new Source(parts.config().clusterId(), parts.book().history());
+    }
+
+    void nameIn(HttpServerResponse response) {
+        response.putHeader("Tailwatch-Cluster", clusterId).putHeader("Tailwatch-History", history);
+    }
+}

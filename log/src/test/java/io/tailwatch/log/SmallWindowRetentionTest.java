@@ -1,0 +1,26 @@
+package io.tailwatch.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.model.Schedule;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Member;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class SmallWindowRetentionTest {
+    @Test
+    @ExpectedToFail(
+            value = "a small window shortens the time that an archive may be away",
+            withExceptions = AssertionError.class)
+    void anArchiveHasTwoHundredTicksToComeBack() {
+        Retention retention = new Retention(
+                new ClusterConfig(1, "test", List.of(new Member(0, "127.0.0.1", 1, 2)), 1, 10, Schedule.WALL, "cost"));
+
+        LongStream.rangeClosed(0, 1000).forEach(tick -> retention.observe(tick, tick));
+
+        assertThat(retention.keepFrom()).isLessThanOrEqualTo(800);
+    }
+}
