@@ -15,7 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -64,9 +64,9 @@ final class CertificateCommand {
         ClusterFolder folder = withKeys(cluster);
         List<Path> files = new ArrayList<>(List.of(folder.caCert()));
         folder.members().forEach(server -> files.add(Credentials.certOf(folder, server)));
-        Stream.of(folder.path().resolve(KeyFiles.HTTPS_CERT))
-                .filter(Files::exists)
-                .forEach(files::add);
+        Optional<Path> https =
+                Optional.of(folder.path().resolve(KeyFiles.HTTPS_CERT)).filter(Files::exists);
+        https.ifPresent(files::add);
         for (Path file : files) {
             for (X509Certificate certificate : Pem.certificates(file)) {
                 System.out.printf(
@@ -78,8 +78,13 @@ final class CertificateCommand {
         }
         Rollout.Test own = hasOwn(folder);
         Rollout.Test authorities = hasAuthorities(folder);
-        Rollout.Test both = (server, status) -> own.passes(server, status) && authorities.passes(server, status);
-        return new Rollout(folder, List.of()).report("ca.pem, server-ID.pem and server-ID.key", both) ? 0 : Main.FAILED;
+        Rollout.Test all = (server, status) -> own.passes(server, status)
+                && authorities.passes(server, status)
+                && https.stream()
+                        .allMatch(file ->
+                                Rollout.lists(status, Pem.certificates(file).getFirst()));
+        String names = (https.isPresent() ? "https.pem, https.key, " : "") + "ca.pem, server-ID.pem and server-ID.key";
+        return new Rollout(folder, List.of()).report(names, all) ? 0 : Main.FAILED;
     }
 
     @Command(

@@ -47,10 +47,8 @@ final class Rollout {
     }
 
     static Test hasTokens(Tokens tokens) {
-        // With no token left, nothing can ask a server that has loaded the file.
-        return (_, status) -> tokens.tokens().isEmpty()
-                ? status.path("refused").asBoolean()
-                : status.path("tokens_digest").asText().equals(tokens.digest());
+        // With no token left no server can be asked. A refusal proves nothing about its other tokens.
+        return (_, status) -> status.path("tokens_digest").asText().equals(tokens.digest());
     }
 
     static boolean lists(JsonNode status, X509Certificate certificate) {
@@ -118,15 +116,12 @@ final class Rollout {
     }
 
     private JsonNode statusOf(Member server, ClientOptions options) throws InterruptedException {
-        ObjectNode failure = Json.MAPPER
-                .createObjectNode()
-                .put("error", "the folder has no token")
-                .put("refused", true);
+        ObjectNode failure = Json.MAPPER.createObjectNode().put("error", "the folder has no token; add one to check");
         for (String secret : secrets) {
             try (TailwatchClient client = new TailwatchClient(options.withCredentials(options.caCert(), secret))) {
                 return client.status(folder.url(server));
             } catch (ClientException e) {
-                failure.put("error", e.getMessage()).put("refused", e.status() == 401);
+                failure.put("error", e.getMessage());
                 if (e.status() != 401) {
                     break;
                 }

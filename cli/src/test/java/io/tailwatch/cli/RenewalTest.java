@@ -3,9 +3,11 @@ package io.tailwatch.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.Query;
+import io.tailwatch.model.wire.Json;
 import io.tailwatch.server.Server;
 import io.tailwatch.server.ServerOptions;
 import io.tailwatch.tools.ClusterFolder;
@@ -95,14 +97,33 @@ class RenewalTest {
         }
     }
 
-    @Test
-    void aStepThatWouldCutOffAServerWithItsOwnFilesIsRefused() throws IOException {
+    private Path copyForOperator() throws IOException {
         Path operators = Files.createDirectory(folder.resolve("operator"));
         try (Stream<Path> files = Files.list(cluster.path())) {
             for (Path file : files.toList()) {
                 Files.copy(file, operators.resolve(file.getFileName()));
             }
         }
+        return operators;
+    }
+
+    @Test
+    void aPublicCertificateOrAnEmptiedListThatNoServerHasDoesNotPass() throws IOException {
+        Path operators = copyForOperator();
+        Files.copy(operators.resolve("server-0.pem"), operators.resolve("https.pem"));
+        assertThat(Run.of(folder, "certificate list --cluster @/operator").out())
+                .contains("Copy https.pem", "server 1 at");
+
+        Path tokens = operators.resolve("tokens.json");
+        ObjectNode emptied = (ObjectNode) Json.MAPPER.readTree(tokens.toFile());
+        emptied.putArray("tokens");
+        Files.write(tokens, Json.write(emptied));
+        assertThat(Run.of(folder, "token list --cluster @/operator").out()).contains("cannot be asked");
+    }
+
+    @Test
+    void aStepThatWouldCutOffAServerWithItsOwnFilesIsRefused() throws IOException {
+        Path operators = copyForOperator();
 
         assertThat(Run.succeeding(folder, "certificate new-authority --cluster @/operator"))
                 .contains("Copy ca.pem", "server 0", "server 1");

@@ -30,6 +30,7 @@ public final class PositionExport implements AutoCloseable {
     private final Router router;
     private final long untilTick;
     private long nextTick;
+    private String source = "";
     private Endpoint endpoint;
     private @Nullable StreamConnection connection;
 
@@ -52,6 +53,7 @@ public final class PositionExport implements AutoCloseable {
                 if (open.status() == 200) {
                     PositionBatch whole = readTick(open.body());
                     requireInUse(whole.tick());
+                    source = open.text("Tailwatch-Cluster") + " " + open.text("Tailwatch-History");
                     return whole;
                 }
                 failure = Reply.of(endpoint.url, open.status(), open.body().readAllBytes());
@@ -87,6 +89,11 @@ public final class PositionExport implements AutoCloseable {
         return clock.clock().equals("manual")
                 ? nextTick > clock.fixedThrough()
                 : nextTick >= (router.options.clock().millis() - clock.closeDelayMs()) / clock.tickMs() - 1;
+    }
+
+    /** The id and history of the cluster that gave the latest tick. It changes at a restore, or if the address leads to another. */
+    public String source() {
+        return source;
     }
 
     /** A cluster that has been left goes on closing ticks, without the positions that are sent since. */

@@ -6,6 +6,7 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.OptionalLong;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
@@ -73,6 +74,11 @@ final class StreamConnection implements AutoCloseable {
     Long number(String header) {
         long value = connection.getHeaderFieldLong(header, -1);
         return value < 0 ? null : value;
+    }
+
+    /** Empty if the reply lacks it. */
+    String text(String header) {
+        return Objects.requireNonNullElse(connection.getHeaderField(header), "");
     }
 
     InputStream body() throws IOException {

@@ -28,6 +28,9 @@ public final class Archiver {
     private static final String FIRST_QUERY = "/v1/queries/history?limit=1";
     private static final String TOO_OLD = "the cluster is of an earlier release; use that release's archive";
 
+    /** The log keeps two windows, and over this many ticks more. */
+    private static final int SPARE_TICKS = 80;
+
     private static final Duration PAUSE = Duration.ofSeconds(1);
     private static final Duration CHORES_EVERY = Duration.ofSeconds(10);
     private static final int TICKS_BETWEEN_REPORTS = 60;
@@ -109,6 +112,7 @@ public final class Archiver {
             try (PositionExport export = client.export(nextTick, Query.FOREVER)) {
                 while (true) {
                     PositionBatch tick = export.next();
+                    requireSource(export.source());
                     archive(client, tick);
                 }
             } catch (ClientException e) {
@@ -142,9 +146,7 @@ public final class Archiver {
         if (!page.has("history")) {
             throw new BadInputException(TOO_OLD);
         }
-        if (history.isEmpty()) {
-            throw new ClientException(503, "the server has not heard of the cluster's founding");
-        }
+
         source = clusterId + " " + history;
         requireSource(sourceOf(page));
         // A cluster that has just been restored is still at its backup's tick.
@@ -205,7 +207,8 @@ public final class Archiver {
                     .formatted(ArchiveFolder.describe(lastTick.getAsLong() + 1, tick.tick() - 1)));
         }
         if (ticksWritten++ == 0 || waiting) {
-            out.accept("Archiving from tick " + tick.tick());
+            out.accept("Archiving from tick %d. If stopped, it loses nothing for %d ticks"
+                    .formatted(tick.tick(), 2 * folder.origin().window() + SPARE_TICKS));
             waiting = false;
         } else if (ticksWritten % TICKS_BETWEEN_REPORTS == 0) {
             out.accept("Archived through tick " + tick.tick() + ": " + writer.describeSize());

@@ -233,14 +233,14 @@ final class QueryCopy {
                 old.client().status().path("fixed_through").asLong());
     }
 
-    /** False if a client's change came first, or the query has run out meanwhile. */
+    /** False if a client's change came first. */
     private boolean change(String method, String path, @Nullable Object body, long version)
             throws InterruptedException {
         try {
             next.request(method, path + "?unchanged_since=" + version, body);
             return true;
         } catch (ClientException e) {
-            if (Set.of(400, 404, 409, 412).contains(e.status())) {
+            if (Set.of(404, 409, 412).contains(e.status())) {
                 return false;
             }
             throw e;

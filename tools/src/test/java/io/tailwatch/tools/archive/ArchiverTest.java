@@ -1,0 +1,76 @@
+package io.tailwatch.tools.archive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.tailwatch.client.ClientOptions;
+import io.tailwatch.client.TailwatchClient;
+import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.wire.PositionBatchCodec;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class ArchiverTest {
+    private record Answering(String cluster, String history, long lastTick) {}
+
+    /** One address leads to these in turn, each until it is asked for a tick after its last. */
+    private static final List<Answering> TURNS =
+            List.of(new Answering("a", "first", 4), new Answering("a", "restored", 9), new Answering("b", "first", 20));
+
+    private int turn;
+
+    private void answer(HttpExchange exchange) throws IOException {
+        byte[] body;
+        if (exchange.getRequestURI().getPath().equals("/v1/positions")) {
+            long tick = Long.parseLong(exchange.getRequestURI().getQuery().replace("from=", ""));
+            turn += tick > TURNS.get(turn).lastTick() ? 1 : 0;
+            exchange.getResponseHeaders().add("Content-Type", PositionBatchCodec.MEDIA_TYPE);
+            exchange.getResponseHeaders()
+                    .add("Tailwatch-Cluster", TURNS.get(turn).cluster());
+            exchange.getResponseHeaders()
+                    .add("Tailwatch-History", TURNS.get(turn).history());
+            body = PositionBatchCodec.encode(new PositionBatch.Builder(tick).build());
+        } else {
+            body = """
+                    {"cluster_id":"%s","history":"%s","graph":"g","window":2,"clock":"manual",
+                     "fixed_through":20,"forgotten_through":-1,"queries":[]}""".formatted(TURNS.get(turn).cluster(), TURNS.get(turn).history())
+                    .getBytes(UTF_8);
+        }
+        exchange.sendResponseHeaders(200, body.length);
+        exchange.getResponseBody().write(body);
+        exchange.close();
+    }
+
+    @Test
+    void keepsARestoredClustersTicksApartAndStopsAtAnotherCluster(@TempDir Path folder) throws IOException {
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", this::answer);
+        server.start();
+        var options = ClientOptions.of(
+                List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort())));
+        ArchiveFolder archive = new ArchiveFolder(folder);
+        try {
+            assertThatThrownBy(
+                            new Archiver(() -> new TailwatchClient(options), archive, Duration.ofHours(1), _ -> {})
+                                    ::run)
+                    .hasMessageContaining("archive of another cluster");
+        } finally {
+            server.stop(0);
+        }
+
+        assertThat(archive.lastTick()).hasValue(4);
+        assertThat(new Histories(archive).numbered(2).firstGap(0, 10)).hasValue("tick 10");
+    }
+}
