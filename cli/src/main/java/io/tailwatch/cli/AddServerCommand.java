@@ -1,5 +1,9 @@
 package io.tailwatch.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Optional;
+import java.nio.file.Files;
+import io.tailwatch.client.ClientException;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.tools.ClusterFolder;
@@ -36,7 +40,8 @@ final class AddServerCommand implements Callable<Integer> {
         ClusterFolder folder = cluster.folder();
         try (TailwatchClient client = new TailwatchClient(cluster.clientOptions())) {
             // Writes nothing for a cluster that cannot be reached.
-            boolean zoned = !client.status().at("/servers/0/zone").asText().isEmpty();
+            JsonNode status = client.status();
+            boolean zoned = !status.at("/servers/0/zone").asText().isEmpty();
             if (zoned != (zone != null)) {
                 throw new BadInputException(
                         zoned
@@ -44,8 +49,24 @@ final class AddServerCommand implements Callable<Integer> {
                                 : "this cluster has no zones: give them to its servers with set-zones first");
             }
             String name = zone == null ? "" : Zones.requireName(zone);
-            Member member = recorded(folder).inZone(name);
-            client.addMember(member);
+            Optional<Member> recorded = recorded(folder);
+            Member member = recorded.isPresent() ? recorded.get() : next(folder, status);
+            try {
+                if (recorded.isEmpty() && folder.usesTls()) {
+                    deleteKeys(folder, member);
+                    Credentials.issue(folder, member);
+                }
+                client.addMember(member.inZone(name));
+            } catch (ClientException refused) {
+                if (recorded.isEmpty()) {
+                    deleteKeys(folder, member);
+                }
+                throw refused;
+            }
+            // Last, since every other command takes the folder's word for who is a member.
+            if (recorded.isEmpty()) {
+                folder.add(member);
+            }
             System.out.printf("Added server %d at %s.%n", member.id(), folder.url(member));
             if (folder.usesTls()) {
                 System.out.printf(
@@ -59,23 +80,34 @@ final class AddServerCommand implements Callable<Integer> {
         return 0;
     }
 
-    /** The member at this address: the one that an earlier attempt wrote, or a new one. */
-    private Member recorded(ClusterFolder folder) throws IOException {
+    /** The member at this address, if an earlier run has added it. */
+    private Optional<Member> recorded(ClusterFolder folder) throws IOException {
+        return folder.members().stream()
+                .filter(member -> member.inZone("").equals(Addresses.member(member.id(), host)))
+                .findFirst();
+    }
+
+    private Member next(ClusterFolder folder, JsonNode status) throws IOException {
         List<Member> members = folder.members();
-        for (Member member : members) {
-            if (member.inZone("").equals(Addresses.member(member.id(), host))) {
-                return member;
-            }
-        }
         Member member = Addresses.member(folder.everyMember().size(), host);
         Addresses.requireOwnPorts(member, members);
-        if (folder.usesTls()) {
-            Credentials.issue(folder, member);
-        } else if (!member.host().equals(members.getFirst().host())) {
+        if (!folder.usesTls() && !member.host().equals(members.getFirst().host())) {
             throw new BadInputException("this cluster has no keys, so a new server must be on "
                     + members.getFirst().host());
         }
-        folder.add(member);
+        for (JsonNode server : status.path("servers")) {
+            String url = server.path("url").asText();
+            if (server.path("id").asInt() == member.id() && !url.equals(member.url(folder.usesTls()))) {
+                throw new BadInputException(
+                        "server %d was added at %s, but %s does not list it: first run add-server for that host again"
+                                .formatted(member.id(), url, folder.path()));
+            }
+        }
         return member;
+    }
+
+    private static void deleteKeys(ClusterFolder folder, Member member) throws IOException {
+        Files.deleteIfExists(Credentials.certOf(folder, member));
+        Files.deleteIfExists(Credentials.keyOf(folder, member));
     }
 }

@@ -30,7 +30,7 @@ final class Addresses {
 
     static void requireOwnPorts(Member member, List<Member> others) {
         for (Member other : others) {
-            if (other.host().equals(member.host()) && !Collections.disjoint(ports(other), ports(member))) {
+            if (other.clashesWith(member)) {
                 throw new BadInputException(
                         "servers %d and %d would share a port on %s: each takes %d in a row, from the one in host:port"
                                 .formatted(other.id(), member.id(), member.host(), PORTS_PER_SERVER));
@@ -38,7 +38,4 @@ final class Addresses {
         }
     }
 
-    private static List<Integer> ports(Member member) {
-        return List.of(member.httpPort(), member.peerPort());
-    }
 }

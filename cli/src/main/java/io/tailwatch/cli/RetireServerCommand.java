@@ -1,5 +1,8 @@
 package io.tailwatch.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.net.HttpURLConnection;
+import io.tailwatch.client.ClientException;
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.BadInputException;
@@ -42,13 +45,10 @@ final class RetireServerCommand implements Callable<Integer> {
         ClientOptions options = cluster.clientOptions()
                 .withServers(others.stream().map(folder::url).toList());
         try (TailwatchClient client = new TailwatchClient(options)) {
-            if (isListed(client)) {
-                client.retireMember(id);
+            if (beginRetiring(client)) {
                 Progress.note(
                         "Waiting for server " + id + " to hand over. It is safe to interrupt this and run it again.");
-            }
-            while (isListed(client)) {
-                Thread.sleep(250);
+                ClusterWatch.await(client, others.stream().map(folder::url).toList(), this::hasLeft);
             }
         }
         folder.retire(id);
@@ -56,10 +56,21 @@ final class RetireServerCommand implements Callable<Integer> {
         return 0;
     }
 
-    private boolean isListed(TailwatchClient client) throws InterruptedException {
-        return client.status()
-                .path("servers")
-                .valueStream()
-                .anyMatch(server -> server.path("id").asInt() == id);
+    /** False if the cluster never had the server: releases up to 0.3.0 wrote its file before they asked. */
+    private boolean beginRetiring(TailwatchClient client) throws InterruptedException {
+        try {
+            client.retireMember(id);
+            return true;
+        } catch (ClientException refused) {
+            if (refused.status() == HttpURLConnection.HTTP_NOT_FOUND) {
+                return false;
+            }
+            throw refused;
+        }
+    }
+
+    /** That a server does not list it says nothing, since that one may never have heard of it. */
+    private boolean hasLeft(JsonNode status) {
+        return status.path("retired").valueStream().anyMatch(retired -> retired.asInt() == id);
     }
 }

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Command.Plan.class),
     @JsonSubTypes.Type(Command.SetBackfill.class),
     @JsonSubTypes.Type(Command.AddMember.class),
+    @JsonSubTypes.Type(Command.CountMember.class),
     @JsonSubTypes.Type(Command.RetireMember.class),
     @JsonSubTypes.Type(Command.RemoveMember.class),
     @JsonSubTypes.Type(Command.EndFeed.class),
@@ -87,6 +88,9 @@ public sealed interface Command {
     record SetBackfill() implements Command {}
 
     record AddMember(Member member) implements Command {}
+
+    /** A server that was added has been heard from, and now counts towards the majority. */
+    record CountMember(int id) implements Command {}
 
     record RetireMember(int id) implements Command {}
 

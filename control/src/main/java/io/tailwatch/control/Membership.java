@@ -1,5 +1,6 @@
 package io.tailwatch.control;
 
+import java.util.Optional;
 import io.tailwatch.transport.Member;
 import java.util.Comparator;
 import java.util.List;
@@ -21,13 +22,36 @@ public record Membership(long version, List<Member> members, Set<Integer> retiri
         return members.stream().anyMatch(member -> member.id() == id);
     }
 
+    /** Why no server can be added with that id or address, whatever else the cluster does. */
+    public Optional<String> objectionTo(Member joiner) {
+        if (joiner.id() > Member.MAX_ID) {
+            return Optional.of("a server's id is at most " + Member.MAX_ID);
+        }
+        if (joiner.httpPort() == joiner.peerPort()) {
+            return Optional.of("a server needs two different ports");
+        }
+        return members.stream()
+                .filter(member -> member.id() != joiner.id() && member.clashesWith(joiner))
+                .findFirst()
+                .map(member -> "server %d has one of those ports on %s".formatted(member.id(), member.host()));
+    }
+
+    private boolean isMember(Member joiner) {
+        return members.contains(joiner.withJoining(true)) || members.contains(joiner.withJoining(false));
+    }
+
+    /** Only the entries of releases up to 0.3.0 add a server that counts at once, and they must apply as they did. */
     Membership adding(Member joiner) {
-        if (members.contains(joiner)) {
+        if (isMember(joiner)) {
             return this;
         }
         if (has(joiner.id()) || retired.contains(joiner.id())) {
             throw new QueryBook.ChangeException(
                     QueryBook.ChangeException.Kind.CONFLICT, "server id " + joiner.id() + " is or was in use");
+        }
+        Optional<String> objection = objectionTo(joiner);
+        if (joiner.joining() && objection.isPresent()) {
+            throw new QueryBook.ChangeException(QueryBook.ChangeException.Kind.CONFLICT, objection.get());
         }
         if (joiner.zone().isEmpty() != members.getFirst().zone().isEmpty()) {
             throw new QueryBook.ChangeException(
@@ -40,6 +64,13 @@ public record Membership(long version, List<Member> members, Set<Integer> retiri
                 .sorted(Comparator.comparingInt(Member::id))
                 .toList();
         return new Membership(version + 1, grown, retiring, retired);
+    }
+
+    Membership counting(int id) {
+        List<Member> counted = members.stream()
+                .map(member -> member.id() == id ? member.withJoining(false) : member)
+                .toList();
+        return counted.equals(members) ? this : new Membership(version + 1, counted, retiring, retired);
     }
 
     /** All at once, or replicas would move for each server in turn. */

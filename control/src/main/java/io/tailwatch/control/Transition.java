@@ -99,6 +99,8 @@ final class Transition {
             case Command.SetBackfill _ -> {}
             case Command.AddMember(Member member) ->
                 clusterState = clusterState.with(clusterState.membership().adding(member));
+            case Command.CountMember(int id) ->
+                clusterState = clusterState.with(clusterState.membership().counting(id));
             case Command.RetireMember(int id) ->
                 clusterState = clusterState.with(clusterState.membership().startingToRetire(id));
             case Command.SetZones(var zones) ->

@@ -58,6 +58,9 @@ public final class ShardedLog implements PositionLog {
 
     private final Shards shards;
     private final LogParts parts;
+    /** Not the loop of the lookups, which may wait for the disk. */
+    private final Loop answers;
+
     private final DiskWatch disks;
     private final Forwarder forwarder;
     private final List<ShardLeader> leaders;
@@ -84,6 +87,7 @@ public final class ShardedLog implements PositionLog {
         shards = new Shards(config.shards(), groups, liveness);
         Loop loop = platform.newLoop("log");
         parts = new LogParts(shards, clock, replicas, peers, platform, loop, platform.newDiskLoop("log-refusals"));
+        answers = platform.newLoop("log-answers");
         disks = new DiskWatch(shards, storage.disk());
         forwarder = new Forwarder(parts);
         leaders = IntStream.range(0, config.shards())
@@ -150,7 +154,7 @@ public final class ShardedLog implements PositionLog {
         return forwarder
                 .save(save)
                 .thenCompose(outcomes -> CompletableFuture.supplyAsync(
-                        () -> save.answer(outcomes), outcomes.isAllAccepted() ? Runnable::run : parts.lookups()));
+                        () -> save.answer(outcomes), outcomes.isAllAccepted() ? Runnable::run : answers));
     }
 
     @Override

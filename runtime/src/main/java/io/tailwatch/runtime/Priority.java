@@ -9,5 +9,7 @@ public enum Priority {
     /** The region's work. There may be more than the cores can do, so it yields to the two above. */
     MATCHING,
     /** Work that no tick waits for, such as exports and checkpoints. It yields as matching does. */
-    BACKGROUND
+    BACKGROUND,
+    /** The warm-up, one long task that nothing may queue behind. It yields too. */
+    WARM_UP
 }

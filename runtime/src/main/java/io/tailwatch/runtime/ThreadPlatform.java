@@ -26,7 +26,8 @@ public final class ThreadPlatform implements Platform {
     public ThreadPlatform(int cores) {
         for (Priority priority : Priority.values()) {
             int level = priority.compareTo(Priority.MATCHING) < 0 ? Thread.NORM_PRIORITY : Thread.MIN_PRIORITY;
-            pools.put(priority, new ThreadPool(priority.name().toLowerCase(Locale.ROOT), cores, level));
+            int threads = priority == Priority.WARM_UP ? 1 : cores;
+            pools.put(priority, new ThreadPool(priority.name().toLowerCase(Locale.ROOT), threads, level));
         }
     }
 

@@ -11,7 +11,7 @@ import io.tailwatch.control.ControlView;
 import io.tailwatch.control.Membership;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.control.ReplicatedQueryBook;
-import io.tailwatch.control.steering.Growth;
+import io.tailwatch.model.BadInputException;
 import io.tailwatch.control.steering.RegionRoom;
 import io.tailwatch.control.steering.Steering;
 import io.tailwatch.engine.partition.CostProfile;
@@ -57,6 +57,7 @@ public final class Core implements Admin {
     private final MemoryAccount memory;
     private final Loop accounting;
     private final Absences absences;
+    private final Retirement retirement;
     private final Homecoming homecoming;
     private final Drainer drainer;
     private final PathRent rent = new PathRent();
@@ -89,6 +90,7 @@ public final class Core implements Admin {
         memory = new MemoryAccount(liveness, config, roads.graph().edgeCount(), platform.heapBytes());
         accounting = platform.newLoop("memory");
         absences = new Absences(peers.self(), config.shards(), liveness, groups, platform::nanos);
+        retirement = new Retirement(peers, liveness, () -> view.clusterState().membership());
         TickClock clock = new TickClock(config.schedule(), liveness);
         homecoming = new Homecoming(peers.self(), clock, platform::nanos);
         view.onChange(() -> clock.advance(view.closed(), view.published()));
@@ -154,6 +156,7 @@ public final class Core implements Admin {
         drainer.start();
         liveness.onVerdict(this::ready);
         accounting.every(ACCOUNTING_PAUSE, this::review);
+        accounting.every(Retirement.ASK_EVERY, retirement::ask);
     }
 
     /** Gives this server's work to the others, and completes when it may stop. */
@@ -211,6 +214,7 @@ public final class Core implements Admin {
 
     public List<String> problems() {
         return Stream.of(
+                        retirement.problem().stream().toList(),
                         groups.problems(),
                         sharedProblems().toList(),
                         log.problems(),
@@ -229,8 +233,10 @@ public final class Core implements Admin {
 
     @Override
     public CompletableFuture<Void> addMember(Member member) {
-        Growth.requireRoomFor(member, liveness.members(), liveness::isUp, groups::holdsReplicas);
-        return control.submit(new Command.AddMember(member));
+        view.clusterState().membership().objectionTo(member).ifPresent(objection -> {
+            throw new BadInputException(objection);
+        });
+        return control.submit(new Command.AddMember(member.withJoining(true)));
     }
 
     @Override

@@ -106,7 +106,11 @@ final class Connection {
     void close() {
         if (!closed) {
             closed = true;
-            var _ = socket.channelHandlerContext().close();
+            // Past every handler, since that of TLS would go on flushing for 3 s.
+            ChannelHandlerContext first = socket.channelHandlerContext().pipeline().firstContext();
+            if (first != null) {
+                var _ = first.close();
+            }
             listener.closed(this);
         }
     }

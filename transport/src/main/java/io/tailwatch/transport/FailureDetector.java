@@ -58,6 +58,7 @@ public final class FailureDetector implements Liveness {
 
     private MemberList list = new MemberList(-1, List.of());
     private List<PeerWatch> peers = List.of();
+    private Set<Integer> joining = Set.of();
     private SelfReport report = SelfReport.NONE;
     private volatile long roundTripMillis;
     private long steps;
@@ -70,7 +71,7 @@ public final class FailureDetector implements Liveness {
         this.nanos = nanos;
         this.run = run;
         self = setup.self();
-        newestList = new AtomicReference<>(setup.members());
+        newestList = new AtomicReference<>(setup.members().withoutLargeIds());
         time = new Timekeeper(nanos, wall);
         announcements = new Announcements(self, run);
         verdicts = new Verdicts(self, setup.links());
@@ -94,7 +95,7 @@ public final class FailureDetector implements Liveness {
     @Override
     public void setMembers(long version, List<Member> members) {
         if (version > newestList().version()) {
-            var offered = new MemberList(version, members);
+            var offered = new MemberList(version, members).withoutLargeIds();
             setup.save().accept(newestList.updateAndGet(own -> version > own.version() ? offered : own));
         }
     }
@@ -275,6 +276,7 @@ public final class FailureDetector implements Liveness {
         MemberList newest = newestList();
         if (newest.version() != list.version()) {
             list = newest;
+            joining = list.joining();
             peers = list.members().stream()
                     .filter(member -> member.id() != self)
                     .map(member -> Objects.requireNonNullElseGet(byId.get(member.id()), () -> {
@@ -337,10 +339,11 @@ public final class FailureDetector implements Liveness {
         boolean alarm = false;
         for (int i = 0; i < peers.size(); i++) {
             PeerWatch peer = peers.get(i);
-            ages[i] = now - peer.inTouchAt(now);
+            ages[i] = joining.contains(peer.id) ? Long.MAX_VALUE : now - peer.inTouchAt(now);
             missed.set(peer.id, peer.verdict != Verdict.UP || peer.isFading(awake));
             alarm |= missed.get(peer.id) && !report.missed().get(peer.id) && (peer.neighbour || !accused.get(peer.id));
         }
+        ages[peers.size()] = joining.contains(self) ? Long.MAX_VALUE : 0;
         Arrays.sort(ages);
         long age = ages[Math.min(list.majority() - 1, peers.size())];
         boolean enough = age < LEASE && peers.size() < list.members().size();
@@ -361,11 +364,11 @@ public final class FailureDetector implements Liveness {
             announcements.say(SelfReport.SUBJECT, report.write(), changed || alarm);
         }
         if (changed && enough) {
-            LOG.info("Reached a majority of the {} servers", ages.length);
+            LOG.info("Reached a majority of the {} servers", ages.length - joining.size());
         } else if (changed && aside) {
             LOG.warn("Standing aside: this server cannot reach some that others can");
         } else if (changed) {
-            LOG.warn("Cut off from the majority of the {} servers: refusing positions and queries", ages.length);
+            LOG.warn("Cut off from the majority of the {} servers: refusing positions and queries", ages.length - joining.size());
         }
         return changed;
     }

@@ -1,5 +1,6 @@
 package io.tailwatch.transport;
 
+import java.net.ConnectException;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import java.io.IOException;
@@ -16,6 +17,13 @@ public final class Failures {
         Throwable cause = failure.getCause();
         boolean wrapper = failure instanceof CompletionException || failure instanceof ExecutionException;
         return wrapper && cause != null ? cause(cause) : failure;
+    }
+
+    /** Whether the other machine turned a connection away. Netty throws the same class when this one cannot dial at all. */
+    static boolean isClosedPort(Throwable failure) {
+        // The text is in the machine's language, and the number is Linux's.
+        return failure instanceof ConnectException
+                && String.valueOf(failure.getMessage()).matches("(?s).*(Connection refused|error\\(-111\\)).*");
     }
 
     /** Whether TLS turned the other side away. Handshakes also fail when one side is silent or has hung up. */

@@ -136,7 +136,7 @@ final class Link implements Connection.Listener {
     }
 
     private void dialFailed(Throwable cause) {
-        refused = cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException);
+        refused = Failures.isClosedPort(cause);
         if (Failures.isTlsRefusal(cause) && cause.getCause() instanceof SSLException handshake) {
             complain("TLS failed: " + handshake.getMessage());
         }

@@ -87,7 +87,7 @@ final class Links implements NoteLinks {
                 .findFirst();
     }
 
-    /** A server that only changes its zone keeps its connections. */
+    /** A server that only changes its zone, or comes to count, keeps its connections. */
     void follow(List<Member> current) {
         if (current.equals(members)) {
             return;
@@ -95,7 +95,7 @@ final class Links implements NoteLinks {
         members = current;
         List<Route> gone = byServer.values().stream()
                 .filter(route -> current.stream()
-                        .noneMatch(member -> member.inZone(route.peer.zone()).equals(route.peer)))
+                        .noneMatch(member -> member.inZone(route.peer.zone()).withJoining(route.peer.joining()).equals(route.peer)))
                 .toList();
         byServer.values().removeAll(gone);
         current.stream()

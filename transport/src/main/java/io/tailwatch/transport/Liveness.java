@@ -18,10 +18,15 @@ public interface Liveness {
     /** All the cluster's servers, up or not, in order of id. */
     List<Member> members();
 
+    /** The members that a majority is counted among. */
+    default List<Member> counted() {
+        return members().stream().filter(member -> !member.joining()).toList();
+    }
+
     /** Adopts a newer list of members, and keeps it across restarts. */
     void setMembers(long version, List<Member> members);
 
-    /** Whether this server has lately had round trips with a majority of all members, and knows their time. */
+    /** Whether this server has lately had round trips with a majority of the {@link #counted} members, and knows their time. */
     boolean hasMajority();
 
     /** Whether that server has lately answered, and said that it has a majority itself. Also works for this one. */

@@ -1,5 +1,7 @@
 package io.tailwatch.transport;
 
+import java.util.Collections;
+import java.util.List;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -9,6 +11,7 @@ import java.util.Locale;
  * A server of the cluster and where it listens. Ids are small, and never used again once retired.
  *
  * @param zone names the servers that may fail together with this one, or is empty
+ * @param joining it has not been heard from since it was added, and does not count towards the majority yet
  */
 public record Member(
         int id,
@@ -17,13 +20,32 @@ public record Member(
         int peerPort,
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        String zone) {
+        String zone,
+
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean joining) {
+    /** Ids index arrays, and sets that travel with the heartbeats. */
+    public static final int MAX_ID = 9_999;
+
+    public Member(int id, String host, int httpPort, int peerPort, String zone) {
+        this(id, host, httpPort, peerPort, zone, false);
+    }
+
     public Member(int id, String host, int httpPort, int peerPort) {
         this(id, host, httpPort, peerPort, "");
     }
 
     public Member inZone(String newZone) {
-        return new Member(id, host, httpPort, peerPort, newZone);
+        return new Member(id, host, httpPort, peerPort, newZone, joining);
+    }
+
+    public Member withJoining(boolean isJoining) {
+        return new Member(id, host, httpPort, peerPort, zone, isJoining);
+    }
+
+    /** Whether the two would need the same port of one host. */
+    public boolean clashesWith(Member other) {
+        return host.equalsIgnoreCase(other.host)
+                && !Collections.disjoint(List.of(httpPort, peerPort), List.of(other.httpPort, other.peerPort));
     }
 
     /** Where clients reach it. */

@@ -1,5 +1,7 @@
 package io.tailwatch.transport;
 
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.Comparator;
 import java.util.List;
 
@@ -10,6 +12,15 @@ public record MemberList(long version, List<Member> members) {
     }
 
     int majority() {
-        return members.size() / 2 + 1;
+        return (int) members.stream().filter(member -> !member.joining()).count() / 2 + 1;
+    }
+
+    Set<Integer> joining() {
+        return members.stream().filter(Member::joining).map(Member::id).collect(Collectors.toSet());
+    }
+
+    /** Releases up to 0.3.0 took any id, though no server could run beside a large one. */
+    MemberList withoutLargeIds() {
+        return new MemberList(version, members.stream().filter(member -> member.id() <= Member.MAX_ID).toList());
     }
 }

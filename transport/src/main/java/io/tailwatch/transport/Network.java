@@ -1,5 +1,8 @@
 package io.tailwatch.transport;
 
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.LinkedBlockingQueue;
 import com.sun.management.OperatingSystemMXBean;
 import io.tailwatch.model.BadInputException;
 import io.vertx.core.Context;
@@ -32,6 +35,12 @@ public final class Network implements Peers, AutoCloseable {
     private static final OperatingSystemMXBean SYSTEM =
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private static final double SATURATED = 0.85;
+
+    private static final int LAST_WRITE_SECONDS = 2;
+
+    /** Loops and the network thread learn of new members, and neither may wait for the disk. */
+    private final Executor memberWriter = new ThreadPoolExecutor(
+            0, 1, 1, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), Thread.ofPlatform().daemon().name("members").factory());
 
     private final Context thread;
     private final int self;
@@ -79,13 +88,10 @@ public final class Network implements Peers, AutoCloseable {
         self = member.id();
         var hello = Hello.of(config, graphFingerprint, self);
         var memberFile = new MemberFile(dataDir, config);
-        Consumer<MemberList> save = list -> {
-            if (Context.isOnEventLoopThread()) {
-                loop.executeBlocking(Executors.callable(() -> memberFile.save(list)));
-            } else {
-                memberFile.save(list);
-            }
-        };
+        // Vert.x would only log a bug, and go on with the detector's state half changed.
+        loop.exceptionHandler(bug ->
+                Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), bug));
+        Consumer<MemberList> save = list -> memberWriter.execute(() -> memberFile.save(list));
         // Vert.x would look a name up again at every dial, on the network thread.
         InetAddress own = ListenAddress.resolve(member.host());
         server = vertx.createNetServer(SocketOptions.listening(own, member.peerPort(), keys));
@@ -195,6 +201,9 @@ public final class Network implements Peers, AutoCloseable {
             links.follow(List.of());
             return server.close().eventually(client::close).onComplete(_ -> callers.closeAll());
         });
+        CompletableFuture.runAsync(() -> {}, memberWriter)
+                .completeOnTimeout(null, LAST_WRITE_SECONDS, TimeUnit.SECONDS)
+                .join();
     }
 
     private Future<?> listen() {

@@ -22,7 +22,8 @@ public enum Topic {
     DETOUR(false),
     BULK_DETOUR(true),
     RESULT_COPY(true),
-    CONTROL_SNAPSHOT(true);
+    CONTROL_SNAPSHOT(true),
+    IS_RETIRED(false);
 
     private final boolean bulk;
 

@@ -205,6 +205,35 @@ class LivenessTest {
     }
 
     @Test
+    void aJoinerNeitherCostsAMajorityNorMakesOne() {
+        var grown = new ArrayList<>(config.members());
+        IntStream.range(3, 5).forEach(id -> grown.add(LocalNetworks.member(id).withJoining(true)));
+        start(0);
+        liveness(0).setMembers(2, grown);
+        start(1);
+        await("two of three", () -> liveness(1).members().equals(grown) && liveness(1).hasMajority());
+
+        networks.start(config, grown.get(3));
+        networks.start(config, grown.get(4));
+        networks.awaitAllUp();
+        networks.stop(1);
+        await("one of three", () -> IntStream.of(0, 3, 4).noneMatch(id -> liveness(id).hasMajority()));
+    }
+
+    @Test
+    void aHugeIdThatAnEarlierReleaseSavedIsLeftOut() {
+        var grown = new ArrayList<>(config.members());
+        grown.add(LocalNetworks.member(3));
+        grown.add(LocalNetworks.member(2_000_000_000));
+        new MemberFile(networks.dataDir(0), config).save(new MemberList(2, grown));
+        start(0);
+        assertThat(liveness(0).members()).isEqualTo(grown.subList(0, 4));
+
+        liveness(0).setMembers(3, grown);
+        assertThat(liveness(0).members()).isEqualTo(grown.subList(0, 4));
+    }
+
+    @Test
     void aDamagedListCountsAsNone() throws IOException {
         start(0);
         liveness(0).setMembers(4, config.members().subList(0, 1));

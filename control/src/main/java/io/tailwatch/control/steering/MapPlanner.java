@@ -68,15 +68,18 @@ final class MapPlanner {
                     || Arrays.stream(up).allMatch(server -> hasBeenUp(server, nowNanos));
             return waitedEnough ? Optional.of(() -> plan(state, 0, maker.guess(up), true)) : Optional.empty();
         }
-        // After a restart of all, the servers that are missing are likely to be back before the shards are.
-        if (Arrays.stream(up).noneMatch(server -> Progress.of(liveness, server).hasBegun())) {
-            return Optional.empty();
-        }
         long tick = loadedTick(state);
         int[] inUse = regionsInUse(state, tick);
+        // On the manual clock no tick may come in which to move a region, and a recovery costs no result.
+        IntPredicate leavesNow = server -> clock.manual() && state.membership().retiring().contains(server);
+        // After a restart of all, the servers that are missing are likely to be back before the shards are.
+        if (Arrays.stream(up).noneMatch(server -> Progress.of(liveness, server).hasBegun())
+                && Arrays.stream(inUse).noneMatch(leavesNow)) {
+            return Optional.empty();
+        }
         boolean someAreWell = Arrays.stream(up).anyMatch(server -> !isTooSlow(server));
-        IntPredicate unusable =
-                server -> isLost(server) || (someAreWell && isTooSlow(server) && isFailing(server, tick));
+        IntPredicate unusable = leavesNow.or(
+                server -> isLost(server) || (someAreWell && isTooSlow(server) && isFailing(server, tick)));
         if (Arrays.stream(inUse).anyMatch(unusable)) {
             // One that is silent and not yet lost keeps its region.
             int[] staying = IntStream.concat(Arrays.stream(up), Arrays.stream(inUse))
@@ -130,6 +133,7 @@ final class MapPlanner {
         MapPlan latest = state.latestPlan().orElseThrow();
         int[] willing = Arrays.stream(up)
                 .filter(server -> !Drain.of(liveness, server).givesUp(Drain.Work.REGION))
+                .filter(server -> !state.membership().retiring().contains(server))
                 .toArray();
         int[] fit = Arrays.stream(willing)
                 .filter(server -> latest.includes(server) || canJoin(server, latest, tick, nowNanos))

@@ -153,7 +153,7 @@ public final class Steering {
     private void lead(ClusterState state) {
         attend(Duty.MAPS, () -> maps.next(state, parts.platform.nanos()).map(this::makeMap));
         attend(Duty.TICKS, () -> nextTick(state).map(this::commit));
-        attend(Duty.MEMBERS, () -> retired(state).map(this::commit));
+        attend(Duty.MEMBERS, () -> joined(state).or(() -> retired(state)).map(this::commit));
     }
 
     /**
@@ -211,6 +211,13 @@ public final class Steering {
                         Arrays.toString(plan.map().servers()));
             }
         });
+    }
+
+    private Optional<Command> joined(ClusterState state) {
+        return state.membership().members().stream()
+                .filter(member -> member.joining() && parts.liveness.isUp(member.id()))
+                .findFirst()
+                .map(member -> new Command.CountMember(member.id()));
     }
 
     /** A retiring server is removed once it has no replica, and no region that anyone may still probe. */

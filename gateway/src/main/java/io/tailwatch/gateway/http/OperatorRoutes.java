@@ -1,5 +1,8 @@
 package io.tailwatch.gateway.http;
 
+import java.util.function.BooleanSupplier;
+import java.net.URI;
+import java.net.URISyntaxException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tailwatch.model.wire.Json;
@@ -13,13 +16,16 @@ import java.util.concurrent.CompletableFuture;
 /** Health, status, metrics, the manual clock and the cluster's members. */
 final class OperatorRoutes {
     private static final int MAX_MEMBER_BYTES = 4096;
+    private static final int MAX_HOST_LENGTH = 253;
     private static final int MAX_ZONES_BYTES = 128 << 10;
 
     private final Gateway.Parts parts;
     private final Bodies bodies;
     private final LoadBoard loads;
+    private final BooleanSupplier canSnap;
 
-    OperatorRoutes(Gateway.Parts parts, Bodies bodies, LoadBoard loads) {
+    OperatorRoutes(Gateway.Parts parts, Bodies bodies, LoadBoard loads, BooleanSupplier canSnap) {
+        this.canSnap = canSnap;
         this.parts = parts;
         this.bodies = bodies;
         this.loads = loads;
@@ -32,7 +38,7 @@ final class OperatorRoutes {
     CompletableFuture<?> readiness() {
         Access.requireKnown(parts.tokens());
         Refusal.requireMajority(parts.liveness());
-        if (!parts.ready().getAsBoolean()) {
+        if (!parts.ready().getAsBoolean() || !canSnap.getAsBoolean()) {
             throw new Refusal(503, "this server is not ready yet; /v1/status says what it is waiting for");
         }
         return CompletableFuture.completedFuture(Map.of("ready", true));
@@ -93,14 +99,23 @@ final class OperatorRoutes {
 
     private static Member member(JsonNode object) {
         JsonNode host = object.path("host");
-        if (!host.isTextual() || host.textValue().isBlank()) {
+        if (!host.isTextual() || !isHost(host.textValue())) {
             throw new Refusal(400, "host must be the server's name or address");
         }
-        int id = (int) Numbers.whole("id", Numbers.text(object.path("id")), 0, Integer.MAX_VALUE);
+        int id = (int) Numbers.whole("id", Numbers.text(object.path("id")), 0, Member.MAX_ID);
         String zone = object.hasNonNull("zone")
                 ? Zones.requireName(object.path("zone").asText())
                 : "";
         return new Member(id, host.textValue(), port(object, "http_port"), port(object, "peer_port"), zone);
+    }
+
+    private static boolean isHost(String text) {
+        try {
+            String host = new URI("http", null, text, 1, null, null, null).getHost();
+            return text.length() <= MAX_HOST_LENGTH && (text.contains(":") ? "[" + text + "]" : text).equals(host);
+        } catch (URISyntaxException _) {
+            return false;
+        }
     }
 
     private static int port(JsonNode object, String name) {

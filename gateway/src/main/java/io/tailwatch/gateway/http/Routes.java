@@ -38,7 +38,7 @@ final class Routes {
         queries = new QueryRoutes(parts, bodies);
         listing = new QueryListing(parts, queries);
         granted = new GrantedQuery(parts, queries);
-        operator = new OperatorRoutes(parts, bodies, loads);
+        operator = new OperatorRoutes(parts, bodies, loads, positions::canSnap);
         map = new MapRoutes(parts);
         Gauge.builder("tailwatch.request.bytes", memory, RequestMemory::bytes)
                 .description("Bytes of requests being read or answered, and of replies not read yet")

@@ -44,6 +44,10 @@ class OperatorApiTest {
         api.send("POST", "/v1/members", member).assertJson(member);
         assertThat(api.cluster.members).contains(new Member(5, "five", 1, 2));
         api.send("POST", "/v1/members", "{'id':6,'host':'six'}").assertRefused(400, "http_port is missing");
+        api.send("POST", "/v1/members", member.replace("5", "1000000000")).assertRefused(400, "id must be");
+        for (String host : List.of("a\\nb", "a b", "a/b", "user@a", "a:80", "")) {
+            api.send("POST", "/v1/members", member.replace("five", host)).assertRefused(400, "host must be");
+        }
         api.send("DELETE", "/v1/members/5", "").assertJson("{'id':5}");
         api.send("DELETE", "/v1/members/5", "").assertRefused(400, "no server 5");
     }

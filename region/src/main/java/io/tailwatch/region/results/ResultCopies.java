@@ -112,7 +112,7 @@ final class ResultCopies {
                 .putLong(store.name())
                 .put(LABEL_AT, encoded)
                 .array();
-        boolean alone = liveness.members().size() == 1;
+        boolean alone = liveness.counted().size() == 1;
         return new Part(label, PackedResults.of(head, results), alone ? store.name() : Part.NO_TWIN);
     }
 

@@ -106,7 +106,7 @@ public final class WarmUp {
                     return playRounds(
                             roads, window, vehicles, () -> realWork.getAsBoolean() || platform.nanos() - endNanos >= 0);
                 },
-                platform.workers(Priority.BACKGROUND));
+                platform.workers(Priority.WARM_UP));
     }
 
     private static long playRounds(RoadIndex roads, Window window, int vehicles, BooleanSupplier isOver) {

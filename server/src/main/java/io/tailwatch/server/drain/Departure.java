@@ -51,13 +51,13 @@ final class Departure {
     /** Otherwise the whole cluster is stopping, or stops with this server, and nobody can take its work. */
     private boolean majorityStays() {
         Liveness liveness = parts.liveness();
-        long staying = liveness.members().stream()
+        long staying = liveness.counted().stream()
                 .mapToInt(Member::id)
                 .filter(server -> server != parts.self()
                         && liveness.isUp(server)
                         && Drain.of(liveness, server).cause() != Cause.STOPPING)
                 .count();
-        return staying > liveness.members().size() / 2;
+        return staying > liveness.counted().size() / 2;
     }
 
     /** On the manual clock a lost region costs nothing but time, and no tick may come in which to move it. */

@@ -152,7 +152,7 @@ public final class Drainer {
      * lower ids, so that two which fall sick together do not both change their minds.
      */
     private boolean canBeSpared() {
-        int servers = parts.liveness.members().size();
+        int servers = parts.liveness.counted().size();
         int working = 0;
         int sick = 0;
         for (int server :

@@ -1,0 +1,113 @@
+package io.tailwatch.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tailwatch.client.ClientException;
+import io.tailwatch.client.TailwatchClient;
+import io.tailwatch.server.Server;
+import io.tailwatch.server.ServerOptions;
+import io.tailwatch.tools.ClusterFolder;
+import io.tailwatch.tools.Ports;
+import io.tailwatch.transport.Member;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Adding and retiring servers, on the manual clock, where no tick helps either along. */
+@Timeout(180)
+class MembersTest {
+    @TempDir
+    Path folder;
+
+    private final Map<Integer, Server> servers = new HashMap<>();
+    private final int port = Ports.freeRun(12, 0, 0);
+
+    @AfterEach
+    void stop() {
+        servers.values().forEach(Server::close);
+    }
+
+    @Test
+    void aDeadServerOfThreeIsReplacedWhileTheOthersServe() throws IOException, InterruptedException {
+        Run.succeeding(folder, "graph generate --intersections 500 --out @/g");
+        Run.succeeding(folder, "init --clock manual --shards 2 --out @/c --hosts %s,%s,%s".formatted(host(0), host(1), host(2)));
+        ClusterFolder cluster = new ClusterFolder(folder.resolve("c"));
+        start(cluster, 0, 1, 2);
+        try (var client = new TailwatchClient(Credentials.clientOptions(cluster))) {
+            while (!client.isReady(client.servers().getLast())) {
+                Thread.sleep(50);
+            }
+            servers.remove(2).close();
+
+            // Each of these is committed with the ones before it still to start.
+            Run.succeeding(folder, "add-server --cluster @/c --host " + host(3));
+            Run.succeeding(folder, "add-server --cluster @/c --host " + host(3));
+            Run.succeeding(folder, "add-server --cluster @/c --host " + host(4));
+            Run.succeeding(folder, "retire-server --cluster @/c --id 4");
+            assertThatThrownBy(() -> client.addMember(new Member(5, "127.0.0.1", port + 10, port + 1)))
+                    .isInstanceOfSatisfying(ClientException.class, refused -> assertThat(refused.status()).isEqualTo(400));
+
+            // The cluster has had this id, and the folder does not know it.
+            client.addMember(new Member(5, "127.0.0.1", port + 10, port + 11));
+            client.retireMember(5);
+            awaitText(client, cluster, 0, "/retired", "5");
+            assertThat(Run.of(folder, "add-server --cluster @/c --host " + host(5)).toString()).contains("is or was in use");
+            assertThat(cluster.path()).isDirectoryNotContaining("glob:**/server-5.*");
+
+            start(cluster, 3);
+            Run.succeeding(folder, "retire-server --cluster @/c --id 2");
+            Run.succeeding(folder, "retire-server --cluster @/c --id 2");
+            assertThat(cluster.members()).extracting(Member::id).containsExactly(0, 1, 3);
+
+            // Now it counts: it makes a majority with one other.
+            servers.remove(0).close();
+            client.setZones(Map.of(0, "a", 1, "b", 3, "c"));
+
+            start(cluster, 2);
+            awaitText(client, cluster, 2, "/problems", "has been retired");
+        }
+    }
+
+    @Test
+    void aServerWithARegionIsRetiredThoughNoTickCloses() throws IOException, InterruptedException {
+        Run.succeeding(folder, "graph generate --intersections 500 --out @/g");
+        Run.succeeding(
+                folder,
+                "init --clock manual --shards 2 --out @/c --hosts %s,%s,%s,%s".formatted(host(0), host(1), host(2), host(3)));
+        ClusterFolder cluster = new ClusterFolder(folder.resolve("c"));
+        start(cluster, 0, 1, 2, 3);
+        try (var client = new TailwatchClient(Credentials.clientOptions(cluster))) {
+            awaitText(client, cluster, 0, "/map/servers", "[0,");
+
+            Run.succeeding(folder, "retire-server --cluster @/c --id 0");
+            awaitText(client, cluster, 0, "/problems", "has been retired");
+
+            Run.succeeding(folder, "set-zones --cluster @/c --zones a,b,c");
+            awaitText(client, cluster, 1, "/survives_zone_loss", "true");
+        }
+    }
+
+    private String host(int id) {
+        return "127.0.0.1:" + (port + 2 * id);
+    }
+
+    private void start(ClusterFolder cluster, int... ids) {
+        for (int id : ids) {
+            servers.put(id, Server.start(new ServerOptions(cluster.configFile(), id, folder.resolve("g"), folder.resolve("data-" + id), 1, null)));
+        }
+    }
+
+    private static void awaitText(TailwatchClient client, ClusterFolder cluster, int server, String field, String text)
+            throws IOException, InterruptedException {
+        var url = cluster.url(cluster.everyMember().get(server));
+        while (!client.status(url).at(field).toString().contains(text)) {
+            Thread.sleep(50);
+        }
+    }
+}
