@@ -39,9 +39,7 @@ final class SetZonesCommand implements Callable<Integer> {
             client.setZones(zones.names());
             if (zones.leaveAMajority(zones.names().keySet())) {
                 Progress.note("Waiting for replicas to move. It is safe to interrupt this and run it again.");
-                while (!isSpread(client.status(), zones)) {
-                    Thread.sleep(250);
-                }
+                ClusterWatch.await(client, client.servers(), status -> isSpread(status, zones));
                 System.out.println("Every shard and the control group now survive the loss of a zone.");
             }
         }
@@ -64,10 +62,9 @@ final class SetZonesCommand implements Callable<Integer> {
     }
 
     private static boolean isSpread(JsonNode status, Zones zones) {
-        return Stream.concat(
-                        Stream.of(status.path("control_voters")),
-                        status.path("shards").valueStream().map(shard -> shard.path("replicas")))
-                .allMatch(voters -> zones.leaveAMajority(
-                        voters.valueStream().map(JsonNode::asInt).toList()));
+        return status.path("survives_zone_loss").asBoolean()
+                && status.path("servers")
+                        .valueStream()
+                        .allMatch(server -> server.path("zone").asText().equals(zones.nameOf(server.path("id").asInt())));
     }
 }

@@ -68,7 +68,8 @@ final class Sickness {
 
     private void note(Cause seen, long now) {
         if (cause == Cause.NONE) {
-            boolean relapse = now - lastSeenAt < waitMillis + RELAPSE_MILLIS;
+            // An error shows without any load, so a longer wait would only keep a working disk out of use.
+            boolean relapse = seen != Cause.FAILING_DISK && now - lastSeenAt < waitMillis + RELAPSE_MILLIS;
             waitMillis = relapse ? Math.min(2 * waitMillis, LONGEST_WAIT_MILLIS) : FIRST_WAIT_MILLIS;
             firstSeenAt = now;
         }
