@@ -1,8 +1,6 @@
 package io.tailwatch.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Optional;
-import java.nio.file.Files;
 import io.tailwatch.client.ClientException;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.BadInputException;
@@ -10,7 +8,9 @@ import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Zones;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

@@ -5,7 +5,6 @@ import io.tailwatch.tools.ClusterSettings;
 import io.tailwatch.transport.Member;
 import java.net.URI;
 import java.net.URISyntaxException;
-import java.util.Collections;
 import java.util.List;
 
 /** Turns {@code host} or {@code host:port} into a member that listens on that port and the two after it. */
@@ -37,5 +36,4 @@ final class Addresses {
             }
         }
     }
-
 }

@@ -12,7 +12,8 @@ final class ClusterWatch {
     private ClusterWatch() {}
 
     /** Returns once a server that has a majority shows it. Fails if no server answers any more. */
-    static void await(TailwatchClient client, List<URI> servers, Predicate<JsonNode> shows) throws InterruptedException {
+    static void await(TailwatchClient client, List<URI> servers, Predicate<JsonNode> shows)
+            throws InterruptedException {
         for (int turn = 0; ; turn++) {
             JsonNode status = statusOf(client, servers.get(turn % servers.size()));
             if (status.path("majority").asBoolean() && shows.test(status)) {

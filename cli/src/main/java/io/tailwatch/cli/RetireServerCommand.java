@@ -1,7 +1,6 @@
 package io.tailwatch.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.net.HttpURLConnection;
 import io.tailwatch.client.ClientException;
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.TailwatchClient;
@@ -10,6 +9,7 @@ import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.tools.Progress;
 import io.tailwatch.transport.Member;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

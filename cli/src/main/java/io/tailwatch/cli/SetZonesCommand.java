@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -65,6 +64,8 @@ final class SetZonesCommand implements Callable<Integer> {
         return status.path("survives_zone_loss").asBoolean()
                 && status.path("servers")
                         .valueStream()
-                        .allMatch(server -> server.path("zone").asText().equals(zones.nameOf(server.path("id").asInt())));
+                        .allMatch(server -> server.path("zone")
+                                .asText()
+                                .equals(zones.nameOf(server.path("id").asInt())));
     }
 }

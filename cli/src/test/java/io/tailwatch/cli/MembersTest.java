@@ -36,7 +36,9 @@ class MembersTest {
     @Test
     void aDeadServerOfThreeIsReplacedWhileTheOthersServe() throws IOException, InterruptedException {
         Run.succeeding(folder, "graph generate --intersections 500 --out @/g");
-        Run.succeeding(folder, "init --clock manual --shards 2 --out @/c --hosts %s,%s,%s".formatted(host(0), host(1), host(2)));
+        Run.succeeding(
+                folder,
+                "init --clock manual --shards 2 --out @/c --hosts %s,%s,%s".formatted(host(0), host(1), host(2)));
         ClusterFolder cluster = new ClusterFolder(folder.resolve("c"));
         start(cluster, 0, 1, 2);
         try (var client = new TailwatchClient(Credentials.clientOptions(cluster))) {
@@ -51,13 +53,17 @@ class MembersTest {
             Run.succeeding(folder, "add-server --cluster @/c --host " + host(4));
             Run.succeeding(folder, "retire-server --cluster @/c --id 4");
             assertThatThrownBy(() -> client.addMember(new Member(5, "127.0.0.1", port + 10, port + 1)))
-                    .isInstanceOfSatisfying(ClientException.class, refused -> assertThat(refused.status()).isEqualTo(400));
+                    .isInstanceOfSatisfying(
+                            ClientException.class,
+                            refused -> assertThat(refused.status()).isEqualTo(400));
 
             // The cluster has had this id, and the folder does not know it.
             client.addMember(new Member(5, "127.0.0.1", port + 10, port + 11));
             client.retireMember(5);
             awaitText(client, cluster, 0, "/retired", "5");
-            assertThat(Run.of(folder, "add-server --cluster @/c --host " + host(5)).toString()).contains("is or was in use");
+            assertThat(Run.of(folder, "add-server --cluster @/c --host " + host(5))
+                            .toString())
+                    .contains("is or was in use");
             assertThat(cluster.path()).isDirectoryNotContaining("glob:**/server-5.*");
 
             start(cluster, 3);
@@ -79,7 +85,8 @@ class MembersTest {
         Run.succeeding(folder, "graph generate --intersections 500 --out @/g");
         Run.succeeding(
                 folder,
-                "init --clock manual --shards 2 --out @/c --hosts %s,%s,%s,%s".formatted(host(0), host(1), host(2), host(3)));
+                "init --clock manual --shards 2 --out @/c --hosts %s,%s,%s,%s"
+                        .formatted(host(0), host(1), host(2), host(3)));
         ClusterFolder cluster = new ClusterFolder(folder.resolve("c"));
         start(cluster, 0, 1, 2, 3);
         try (var client = new TailwatchClient(Credentials.clientOptions(cluster))) {
@@ -99,7 +106,10 @@ class MembersTest {
 
     private void start(ClusterFolder cluster, int... ids) {
         for (int id : ids) {
-            servers.put(id, Server.start(new ServerOptions(cluster.configFile(), id, folder.resolve("g"), folder.resolve("data-" + id), 1, null)));
+            servers.put(
+                    id,
+                    Server.start(new ServerOptions(
+                            cluster.configFile(), id, folder.resolve("g"), folder.resolve("data-" + id), 1, null)));
         }
     }
 

@@ -1,11 +1,11 @@
 package io.tailwatch.control;
 
-import java.util.Optional;
 import io.tailwatch.transport.Member;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;

@@ -166,16 +166,23 @@ class ControlStateTest {
         AppliedLog log = new AppliedLog(Schedule.WALL);
         Member large = new Member(1_000_000_000, "far", 1, 2);
         Member joiner = new Member(4, "near", 1, 2).withJoining(true);
-        assertThat(log.apply(new Command.AddMember(large.withJoining(true))).refusal()).isEqualTo(Kind.CONFLICT);
+        assertThat(log.apply(new Command.AddMember(large.withJoining(true))).refusal())
+                .isEqualTo(Kind.CONFLICT);
         log.apply(new Command.AddMember(large));
         log.apply(new Command.AddMember(joiner));
-        assertThat(log.apply(new Command.AddMember(new Member(5, "NEAR", 2, 3).withJoining(true))).refusal())
+        assertThat(log.apply(new Command.AddMember(new Member(5, "NEAR", 2, 3).withJoining(true)))
+                        .refusal())
                 .isEqualTo(Kind.CONFLICT);
-        assertThat(ControlState.restore(log.state.snapshot(), false).clusterState().membership().members())
+        assertThat(ControlState.restore(log.state.snapshot(), false)
+                        .clusterState()
+                        .membership()
+                        .members())
                 .endsWith(joiner, large);
 
         log.apply(new Command.CountMember(4));
-        assertThat(log.apply(new Command.AddMember(joiner)).refusal()).as("a repeat").isNull();
+        assertThat(log.apply(new Command.AddMember(joiner)).refusal())
+                .as("a repeat")
+                .isNull();
         assertThat(log.state.clusterState().membership().members()).endsWith(joiner.withJoining(false), large);
     }
 

@@ -107,7 +107,8 @@ final class Connection {
         if (!closed) {
             closed = true;
             // Past every handler, since that of TLS would go on flushing for 3 s.
-            ChannelHandlerContext first = socket.channelHandlerContext().pipeline().firstContext();
+            ChannelHandlerContext first =
+                    socket.channelHandlerContext().pipeline().firstContext();
             if (first != null) {
                 var _ = first.close();
             }

@@ -368,7 +368,9 @@ public final class FailureDetector implements Liveness {
         } else if (changed && aside) {
             LOG.warn("Standing aside: this server cannot reach some that others can");
         } else if (changed) {
-            LOG.warn("Cut off from the majority of the {} servers: refusing positions and queries", ages.length - joining.size());
+            LOG.warn(
+                    "Cut off from the majority of the {} servers: refusing positions and queries",
+                    ages.length - joining.size());
         }
         return changed;
     }

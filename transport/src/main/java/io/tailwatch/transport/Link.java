@@ -1,8 +1,6 @@
 package io.tailwatch.transport;
 
-import io.netty.channel.ConnectTimeoutException;
 import io.vertx.core.net.SocketAddress;
-import java.net.ConnectException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.LinkedHashMap;

@@ -95,7 +95,9 @@ final class Links implements NoteLinks {
         members = current;
         List<Route> gone = byServer.values().stream()
                 .filter(route -> current.stream()
-                        .noneMatch(member -> member.inZone(route.peer.zone()).withJoining(route.peer.joining()).equals(route.peer)))
+                        .noneMatch(member -> member.inZone(route.peer.zone())
+                                .withJoining(route.peer.joining())
+                                .equals(route.peer)))
                 .toList();
         byServer.values().removeAll(gone);
         current.stream()

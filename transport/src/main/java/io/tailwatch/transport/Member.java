@@ -1,10 +1,10 @@
 package io.tailwatch.transport;
 
-import java.util.Collections;
-import java.util.List;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.util.Collections;
+import java.util.List;
 import java.util.Locale;
 
 /**

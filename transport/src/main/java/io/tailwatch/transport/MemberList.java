@@ -1,9 +1,9 @@
 package io.tailwatch.transport;
 
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The cluster's servers in order of id. Version 0 is the founding list. */
 public record MemberList(long version, List<Member> members) {
@@ -21,6 +21,8 @@ public record MemberList(long version, List<Member> members) {
 
     /** Releases up to 0.3.0 took any id, though no server could run beside a large one. */
     MemberList withoutLargeIds() {
-        return new MemberList(version, members.stream().filter(member -> member.id() <= Member.MAX_ID).toList());
+        return new MemberList(
+                version,
+                members.stream().filter(member -> member.id() <= Member.MAX_ID).toList());
     }
 }

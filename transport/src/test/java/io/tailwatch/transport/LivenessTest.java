@@ -211,13 +211,17 @@ class LivenessTest {
         start(0);
         liveness(0).setMembers(2, grown);
         start(1);
-        await("two of three", () -> liveness(1).members().equals(grown) && liveness(1).hasMajority());
+        await(
+                "two of three",
+                () -> liveness(1).members().equals(grown) && liveness(1).hasMajority());
 
         networks.start(config, grown.get(3));
         networks.start(config, grown.get(4));
         networks.awaitAllUp();
         networks.stop(1);
-        await("one of three", () -> IntStream.of(0, 3, 4).noneMatch(id -> liveness(id).hasMajority()));
+        await(
+                "one of three",
+                () -> IntStream.of(0, 3, 4).noneMatch(id -> liveness(id).hasMajority()));
     }
 
     @Test

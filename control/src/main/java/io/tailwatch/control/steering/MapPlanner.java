@@ -71,15 +71,16 @@ final class MapPlanner {
         long tick = loadedTick(state);
         int[] inUse = regionsInUse(state, tick);
         // On the manual clock no tick may come in which to move a region, and a recovery costs no result.
-        IntPredicate leavesNow = server -> clock.manual() && state.membership().retiring().contains(server);
+        IntPredicate leavesNow =
+                server -> clock.manual() && state.membership().retiring().contains(server);
         // After a restart of all, the servers that are missing are likely to be back before the shards are.
         if (Arrays.stream(up).noneMatch(server -> Progress.of(liveness, server).hasBegun())
                 && Arrays.stream(inUse).noneMatch(leavesNow)) {
             return Optional.empty();
         }
         boolean someAreWell = Arrays.stream(up).anyMatch(server -> !isTooSlow(server));
-        IntPredicate unusable = leavesNow.or(
-                server -> isLost(server) || (someAreWell && isTooSlow(server) && isFailing(server, tick)));
+        IntPredicate unusable =
+                leavesNow.or(server -> isLost(server) || (someAreWell && isTooSlow(server) && isFailing(server, tick)));
         if (Arrays.stream(inUse).anyMatch(unusable)) {
             // One that is silent and not yet lost keeps its region.
             int[] staying = IntStream.concat(Arrays.stream(up), Arrays.stream(inUse))

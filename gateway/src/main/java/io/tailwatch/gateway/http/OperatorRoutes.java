@@ -1,17 +1,17 @@
 package io.tailwatch.gateway.http;
 
-import java.util.function.BooleanSupplier;
-import java.net.URI;
-import java.net.URISyntaxException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Zones;
 import io.vertx.ext.web.RoutingContext;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** Health, status, metrics, the manual clock and the cluster's members. */
 final class OperatorRoutes {

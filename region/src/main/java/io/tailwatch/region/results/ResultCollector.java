@@ -218,7 +218,8 @@ public final class ResultCollector implements ResultSource {
             List<Member> unheard = liveness.members().stream()
                     .filter(member -> !polls.getOrDefault(member.id(), new Poll()).exhausted)
                     .toList();
-            if (2 * unheard.stream().filter(member -> !member.joining()).count() >= liveness.counted().size()) {
+            if (2 * unheard.stream().filter(member -> !member.joining()).count()
+                    >= liveness.counted().size()) {
                 return;
             }
             long now = liveness.nowMillis();
