@@ -2,7 +2,9 @@ package io.tailwatch.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.client.TailwatchClient;
+import io.tailwatch.consensus.FoundingRecord;
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.tools.Progress;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Zones;
@@ -32,10 +34,12 @@ final class SetZonesCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        List<Member> members = inZones(cluster.folder().members(), names);
+        ClusterFolder folder = cluster.folder();
+        List<Member> members = inZones(folder.members(), names);
         Zones zones = Zones.of(members);
         try (TailwatchClient client = new TailwatchClient(cluster.clientOptions())) {
             client.setZones(zones.names());
+            new FoundingRecord(folder.path(), folder.config().clusterId()).write();
             if (zones.leaveAMajority(zones.names().keySet())) {
                 Progress.note("Waiting for replicas to move. It is safe to interrupt this and run it again.");
                 ClusterWatch.await(client, client.servers(), status -> isSpread(status, zones));

@@ -71,10 +71,6 @@ class MembersTest {
             Run.succeeding(folder, "retire-server --cluster @/c --id 2");
             assertThat(cluster.members()).extracting(Member::id).containsExactly(0, 1, 3);
 
-            // Now it counts: it makes a majority with one other.
-            servers.remove(0).close();
-            client.setZones(Map.of(0, "a", 1, "b", 3, "c"));
-
             start(cluster, 2);
             awaitText(client, cluster, 2, "/problems", "has been retired");
         }

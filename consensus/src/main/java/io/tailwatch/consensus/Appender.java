@@ -247,9 +247,12 @@ final class Appender extends LogAppenderBase {
                         .setLeaderCommit(committed)
                         .clearCommitInfos()
                         .build();
-        return local.messenger()
-                .send(follower, Messenger.Kind.APPEND, group, request)
-                .handleAsync((reply, failure) -> failure == null ? reply : Messenger.REFUSED, thread);
+        return call(local.messenger().send(follower, Messenger.Kind.APPEND, group, request));
+    }
+
+    /** Takes the reply off the network thread. */
+    private CompletableFuture<byte[]> call(CompletableFuture<byte[]> sent) {
+        return Futures.after(sent.exceptionally(_ -> Messenger.REFUSED), thread, (_, _) -> {});
     }
 
     private CompletableFuture<Integer> sendSnapshot() {
@@ -257,21 +260,18 @@ final class Appender extends LogAppenderBase {
         // Set first, so that what follows the snapshot is not purged while the follower replaces its files.
         resumeAt(snapshot.at().getIndex() + 1);
         sendingSnapshot = true;
-        return CompletableFuture.supplyAsync(
-                        () -> snapshot.encodeAfter(local.diskRecord().restarts(group)), thread)
-                .thenCompose(bytes -> local.messenger().send(follower, Messenger.Kind.GIVE_SNAPSHOT, group, bytes))
-                .handleAsync(
-                        (reply, failure) -> {
-                            boolean installed = failure == null && reply.length > 0;
-                            if (installed) {
-                                progressAt = LocalServer.millis();
-                                getFollower().updateLastRpcResponseTime();
-                            }
-                            sendingSnapshot = false;
-                            probing = !installed;
-                            return installed ? 1 : 10 * RETRY_MILLIS;
-                        },
-                        thread);
+        byte[] request = snapshot.encodeAfter(local.diskRecord().restarts(group));
+        return call(local.messenger().send(follower, Messenger.Kind.GIVE_SNAPSHOT, group, request))
+                .thenApply(reply -> {
+                    boolean installed = reply.length > 0;
+                    if (installed) {
+                        progressAt = LocalServer.millis();
+                        getFollower().updateLastRpcResponseTime();
+                    }
+                    sendingSnapshot = false;
+                    probing = !installed;
+                    return installed ? 1 : 10 * RETRY_MILLIS;
+                });
     }
 
     private void matched(long index) {

@@ -138,9 +138,11 @@ final class DiskCheck {
     }
 
     private Optional<String> obstacleToJoining(List<Integer> members, Map<Integer, Hello> hellos) throws IOException {
-        if (hellos.size() <= members.size() / 2) {
+        List<Integer> counted =
+                local.liveness().counted().stream().map(Member::id).toList();
+        if (counted.stream().filter(hellos::containsKey).count() <= counted.size() / 2) {
             return Optional.of(
-                    "a majority to vouch for this disk; servers " + absent(members, hellos) + " do not answer");
+                    "a majority to vouch for this disk; servers " + absent(counted, hellos) + " do not answer");
         }
         if (members.size() > 1) {
             return Optional.empty();

@@ -23,6 +23,9 @@ public interface HostedGroups extends Groups {
     /** Whether this server's disk refuses to be written or read. Never waits. */
     boolean diskFails();
 
+    /** The group's voters as its leader last said, caught up or not. During a change, those before it and after. */
+    List<Integer> voters(int group);
+
     /** False once every group's leader has said that the server is not one of its voters. */
     boolean holdsReplicas(int server);
 

@@ -86,7 +86,7 @@ final class LeaderDirectory {
         return voters.stream().filter(liveness::isUp).count() > voters.size() / 2;
     }
 
-    private List<Integer> voters(int group) {
+    List<Integer> voters(int group) {
         Heard heard = groups.get(group);
         return heard == null ? assumed.get(group) : heard.claim().voters();
     }

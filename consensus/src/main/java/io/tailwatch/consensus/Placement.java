@@ -25,6 +25,9 @@ final class Placement {
     static final int SHARD_REPLICAS = 3;
     private static final int CONTROL_VOTERS = 5;
 
+    /** Of the unused ids below a server's, only so many are replayed, or a large id would take minutes. */
+    private static final int LONGEST_GAP = 32;
+
     /** Each shard's servers, leader first. */
     private final List<List<Integer>> shards = new ArrayList<>();
 
@@ -57,11 +60,16 @@ final class Placement {
         List<Integer> used = all.subList(0, Math.max(copies, up.size()));
         int highest = Collections.max(all);
         Placement placement = new Placement(shards, copies, highest, zones);
-        for (int server = 0; server <= highest; server++) {
+        int[] history = all.stream()
+                .flatMapToInt(server -> IntStream.rangeClosed(Math.max(0, server - LONGEST_GAP), server))
+                .distinct()
+                .sorted()
+                .toArray();
+        for (int server : history) {
             placement.servers.add(server);
             placement.even();
         }
-        for (int server = 0; server <= highest; server++) {
+        for (int server : history) {
             if (!used.contains(server)) {
                 placement.leave(server);
             }

@@ -162,6 +162,11 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     }
 
     @Override
+    public List<Integer> voters(int group) {
+        return directory.voters(group);
+    }
+
+    @Override
     public boolean diskFails() {
         return failingChores.containsKey("write to " + folder)
                 || groups.stream().anyMatch(group -> group.keeper().diskFails());

@@ -2,6 +2,7 @@ package io.tailwatch.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Zones;
 import java.util.Collections;
 import java.util.List;
@@ -10,8 +11,17 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class PlacementTest {
+    @Test
+    @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void theLargestIdGetsItsShare() {
+        List<List<Integer>> groups = Placement.of(48, List.of(0, 1, 2, Member.MAX_ID), List.of(), Zones.NONE);
+        assertThat(groups.stream().skip(1).filter(holders -> holders.contains(Member.MAX_ID)))
+                .hasSize(36);
+    }
+
     @Test
     void isEvenForAnyServersThatAreUp() {
         var random = new SplittableRandom(1);

@@ -70,6 +70,11 @@ public final class SoleVoter implements HostedGroups {
     public void place(Set<Integer> retiring, Set<Integer> withoutRegion) {}
 
     @Override
+    public List<Integer> voters(int group) {
+        return List.of(0);
+    }
+
+    @Override
     public boolean diskFails() {
         return false;
     }

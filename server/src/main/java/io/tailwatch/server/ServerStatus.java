@@ -1,6 +1,7 @@
 package io.tailwatch.server;
 
 import io.tailwatch.consensus.Groups;
+import io.tailwatch.consensus.HostedGroups;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.MapPlan;
 import io.tailwatch.paths.map.RegionMap;
@@ -34,6 +35,8 @@ record ServerStatus(
         boolean majority,
         long nowMs,
         List<Peer> servers,
+        List<Integer> retired,
+        boolean survivesZoneLoss,
         String clock,
         long tickMs,
         long closeDelayMs,
@@ -67,7 +70,7 @@ record ServerStatus(
     }
 
     static ServerStatus of(
-            Identity identity, Liveness liveness, Groups groups, Core core, Secrets secrets, String graph) {
+            Identity identity, Liveness liveness, HostedGroups groups, Core core, Secrets secrets, String graph) {
         ClusterState clusterState = core.control().view().clusterState();
         ClusterConfig config = identity.config();
         return new ServerStatus(
@@ -91,6 +94,8 @@ record ServerStatus(
                                 clusterState.membership().retiring().contains(member.id()),
                                 draining(liveness, member.id())))
                         .toList(),
+                clusterState.membership().retired().stream().sorted().toList(),
+                ZoneProblems.survivesAnyLoss(liveness.members(), groups, config.shards()),
                 config.schedule().manual() ? "manual" : "wall",
                 config.schedule().tickMillis(),
                 config.schedule().closeDelayMillis(),

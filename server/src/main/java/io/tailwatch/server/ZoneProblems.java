@@ -1,6 +1,7 @@
 package io.tailwatch.server;
 
 import io.tailwatch.consensus.Groups;
+import io.tailwatch.consensus.HostedGroups;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Zones;
 import java.util.List;
@@ -10,6 +11,24 @@ import java.util.stream.IntStream;
 /** Why a cluster that has zones would not survive the loss of one just now. */
 final class ZoneProblems {
     private ZoneProblems() {}
+
+    /** Whether every group is led, and has a majority of its voters caught up outside each zone. */
+    static boolean survivesAnyLoss(List<Member> members, HostedGroups groups, int shards) {
+        Zones zones = Zones.of(members);
+        return !zones.equals(Zones.NONE)
+                && IntStream.rangeClosed(0, shards)
+                        .allMatch(group -> groups.leader(group).isPresent()
+                                && survivesAnyLoss(zones, groups.voters(group), groups.replicas(group)));
+    }
+
+    static boolean survivesAnyLoss(Zones zones, List<Integer> voters, List<Integer> caughtUp) {
+        return voters.stream()
+                .map(zones::nameOf)
+                .allMatch(lost -> caughtUp.stream()
+                                .filter(server -> !zones.nameOf(server).equals(lost))
+                                .count()
+                        > voters.size() / 2);
+    }
 
     static Optional<String> of(List<Member> members, Groups groups, int shards) {
         Zones zones = Zones.of(members);

@@ -87,6 +87,11 @@ final class SimulatedGroups implements HostedGroups {
     }
 
     @Override
+    public List<Integer> voters(int group) {
+        return directory.voters(group);
+    }
+
+    @Override
     public boolean diskFails() {
         return false;
     }

@@ -39,6 +39,15 @@ class SicknessTest {
     }
 
     @Test
+    void aDiskThatKeepsFailingLosesItsReplicasAndReturnsOnceItWorks() {
+        for (int round = 0; round < 3; round++) {
+            assertThat(after(1, Cause.FAILING_DISK).givenUp()).containsExactly(Work.LEADS);
+            assertThat(after(25, Cause.FAILING_DISK).givenUp()).containsExactly(Work.values());
+            assertThat(after(11, Cause.NONE)).isEqualTo(Drain.NONE);
+        }
+    }
+
+    @Test
     void replicasStayOffADiskThatWasFullAfterTheRestHasReturned() {
         assertThat(after(1, Cause.FULL_DISK).givenUp()).containsExactly(Work.values());
         assertThat(after(11, Cause.NONE)).isEqualTo(Drain.NONE.with(Work.REPLICAS));
