@@ -7,6 +7,7 @@ import io.tailwatch.roads.city.CityGenerator;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.roads.distance.RoadIndexes;
 import io.tailwatch.runtime.Priority;
+import io.tailwatch.runtime.ThreadPlatform;
 import io.tailwatch.testkit.OddGraphs;
 import io.tailwatch.testkit.SimulatedTime;
 import java.time.Duration;
@@ -74,10 +75,29 @@ class WarmUpTest {
     void itEndsInTimeOnSlowCores() {
         RoadIndex roads = RoadIndexes.build(CityGenerator.generate(3000, 1));
         SlowPlatform slow = new SlowPlatform(time);
-        slow.jobTimes.put(Priority.BACKGROUND, Duration.ofSeconds(1));
+        slow.jobTimes.put(Priority.WARM_UP, Duration.ofSeconds(1));
         var results = WarmUp.start(roads, new Window(60), slow, CompletableFuture.completedFuture(null), () -> false);
         time.advance(Duration.ofSeconds(1));
         assertThat(results.resultNow()).isBetween(1L, warmUp(roads, 60) / 2);
+    }
+
+    @Test
+    void otherWorkDoesNotQueueBehindItOnOneCore() {
+        RoadIndex roads = RoadIndexes.build(CityGenerator.generate(3000, 1));
+        var begun = new CompletableFuture<Void>();
+        var ends = new CompletableFuture<Boolean>();
+        try (var platform = new ThreadPlatform(1)) {
+            var _ = WarmUp.start(roads, new Window(60), platform, CompletableFuture.completedFuture(null), () -> {
+                begun.complete(null);
+                return ends.join();
+            });
+            try {
+                assertThat(begun.thenRunAsync(() -> {}, platform.workers(Priority.BACKGROUND)))
+                        .succeedsWithin(Duration.ofSeconds(30));
+            } finally {
+                ends.complete(true);
+            }
+        }
     }
 
     @Test
