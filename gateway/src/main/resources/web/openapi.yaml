@@ -596,6 +596,7 @@ components:
         deadline_ms: {$ref: '#/components/schemas/Deadline'}
         started: {$ref: '#/components/schemas/Started'}
         started_text: {type: array, items: {$ref: '#/components/schemas/IdText'}}
+        partial: {const: true, description: The feed may have had more queries in this tick. They ended long ago and are forgotten.}
         results: {type: array, items: {$ref: '#/components/schemas/Result'}}
     Frames:
       description: Chosen by Accept. The layout is in docs/api.md.

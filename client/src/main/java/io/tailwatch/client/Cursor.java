@@ -77,7 +77,7 @@ final class Cursor {
                 .sorted()
                 .toList();
         startedUntold = List.of();
-        return new FeedEvent(event.tick(), event.deadlineMillis(), event.results(), started);
+        return new FeedEvent(event.tick(), event.deadlineMillis(), event.results(), started, event.partial());
     }
 
     private static List<Long> without(List<Long> ids, List<Long> others) {

@@ -120,6 +120,9 @@ public interface QueryBook {
     /** The newest tick whose set of queries can no longer change, or -1. */
     long fixedThrough();
 
+    /** No query that ended after this tick has been forgotten. */
+    long forgottenThrough();
+
     /** Completes once {@link #fixedThrough} has reached the tick. On the manual clock that is when it is closed. */
     CompletableFuture<Void> whenFixed(long tick);
 

@@ -109,6 +109,10 @@ final class QueryTable {
         return ids;
     }
 
+    long forgottenThrough() {
+        return Math.max(-1, forgottenThrough);
+    }
+
     QueryLoad load() {
         return load;
     }
@@ -173,7 +177,7 @@ final class QueryTable {
                 found.stream().map(StoredQuery::standing).toList(),
                 isLast ? OptionalLong.empty() : OptionalLong.of(found.getLast().id()),
                 fixedThrough,
-                Math.max(-1, forgottenThrough));
+                forgottenThrough());
     }
 
     boolean isEmptyAt(long tick) {

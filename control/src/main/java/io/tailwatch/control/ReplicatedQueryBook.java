@@ -177,6 +177,11 @@ public final class ReplicatedQueryBook implements QueryBook {
     }
 
     @Override
+    public long forgottenThrough() {
+        return view.state().queries().forgottenThrough();
+    }
+
+    @Override
     public long fixedThrough() {
         return view.clusterState().fixedThrough();
     }

@@ -7,12 +7,17 @@ import java.util.List;
  *
  * @param deadlineMillis the Unix time after which the results are late, or {@link #NO_DEADLINE} on the manual clock
  * @param started the queries whose first tick this is. An earlier result with such an id was another query's.
+ * @param partial whether the feed may have had more queries, which ended so long ago that the cluster has forgotten them
  */
-public record FeedEvent(long tick, long deadlineMillis, List<Result> results, List<Long> started) {
+public record FeedEvent(long tick, long deadlineMillis, List<Result> results, List<Long> started, boolean partial) {
     public static final long NO_DEADLINE = 0;
 
     public FeedEvent(long tick, long deadlineMillis, List<Result> results) {
         this(tick, deadlineMillis, results, List.of());
+    }
+
+    public FeedEvent(long tick, long deadlineMillis, List<Result> results, List<Long> started) {
+        this(tick, deadlineMillis, results, started, false);
     }
 
     public boolean isLateAt(long millis) {
@@ -22,6 +27,6 @@ public record FeedEvent(long tick, long deadlineMillis, List<Result> results, Li
     /** This event as it reads after its deadline. */
     public FeedEvent late() {
         return new FeedEvent(
-                tick, deadlineMillis, results.stream().map(Result::late).toList(), started);
+                tick, deadlineMillis, results.stream().map(Result::late).toList(), started, partial);
     }
 }

@@ -28,6 +28,7 @@ final class FixedQueries {
             case "lives" -> byId.getOrDefault((Long) arguments[0], List.of());
             case "ofFeed" -> byFeed.getOrDefault((String) arguments[0], List.of());
             case "fixedThrough" -> DeliveryBenchmark.SCHEDULE.tickAt(System.currentTimeMillis());
+            case "forgottenThrough" -> -1L;
             case "sync" -> CompletableFuture.completedFuture(null);
             default -> InvocationHandler.invokeDefault(book, method, arguments);
         });

@@ -14,6 +14,9 @@ final class ResponseSink implements Sink {
     private final HttpServerResponse response;
     private final boolean counted;
 
+    /** Whether an event has been written in part. Only on the event loop. */
+    private boolean inEvent;
+
     ResponseSink(StreamTurns turns, HttpServerRequest request) {
         this.turns = turns;
         this.request = request;
@@ -43,6 +46,7 @@ final class ResponseSink implements Sink {
             return;
         }
         int length = Math.min(SLICE_BYTES, bytes.length - at);
+        inEvent = at + length < bytes.length;
         response.write(BufferInternal.buffer(Unpooled.wrappedBuffer(bytes, at, length)))
                 .onFailure(_ -> Connections.breakOff(request.connection()))
                 .onSuccess(_ -> {
@@ -55,11 +59,11 @@ final class ResponseSink implements Sink {
                 });
     }
 
-    /** Nothing overtakes it, so it cannot land between the slices of the next write. */
+    /** The next write can overtake it, if both come while the loop looks for its next turn. */
     @Override
     public void keepAlive(byte[] bytes) {
         turns.execute(Urgency.MANY_ON_TIME, () -> {
-            if (!response.closed() && !response.writeQueueFull()) {
+            if (!inEvent && !response.closed() && !response.writeQueueFull()) {
                 response.write(Buffer.buffer(bytes));
             }
         });

@@ -121,7 +121,8 @@ final class DeliveryBatch {
         List<PackedEvent> events = new ArrayList<>(share.lines().size());
         for (Order.Line line : share.lines()) {
             long deadline = schedule.manual() ? FeedEvent.NO_DEADLINE : schedule.deadlineMillis(line.tick());
-            events.add(resultsOf(line).pack(line.places(), deadline, line.started()));
+            PackedEvent event = resultsOf(line).pack(line.places(), deadline, line.started());
+            events.add(line.partial() ? event.asPartial() : event);
         }
         EncodedEvents encoded = new EncodedEvents(events, share.streams());
         encoded.at(parts.liveness().nowMillis());

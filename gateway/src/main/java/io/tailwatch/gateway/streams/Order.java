@@ -36,8 +36,9 @@ record Order(int ticks, WantedQueries queries, List<Share> shares) {
      *
      * @param places among the order's queries
      * @param started those whose first tick this is
+     * @param partial whether it may lack queries that have been forgotten
      */
-    record Line(long tick, int[] places, List<Long> started, int weight) {}
+    record Line(long tick, int[] places, List<Long> started, int weight, boolean partial) {}
 
     /** The streams of one subject and format, and their events from the batch's first tick on. A query's may end early. */
     record Share(List<Subscriber> streams, List<Line> lines) {
@@ -95,7 +96,9 @@ record Order(int ticks, WantedQueries queries, List<Share> shares) {
                 Subject subject = share.streams.getFirst().subject;
                 List<StandingQuery> event = subject.queries(book, fromTick + ticks);
                 if (share.lines.size() == ticks && !(event.isEmpty() && subject instanceof Subject.Single)) {
-                    share.lines.add(line(event, fromTick + ticks, queries));
+                    // Asked after the queries, so that it covers any that were forgotten meanwhile.
+                    boolean partial = subject instanceof Subject.Feed && fromTick + ticks <= book.forgottenThrough();
+                    share.lines.add(line(event, fromTick + ticks, queries, partial));
                     results += event.size();
                 }
             }
@@ -103,7 +106,7 @@ record Order(int ticks, WantedQueries queries, List<Share> shares) {
         return new Order(ticks, queries, shares);
     }
 
-    private static Line line(List<StandingQuery> event, long tick, WantedQueries queries) {
+    private static Line line(List<StandingQuery> event, long tick, WantedQueries queries, boolean partial) {
         int[] places = new int[event.size()];
         List<Long> started = new ArrayList<>(0);
         int weight = EVENT_WEIGHT;
@@ -115,6 +118,6 @@ record Order(int ticks, WantedQueries queries, List<Share> shares) {
                 started.add(standing.query().id());
             }
         }
-        return new Line(tick, places, started, weight);
+        return new Line(tick, places, started, weight, partial);
     }
 }

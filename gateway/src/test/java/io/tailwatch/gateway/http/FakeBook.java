@@ -30,6 +30,8 @@ public final class FakeBook implements QueryBook {
     /** The version that each change named. */
     final List<Long> namedVersions = new CopyOnWriteArrayList<>();
 
+    volatile long forgottenThrough = -1;
+
     final List<Long> afterTicks = new CopyOnWriteArrayList<>();
 
     /** Added through another server, and unknown here until a sync. */
@@ -165,6 +167,11 @@ public final class FakeBook implements QueryBook {
 
     private List<StandingQuery> select(Predicate<StandingQuery> test) {
         return lives.values().stream().flatMap(List::stream).filter(test).toList();
+    }
+
+    @Override
+    public long forgottenThrough() {
+        return forgottenThrough;
     }
 
     @Override

@@ -140,6 +140,18 @@ class ManualStreamsTest {
     }
 
     @Test
+    void aFeedSaysWhichTicksMayLackQueriesThatAreForgotten() throws IOException {
+        close(6);
+        api.cluster.book.forgottenThrough = 4;
+        for (String accept : List.of("text/event-stream", FeedCodec.MEDIA_TYPE)) {
+            try (EventStream stream = api.stream("/v1/feeds/default/results?from=4", "Accept", accept)) {
+                assertThat(stream.next().partial()).isTrue();
+                assertThat(stream.next().partial()).isFalse();
+            }
+        }
+    }
+
+    @Test
     void aResumeFromATickThatAForgottenQueryMayHaveHadIsRefused() {
         close(500);
         api.send("PUT", "/v1/queries/7", "{'rider':6}");

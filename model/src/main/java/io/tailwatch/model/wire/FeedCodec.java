@@ -10,7 +10,7 @@ import java.util.List;
 /**
  * The binary form of a result stream. A frame is a little-endian uint32 length, then that many bytes: the tick, the
  * deadline (0 if none) and a count as {@link ByteWriter} integers, then that many {@link ResultCodec} records, then a count and
- * that many ids of queries that started. A frame
+ * that many ids of queries that started, and last a 1 if the event is partial. A frame
  * of length zero is a keep-alive.
  */
 public final class FeedCodec {
@@ -36,6 +36,9 @@ public final class FeedCodec {
         out.raw(event.records(), 0, event.records().length)
                 .unsigned(event.started().size());
         event.started().forEach(out::unsigned);
+        if (event.partial()) {
+            out.unsigned(1);
+        }
         end(start, out);
     }
 
@@ -73,6 +76,7 @@ public final class FeedCodec {
         Arrays.setAll(results, i -> ResultCodec.read(tick, in));
         Long[] started = new Long[in.unsignedInt()];
         Arrays.setAll(started, i -> in.unsigned());
-        return new FeedEvent(tick, deadlineMillis, List.of(results), List.of(started));
+        return new FeedEvent(
+                tick, deadlineMillis, List.of(results), List.of(started), in.hasMore() && in.unsigned() == 1);
     }
 }

@@ -13,7 +13,12 @@ import java.util.List;
  * @param starts where each record starts
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record PackedEvent(long tick, long deadlineMillis, byte[] records, int[] starts, List<Long> started) {
+public record PackedEvent(
+        long tick, long deadlineMillis, byte[] records, int[] starts, List<Long> started, boolean partial) {
+    public PackedEvent(long tick, long deadlineMillis, byte[] records, int[] starts, List<Long> started) {
+        this(tick, deadlineMillis, records, starts, started, false);
+    }
+
     public static PackedEvent of(FeedEvent event) {
         ByteWriter records = new ByteWriter(0);
         int[] starts = new int[event.results().size()];
@@ -21,7 +26,8 @@ public record PackedEvent(long tick, long deadlineMillis, byte[] records, int[] 
             starts[i] = records.size();
             ResultCodec.write(event.results().get(i), records);
         }
-        return new PackedEvent(event.tick(), event.deadlineMillis(), records.toArray(), starts, event.started());
+        return new PackedEvent(
+                event.tick(), event.deadlineMillis(), records.toArray(), starts, event.started(), event.partial());
     }
 
     public int results() {
@@ -42,13 +48,17 @@ public record PackedEvent(long tick, long deadlineMillis, byte[] records, int[] 
         for (int start : starts) {
             ResultCodec.markLate(late, start);
         }
-        return new PackedEvent(tick, deadlineMillis, late, starts, started);
+        return new PackedEvent(tick, deadlineMillis, late, starts, started, partial);
+    }
+
+    public PackedEvent asPartial() {
+        return new PackedEvent(tick, deadlineMillis, records, starts, started, true);
     }
 
     public FeedEvent decoded() {
         ByteReader in = new ByteReader(records);
         Result[] results = new Result[starts.length];
         Arrays.setAll(results, i -> ResultCodec.read(tick, in));
-        return new FeedEvent(tick, deadlineMillis, List.of(results), started);
+        return new FeedEvent(tick, deadlineMillis, List.of(results), started, partial);
     }
 }

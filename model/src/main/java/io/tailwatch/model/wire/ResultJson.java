@@ -67,6 +67,7 @@ public final class ResultJson {
         private int[] silentTicks = new int[Query.DEFAULT_K];
         private int matches;
         private final List<Long> started = new ArrayList<>(0);
+        private boolean partial;
         private @Nullable List<Result> results;
 
         Fields(JsonParser in) throws IOException {
@@ -86,6 +87,7 @@ public final class ResultJson {
                             started.add(in.getLongValue());
                         }
                     }
+                    case "partial" -> partial = in.getBooleanValue();
                     case "results" -> results = readResults();
                     default -> in.skipChildren();
                 }
@@ -127,7 +129,7 @@ public final class ResultJson {
         }
 
         FeedEvent event() throws IOException {
-            return new FeedEvent(tick, deadlineMillis, results == null ? List.of(result()) : results, started);
+            return new FeedEvent(tick, deadlineMillis, results == null ? List.of(result()) : results, started, partial);
         }
 
         private Result result() throws IOException {

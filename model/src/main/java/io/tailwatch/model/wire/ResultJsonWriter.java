@@ -86,6 +86,9 @@ public final class ResultJsonWriter {
         } else {
             number(event.deadlineMillis());
         }
+        if (event.partial()) {
+            put(ascii(",'partial':true"));
+        }
         if (!event.started().isEmpty()) {
             put(ascii(",'started':[" + joined(event.started(), ",") + "]"));
         }
