@@ -207,13 +207,17 @@ public final class Subscription implements AutoCloseable {
         OptionalLong last = cursor.lastDelivered();
         int back = overlaps && last.isPresent() ? 1 : 0;
         Long version = query == null ? null : query.versionIn(cluster);
-        String target = path + "?keepalive_ms=" + keepAliveMillis
+        String target = path + "/results?keepalive_ms=" + keepAliveMillis
                 + (version == null ? "" : "&" + ShownQuery.ADDED_VERSION + "=" + version)
                 + (cursor.nextTick() == FROM_NOW ? "" : "&from=" + (cursor.nextTick() - back));
         OptionalLong lastEventId = last.isPresent() ? OptionalLong.of(last.getAsLong() - back) : last;
         Leg leg = new Leg(this, cluster, endpoint, new Leg.Request(target, lastEventId, version), now);
         threads.execute(leg);
         return leg;
+    }
+
+    String path() {
+        return path;
     }
 
     Router cluster() {

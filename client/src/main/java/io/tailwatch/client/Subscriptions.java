@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A client's open subscriptions, and their threads, which outlive any cluster that is left. Thread-safe. */
@@ -46,6 +48,13 @@ final class Subscriptions implements AutoCloseable {
 
     private synchronized List<Subscription> all() {
         return byQuery.values().stream().flatMap(List::stream).toList();
+    }
+
+    synchronized Set<String> feedPathsIn(Router cluster) {
+        return byQuery.getOrDefault(FEEDS, List.of()).stream()
+                .filter(open -> open.cluster().equals(cluster))
+                .map(Subscription::path)
+                .collect(Collectors.toSet());
     }
 
     boolean anyReads(Router cluster) {

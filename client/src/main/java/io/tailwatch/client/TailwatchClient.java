@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
@@ -81,7 +82,7 @@ public final class TailwatchClient implements AutoCloseable {
     /**
      * Takes every subscription to the new cluster, with no tick skipped or repeated. Call it once {@code tailwatch move}
      * has said that the new cluster is ready. It refuses while that lacks a change that this client made, or a query that it
-     * follows. If it fails, those that have not moved go on as before, and it can be repeated.
+     * follows, alone or in a feed. If it fails, those that have not moved go on as before, and it can be repeated.
      */
     public void moveSubscriptions() throws InterruptedException {
         take(this::serveFromNew);
@@ -95,7 +96,12 @@ public final class TailwatchClient implements AutoCloseable {
         });
     }
 
-    /** Leaves the new cluster, which may be dead. Subscriptions that have moved go back. */
+    /** Takes every subscription back to the old cluster. Positions and changes still go to both, for others who read the new. */
+    public void returnSubscriptions() throws InterruptedException {
+        take(backoff -> serveFrom(moving().get(0), true, backoff));
+    }
+
+    /** Leaves the new cluster, which may be dead, after returning any subscription. Do it when no subscriber reads it. */
     public void abandonMove() throws InterruptedException {
         take(backoff -> {
             serveFrom(moving().get(0), true, backoff);
@@ -126,17 +132,23 @@ public final class TailwatchClient implements AutoCloseable {
     private void serveFromNew(Backoff backoff) throws InterruptedException {
         Cluster old = moving().get(0);
         Cluster next = moving().get(1);
+        Comparison comparison = new Comparison(old.router, next.router, backoff);
+        boolean wasRead = next.missed.isRead();
         try {
-            if (!next.missed.isRead()) {
+            if (clusters.serving().equals(old)) {
                 // From here on changes wait for it, so it must be there.
                 next.router.lastReply(Call.of("GET", "/v1/status"), backoff).bodyOfRead();
-                next.missed.requireNone(old.router, next.router, backoff);
+                next.missed.requireNone(comparison);
                 next.missed.setRead(true);
-                next.missed.requireNone(old.router, next.router, backoff);
+                next.missed.requireNone(comparison);
+            }
+            Set<String> feeds = subscriptions.feedPathsIn(old.router);
+            if (!feeds.isEmpty()) {
+                comparison.requireAlike(feed -> feeds.contains(Call.feedPath(feed)));
             }
             serveFrom(next, false, backoff);
         } finally {
-            next.missed.setRead(clusters.serving().equals(next) || subscriptions.anyReads(next.router));
+            next.missed.setRead(wasRead || clusters.serving().equals(next) || subscriptions.anyReads(next.router));
         }
     }
 
@@ -261,7 +273,7 @@ public final class TailwatchClient implements AutoCloseable {
     private Subscription subscribe(
             String path, @Nullable FollowedQuery query, long fromTick, long untilTick, ResultListener listener) {
         synchronized (changes) {
-            return subscriptions.open(router(), path + "/results", query, new Cursor(fromTick, untilTick), listener);
+            return subscriptions.open(router(), path, query, new Cursor(fromTick, untilTick), listener);
         }
     }
 

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Id 7 goes from rider 1 to rider 2 during a move. What is done to a cluster directly is another backend's doing. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -89,6 +90,48 @@ class MovingQueriesTest {
     }
 
     @Test
+    void aFeedStaysWhileTheNewClusterLacksAnotherBackendsChange() throws InterruptedException {
+        addToBoth();
+        client.subscribeToFeed("default", 1, Query.FOREVER, heard);
+        publish(3);
+        old.end(7);
+        old.add(SECOND);
+
+        assertThatThrownBy(client::moveSubscriptions).hasMessageContaining("[7]");
+        assertThat(next.streams).isEmpty();
+    }
+
+    @Test
+    void aFeedMovesIfABackendThatHasFinishedHasChangedOnlyTheNewCluster() throws InterruptedException {
+        addToBoth();
+        client.subscribeToFeed("default", 1, Query.FOREVER, heard);
+        publish(1);
+        heard.await(1);
+        next.end(7);
+        next.add(SECOND);
+
+        client.finishMove();
+        publish(2);
+        heard.await(2);
+        assertThat(heard.results).containsExactly("1:1*", "2:2*");
+    }
+
+    @Test
+    @ExpectedToFail(value = "two clusters that end a query at different ticks", withExceptions = AssertionError.class)
+    void aFeedGetsNoResultAfterTheLastTickThatAnEndReturned() throws InterruptedException {
+        addToBoth();
+        client.subscribeToFeed("default", 1, Query.FOREVER, heard);
+        client.moveSubscriptions();
+        publish(1);
+        next.changesLateBy = 1;
+
+        long lastTick = client.endQuery(7);
+        publish(3);
+        heard.await(3);
+        assertThat(heard.results).hasSize((int) lastTick);
+    }
+
+    @Test
     void aMissedEndOfAFeedCountsItsBookedQueries() throws InterruptedException {
         client.addQuery(new Query(8, 1, 1, "acme", List.of(), 60, Query.FOREVER));
         next.down = true;
@@ -112,6 +155,18 @@ class MovingQueriesTest {
         publish(1);
         heard.await(1);
         assertThat(heard.results).containsExactly("1:1*");
+    }
+
+    @Test
+    void aBackendWhoseSubscriptionsHaveReturnedStillChangesBothClusters() throws InterruptedException {
+        client.subscribeToQuery(addToBoth(), heard);
+        client.moveSubscriptions();
+        client.returnSubscriptions();
+        old.tick = 1;
+        heard.await(1);
+
+        client.endQuery(7);
+        assertThat(next.standing()).isEmpty();
     }
 
     @Test

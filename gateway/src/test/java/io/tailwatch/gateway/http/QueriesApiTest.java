@@ -22,6 +22,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class QueriesApiTest {
     @AutoClose
@@ -53,6 +54,18 @@ class QueriesApiTest {
                     .contains("\"rider\":5");
             api.send(method, "/v1/queries/7?added_version=3", "").assertRefused(404, "added_version 3");
         }
+        assertThat(api.cluster.book.find(7).orElseThrow().lastTick()).isEqualTo(Query.FOREVER);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a copy that names no version is taken for a new change",
+            withExceptions = AssertionError.class)
+    void aPlainCopyOfAnEndLeavesTheNextQuery() {
+        api.send("PUT", "/v1/queries/7", "{'rider':5}");
+        api.send("DELETE", "/v1/queries/7", "");
+        api.send("PUT", "/v1/queries/7", "{'rider':6}");
+        api.send("DELETE", "/v1/queries/7", "");
         assertThat(api.cluster.book.find(7).orElseThrow().lastTick()).isEqualTo(Query.FOREVER);
     }
 

@@ -1,0 +1,105 @@
+package io.tailwatch.client;
+
+import io.tailwatch.model.Query;
+import io.tailwatch.model.wire.Json;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the queries that the new cluster of a move does not have as the old one does. It changes neither. */
+record Comparison(Router old, Router next, Backoff backoff) {
+    /** A change reaches one cluster a moment before the other. */
+    private static final int ROUNDS = 3;
+
+    private static final int MOST_NAMED = 10;
+
+    private record Page(List<ShownQuery> queries, @Nullable Long nextAfter) {}
+
+    /** For subscriptions to feeds, which any backend may have changed. A dead old cluster holds nobody back. */
+    void requireAlike(Predicate<String> feeds) throws InterruptedException {
+        if (!old.lastReply(Call.of("GET", "/v1/queries/version"), backoff.atMost(Destinations.STANDBY_PATIENCE))
+                .isSuccess()) {
+            return;
+        }
+        Map<Long, Query> onOld = standing(old);
+        Map<Long, Query> onNew = standing(next);
+        List<Long> suspects = Stream.concat(onOld.values().stream(), onNew.values().stream())
+                .filter(query -> feeds.test(query.feed()))
+                .map(Query::id)
+                .filter(id -> !Objects.equals(onOld.get(id), onNew.get(id)))
+                .toList();
+        SortedSet<Long> behind = new TreeSet<>();
+        for (long id : differing(suspects)) {
+            if (!isNewerInNext(id)) {
+                behind.add(id);
+            }
+        }
+        requireEmpty(behind);
+    }
+
+    void requireAlike(Collection<Long> ids) throws InterruptedException {
+        requireEmpty(differing(ids));
+    }
+
+    private SortedSet<Long> differing(Collection<Long> ids) throws InterruptedException {
+        SortedSet<Long> left = new TreeSet<>(ids);
+        for (int round = 0; round < ROUNDS && !left.isEmpty(); round++) {
+            Map<Long, Query> onOld = standing(old);
+            Map<Long, Query> onNew = standing(next);
+            left.removeIf(id -> Objects.equals(onOld.get(id), onNew.get(id)));
+        }
+        return left;
+    }
+
+    /** Whether a backend that has left the old cluster has changed the id since. */
+    private boolean isNewerInNext(long id) throws InterruptedException {
+        Optional<ShownQuery> onOld = ShownQuery.read(old, id, null, backoff);
+        Optional<ShownQuery> onNew = ShownQuery.read(next, id, null, backoff);
+        if (onOld.isEmpty() || onNew.isEmpty()) {
+            return onOld.isEmpty();
+        }
+        ShownQuery copy = onNew.get();
+        ShownQuery original = onOld.get();
+        if (copy.stated().equals(original.stated()) && (copy.wasCutShort() || !original.wasCutShort())) {
+            return true;
+        }
+        // A booked query's first tick does not tell when it was added.
+        return (copy.wasCutShort() || copy.fromTick() == null) && changedAt(copy) >= changedAt(original);
+    }
+
+    private static long changedAt(ShownQuery query) {
+        return query.wasCutShort() ? query.last() + 1 : query.first();
+    }
+
+    private static void requireEmpty(SortedSet<Long> ids) {
+        if (!ids.isEmpty()) {
+            throw new ClientException(
+                    409,
+                    "the new cluster has missed changes of %d queries, such as %s; run tailwatch move again, or repeat them"
+                            .formatted(
+                                    ids.size(), ids.stream().limit(MOST_NAMED).toList()));
+        }
+    }
+
+    Map<Long, Query> standing(Router cluster) throws InterruptedException {
+        Call first = Call.of("GET", "/v1/queries").with("limit", Query.MAX_PER_REQUEST);
+        Map<Long, Query> all = new HashMap<>();
+        for (Call call = first; ; ) {
+            Page page = Json.read(cluster.lastReply(call, backoff).bodyOfRead(), Page.class);
+            page.queries().forEach(query -> all.put(query.query(), query.stated()));
+            Long after = page.nextAfter();
+            if (after == null) {
+                return all;
+            }
+            call = first.with("after", after);
+        }
+    }
+}
