@@ -39,7 +39,7 @@ record Footprint(List<Integer> servers, Zones zones, int shards, int window, Sch
     /** A packed match, in each of the parts that a store keeps on the heap whatever their size. Half are copies. */
     private static final int RESULT_BYTES_PER_K = 16 * ResultSpace.ALWAYS_KEPT;
 
-    static final int EDGE_BYTES = 100;
+    private static final int EDGE_BYTES = 100;
 
     /** Raft's buffers, recent results, request bodies and streams, each of which has a bound of its own. */
     private static final long BUFFER_BYTES = 160L << 20;
