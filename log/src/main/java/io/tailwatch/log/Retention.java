@@ -38,7 +38,10 @@ public final class Retention {
     static long secondsKept(ClusterConfig config) {
         long tickMillis = (config.schedule().manual() ? Schedule.WALL : config.schedule()).tickMillis();
         long afterTheWindows = Math.max(Schedule.KEPT_TICKS * tickMillis, OUTCOME_MILLIS);
-        return ((2L * config.window() + 2 * TickSpans.TICKS) * tickMillis + afterTheWindows) / 1000;
+        return ((2L * config.window() + 2 * TickSpans.TICKS) * tickMillis
+                        + afterTheWindows
+                        + config.schedule().closeDelayMillis())
+                / 1000;
     }
 
     long keepFrom() {

@@ -130,9 +130,10 @@ class ForestTest {
             engine.watch(10, new long[] {riders[split]}).search(engine.slotOf(riders[split]), Watch.NO_LIMIT);
             most = Math.max(most, engine.lookups() - before);
         }
-        // No search can avoid reading its ten matches. Of the others, the forest must spare at least every second one that the floors alone would read.
-long others = most / 12 - 10;
-assertThat(others).isLessThan(vehicles / 2 / 2);
+        // No search can avoid reading its ten matches. Of the others, the forest must spare at least every second one
+        // that the floors alone would read.
+        long others = most / 12 - 10;
+        assertThat(others).isLessThan(vehicles / 2 / 2);
     }
 
     /** On one road a reading is the distance itself, and parked vehicles have no slack. So only rounding parts a floor from a score. */
