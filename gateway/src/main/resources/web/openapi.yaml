@@ -294,7 +294,7 @@ paths:
         content: {application/json: {schema: {$ref: '#/components/schemas/Member'}}}
       responses:
         '200':
-          description: The server is a member, and may be started.
+          description: The server is a member, and may be started. It counts towards the majority once it has been heard from.
           content: {application/json: {schema: {$ref: '#/components/schemas/Member'}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/members/{id}:
@@ -622,8 +622,8 @@ components:
       required: [id, host, http_port, peer_port]
       additionalProperties: false
       properties:
-        id: {type: integer, minimum: 0}
-        host: {type: string}
+        id: {type: integer, minimum: 0, maximum: 9999}
+        host: {type: string, description: A name or address. No other member may have one of these ports there.}
         http_port: {type: integer}
         peer_port: {type: integer}
         zone: {type: string}
@@ -638,6 +638,8 @@ components:
       properties:
         server: {type: integer}
         servers: {type: array, items: {type: object, required: [id, url, up]}}
+        retired: {type: array, items: {type: integer}, description: The servers that have left for good.}
+        survives_zone_loss: {type: boolean, description: Whether every group would now keep a majority without any one zone.}
         cluster_id: {type: string}
         graph: {type: string, description: The fingerprint of the graph's files.}
         tokens_digest: {type: [string, 'null'], description: Equal on servers that have loaded the same tokens.}

@@ -4,10 +4,13 @@ import io.tailwatch.runtime.disk.PrivateFiles;
 import io.tailwatch.server.Server;
 import io.tailwatch.server.ServerOptions;
 import io.tailwatch.tools.ServerProcess;
+import java.io.PrintStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -19,6 +22,8 @@ import picocli.CommandLine.Option;
         description = "Runs one server of a cluster until interrupted.",
         footer = "  tailwatch server --config marrow/config.json --id 0 --graph city --data /var/lib/tailwatch")
 final class ServerCommand implements Callable<Integer> {
+    private static final Duration LAST_LINES = Duration.ofSeconds(1);
+
     @Option(
             names = "--config",
             paramLabel = "FILE",
@@ -47,18 +52,21 @@ final class ServerCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws Exception {
-        Thread.setDefaultUncaughtExceptionHandler(ServerCommand::stopForBug);
+        var log = new QueuedOutput(System.err);
+        Thread.setDefaultUncaughtExceptionHandler((thread, bug) -> stopForBug(thread, bug, log));
         PrivateFiles.fromNowOn();
         // Netty unpacks its libraries there for a moment. The temporary folder is often mounted noexec.
         System.getProperties().putIfAbsent("io.netty.native.workdir", data.toString());
         Optional.ofNullable(System.getenv(ServerProcess.ENDS_WITH)).ifPresent(pid -> endWith(Long.parseLong(pid)));
         var server = new CompletableFuture<Server>();
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopForSignal(server)));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopForSignal(server, log)));
         try {
             server.complete(Server.start(new ServerOptions(config, id, graph, data, threads.orElse(0), listen)));
         } finally {
             server.cancel(false);
         }
+        // Only now, so that the reason for a failed start is printed as by any command.
+        System.setErr(new PrintStream(log, true, System.err.charset()));
         Thread.sleep(Long.MAX_VALUE);
         return 0;
     }
@@ -72,19 +80,21 @@ final class ServerCommand implements Callable<Integer> {
     }
 
     /** The JVM would exit with 128 and the signal's number. A server that is still starting has no work to give away. */
-    private static void stopForSignal(CompletableFuture<Server> server) {
+    private static void stopForSignal(CompletableFuture<Server> server, QueuedOutput log) {
+        if (server.state() == Future.State.SUCCESS) {
+            server.join().stop();
+        }
+        log.drain(LAST_LINES);
         if (!server.isCancelled()) {
-            if (server.isDone()) {
-                server.join().stop();
-            }
             Runtime.getRuntime().halt(0);
         }
     }
 
     /** The cluster survives a crash, but not a server whose state is half changed. So no shutdown hook runs either. */
-    private static void stopForBug(Thread thread, Throwable bug) {
+    private static void stopForBug(Thread thread, Throwable bug, QueuedOutput log) {
         try {
             LoggerFactory.getLogger(Server.class).error("Stopping: thread {} met a bug", thread.getName(), bug);
+            log.drain(LAST_LINES);
         } finally {
             Runtime.getRuntime().halt(Main.FAILED);
         }

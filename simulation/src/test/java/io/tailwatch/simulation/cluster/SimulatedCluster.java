@@ -41,7 +41,7 @@ public final class SimulatedCluster {
 
     /** With 0 zones, the member has none. */
     public static Member member(int id, int zones) {
-        return new Member(id, "server-" + id, 0, 0, zones == 0 ? "" : "zone-" + id % zones);
+        return new Member(id, "server-" + id, 7400, 7401, zones == 0 ? "" : "zone-" + id % zones);
     }
 
     public Member member(int id) {
