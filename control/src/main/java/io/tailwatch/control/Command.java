@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "v1")
 @JsonSubTypes({
     @JsonSubTypes.Type(Command.AddQueries.class),
+    @JsonSubTypes.Type(Command.NoteRefusal.class),
     @JsonSubTypes.Type(Command.EndQuery.class),
     @JsonSubTypes.Type(Command.Fix.class),
     @JsonSubTypes.Type(Command.Name.class),
@@ -49,6 +50,9 @@ public sealed interface Command {
             boolean freesRunOut,
             @Nullable Long afterTick)
             implements Command {}
+
+    /** Stands for a large addition that was refused without reaching the log, so that no copy of it succeeds later. */
+    record NoteRefusal(long firstId, long unchangedSince) implements Command {}
 
     /** Ends the query with that added version, or without one the newest with the id. */
     record EndQuery(

@@ -101,7 +101,7 @@ final class Proposal {
 
     /** These refusals say that nothing has happened and invite another try, which an earlier copy makes untrue. */
     private void refuse(Kind kind, String message) {
-        if (mayHaveCommitted && kind != Kind.CONFLICT && kind != Kind.NOT_FOUND) {
+        if (mayHaveCommitted && kind != Kind.NOT_FOUND) {
             fail(Kind.UNKNOWN, "a fault hid the outcome; repeat the request");
         } else {
             fail(kind, message);

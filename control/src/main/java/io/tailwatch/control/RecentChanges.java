@@ -13,7 +13,7 @@ import java.util.List;
  * @param forgotten the newest version that is no longer listed
  */
 record RecentChanges(SortedTree<Change> byKey, SortedTree<Change> byAge, int size, long forgotten) {
-    /** The key is a query's id or a {@link #keyOf feed}. The tick is the newest that was fixed at the time. */
+    /** The key is a query's id, a {@link #keyOf feed} or a {@link #keyOfRefusal refusal}. The tick is the newest that was fixed at the time. */
     record Change(long key, long version, long tick) {}
 
     /** Ticks can pass very quickly on the manual clock, so this many are kept however old. */
@@ -36,6 +36,11 @@ record RecentChanges(SortedTree<Change> byKey, SortedTree<Change> byAge, int siz
     /** Negative, unlike any id. Two feeds with one key only make a concurrent change try again. */
     static long keyOf(String feed) {
         return Long.MIN_VALUE | feed.hashCode();
+    }
+
+    /** Of the requests to add queries that begin with this id. It holds back only additions, as a feed's key does. */
+    static long keyOfRefusal(long firstId) {
+        return ~firstId;
     }
 
     boolean changedSince(long key, long version) {

@@ -5,6 +5,7 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.Priority;
+import io.tailwatch.transport.Failures;
 import io.tailwatch.transport.Liveness;
 import java.util.List;
 import java.util.Objects;
@@ -75,7 +76,8 @@ public final class ReplicatedQueryBook implements QueryBook {
                 ? whenSureOfTime().thenApply(_ -> adding(queries, unchangedSince, afterTick))
                 : version()
                         .thenCompose(_ -> whenSureOfTime())
-                        .thenApplyAsync(_ -> checked(queries, unchangedSince, afterTick), checker);
+                        .thenApplyAsync(_ -> checked(queries, unchangedSince, afterTick), checker)
+                        .exceptionallyCompose(failure -> noteIfConflict(failure, queries, unchangedSince));
         return command.thenCompose(control::commit)
                 .thenApply(reply -> IntStream.range(0, queries.size())
                         .mapToObj(i -> new StandingQuery(
@@ -86,12 +88,21 @@ public final class ReplicatedQueryBook implements QueryBook {
                         .toList());
     }
 
+    private CompletableFuture<Command> noteIfConflict(Throwable failure, List<Query> queries, long unchangedSince) {
+        boolean conflict = Failures.cause(failure) instanceof ChangeException refused
+                && refused.kind() == ChangeException.Kind.CONFLICT;
+        return conflict
+                ? control.commit(new Command.NoteRefusal(queries.getFirst().id(), unchangedSince))
+                        .thenCompose(_ -> CompletableFuture.failedFuture(failure))
+                : CompletableFuture.failedFuture(failure);
+    }
+
     private Command.AddQueries adding(List<Query> queries, long unchangedSince, long afterTick) {
         return new Command.AddQueries(
                 nowTick(), QueryCodec.encode(queries), unchangedSince, limit.get(), true, afterTick);
     }
 
-    /** A refusal changes nothing, so a view that has every acknowledged change may give it in the log's place. */
+    /** A refusal changes no query, so a view that has every acknowledged change may give it in the log's place. */
     private Command checked(List<Query> queries, long unchangedSince, long afterTick) {
         Command.AddQueries command = adding(queries, unchangedSince, afterTick);
         Transition.check(view.state(), command, queries);

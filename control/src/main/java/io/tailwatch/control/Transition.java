@@ -90,6 +90,8 @@ final class Transition {
             case Command.EndFeed end -> {
                 return end(end);
             }
+            case Command.NoteRefusal(long firstId, long since) ->
+                noteChange(RecentChanges.keyOfRefusal(firstId), since);
             case Command.Fix(long tick) -> fix(tick);
             case Command.KeepEnded(int ticks) -> endedKeptTicks = ticks;
             case Command.Name(long tick) -> clusterState = clusterState.naming(tick);
@@ -132,6 +134,12 @@ final class Transition {
             }
         }
         if (!fresh.isEmpty()) {
+            long firstId = wanted.getFirst().id();
+            if (command.afterTick() != null && changedSince(RecentChanges.keyOfRefusal(firstId), since)) {
+                throw new ChangeException(
+                        Kind.OVERTAKEN,
+                        "a request to add query %d has been refused since version %d".formatted(firstId, since));
+            }
             requireRoom(fresh, queries.fixing(command.nowTick()), command.limit());
         }
         return fresh;
@@ -153,7 +161,16 @@ final class Transition {
     /** Adds all or none. */
     private CommandReply add(Command.AddQueries command) {
         List<Query> wanted = QueryCodec.decode(command.queries());
-        Collection<Query> fresh = admit(command, wanted);
+        Collection<Query> fresh;
+        try {
+            fresh = admit(command, wanted);
+        } catch (ChangeException refused) {
+            // The query that holds the id may run out before a delayed copy comes.
+            if (refused.kind() == Kind.CONFLICT && command.afterTick() != null) {
+                noteChange(RecentChanges.keyOfRefusal(wanted.getFirst().id()), command.unchangedSince());
+            }
+            throw refused;
+        }
         fix(command.nowTick());
         long earliestTick = tickBefore(command.afterTick()) + 1;
         // A replica may have an earlier release's query from a checkpoint, where another has it from the log.
@@ -294,7 +311,12 @@ final class Transition {
         }
         noteChange(RecentChanges.keyOf(command.feed()), since);
         long tick = tickBefore(command.afterTick());
-        ending.forEach(query -> queries = queries.deleting(query, tick));
+        for (StoredQuery query : ending) {
+            queries = queries.deleting(query, tick);
+            if (byAddedVersion) {
+                noteChange(query.id(), since);
+            }
+        }
         long lastTick = part.stream()
                 .filter(StoredQuery::deleted)
                 .mapToLong(StoredQuery::lastTick)

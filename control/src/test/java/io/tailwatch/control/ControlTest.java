@@ -174,6 +174,18 @@ class ControlTest {
     }
 
     @Test
+    void aLargeBatchThatWasRefusedStaysOutOnceItsRivalHasRunOut() {
+        long now = cluster.await(add(voter, Query.of(7000, 5, 10))).getFirst().firstTick();
+        cluster.await(add(voter, new Query(5999, 5, 10, "app", List.of(), now, now + 30)));
+        long since = cluster.await(follower.book.version());
+        List<Query> batch = List.of(feed("app", 0, 6000));
+        assertFails(follower.book.add(batch, since), Kind.CONFLICT);
+        cluster.await(voter.book.close(now + 30));
+
+        assertFails(follower.book.add(batch, since), Kind.OVERTAKEN);
+    }
+
+    @Test
     void aLargeBatchIsNotRefusedByAViewThatIsBehind() {
         cluster.await(add(voter, Query.of(5999, 5, 10)));
         cluster.advanceMillis(100);

@@ -62,6 +62,26 @@ class DelayedChangeTest {
     }
 
     @Test
+    void anAddThatWasRefusedStaysOutOnceItsRivalHasRunOut() {
+        log.add(100, new Query(7, 5, 10, "app", List.of(), -1, 102));
+        Command add = log.adding(100, Query.of(6, 1, 10), SECOND);
+        assertThat(log.apply(add).refusal()).isEqualTo(Kind.CONFLICT);
+        log.apply(new Command.Fix(105));
+
+        assertThat(log.restored().apply(add).refusal()).isEqualTo(Kind.OVERTAKEN);
+        assertThat(log.add(105, Query.of(6, 1, 10), SECOND).refusal()).isNull();
+    }
+
+    @Test
+    void anOldAddStaysOutOnceItsIdIsEndedWithAnotherFeed() {
+        log.add(100, new Query(7, 5, 10, "app", List.of(), -1, Query.FOREVER));
+        Command add = log.adding(100, SECOND);
+        log.apply(log.endingFeed(101, "app"));
+
+        assertThat(log.apply(add).refusal()).isEqualTo(Kind.OVERTAKEN);
+    }
+
+    @Test
     void aCopyThatFindsItsWorkDoneSucceedsAndHoldsUpNothing() {
         Command add = log.adding(100, FIRST);
         log.apply(add);
