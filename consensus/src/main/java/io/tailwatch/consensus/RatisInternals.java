@@ -44,7 +44,8 @@ final class RatisInternals {
         try (var _ = ((SegmentedRaftLog) log).writeLock()) {
             Object cache = field(log, "cache");
             Object writer = field(log, "fileLogWorker");
-            if (method(cache, "getOpenSegment").invoke(cache) instanceof LogSegment open) {
+            if (method(cache, "getOpenSegment").invoke(cache) instanceof LogSegment open
+                    && (boolean) method(open, "hasEntries").invoke(open)) {
                 method(writer, "closeLogSegment", LogSegment.class).invoke(writer, open);
                 method(cache, "rollOpenSegment", boolean.class).invoke(cache, false);
             }

@@ -38,7 +38,6 @@ final class Replica implements AutoCloseable {
     private static final int CLOSE_MILLIS = 5_000;
     private static final int MAX_PURGE_DELAY_MILLIS = 120_000;
     private static final int SPARE_CHECKPOINTS = 2;
-    private static final int MAX_UNNEEDED_ENTRIES = 128;
     private static final int MAX_UNAPPLIED_ENTRIES = 32;
 
     private record Write(long index, long sinceMillis) {}
@@ -319,6 +318,8 @@ final class Replica implements AutoCloseable {
         if (closed || failure().isPresent()) {
             return;
         }
+        // Only closed segments are purged, and positions must leave the disk in a fixed time however few there are.
+        RatisInternals.closeOpenSegment(log());
         checkpoints.addLast(machine.snapshot().at().getIndex());
         if (checkpoints.size() >= SPARE_CHECKPOINTS) {
             purge(checkpoints.removeFirst());
@@ -334,11 +335,8 @@ final class Replica implements AutoCloseable {
         }
         boolean patient = LocalServer.millis() - purgedFreelyAt < MAX_PURGE_DELAY_MILLIS;
         long limit = patient ? Math.min(through, unneeded) : through;
-        var _ = log().purge(limit);
-        long first = log().getStartIndex();
-        if (first >= 0 && first + MAX_UNNEEDED_ENTRIES < limit) {
-            RatisInternals.closeOpenSegment(log());
-        }
+        // The last entry stays, so that the log is never empty.
+        var _ = log().purge(Math.min(limit, log().getNextIndex() - 2));
     }
 
     @Override
