@@ -22,6 +22,9 @@ final class ReplicaKeeper {
     private static final int ELECTION_MILLIS = 350;
 
     private static final int DISK_RETRY_MILLIS = 500;
+    /** A disk that fails now and then passes a probe by chance. */
+    private static final int DISK_DOUBTED_MILLIS = 10_000;
+
     private static final int MAX_BACKOFF_MILLIS = 10_000;
     private static final long MIN_FREE_BYTES = 16 << 20;
 
@@ -47,6 +50,7 @@ final class ReplicaKeeper {
     private volatile boolean holdsReplacedFiles = true;
     private volatile @Nullable String trouble;
     private long openAt = LocalServer.millis();
+    private long diskTrustedAt = LocalServer.millis();
     private int failures;
     private long closedVotersIndex = Long.MAX_VALUE;
     private long failedAtIndex = -1;
@@ -366,11 +370,11 @@ final class ReplicaKeeper {
             awaitDisk("waits because the disk is full");
             return;
         }
+        // Or each try would rewrite the end of the log on a disk that is known to fail.
+        if (trouble != null && !diskWorks()) {
+            return;
+        }
         try {
-            if (trouble != null) {
-                // Or each try would rewrite the end of the log on a disk that is known to fail.
-                folder.probeDisk();
-            }
             Snapshot snapshot = folder.load();
             repair(snapshot);
             Replica opened = new Replica(local, group, folder, snapshot, newMachine.apply(group), gate::mayAskForVote);
@@ -426,7 +430,7 @@ final class ReplicaKeeper {
         while (cause.getCause() != null) {
             cause = cause.getCause();
         }
-        if (trouble == null && failures == 0) {
+        if (trouble == null && failures == 0 && LocalServer.millis() >= diskTrustedAt) {
             LOG.warn(
                     "The replica of {} {}: {}",
                     Groups.name(group),
@@ -434,10 +438,11 @@ final class ReplicaKeeper {
                     cause.toString(),
                     cause instanceof IOException ? null : cause);
         }
-        try {
-            folder.probeDisk();
-        } catch (IOException e) {
-            awaitDisk("waits because the disk fails: " + e);
+        if (!diskWorks()) {
+            return;
+        }
+        if (LocalServer.millis() < diskTrustedAt) {
+            awaitDisk(how + " on a disk that has lately failed: " + cause);
             return;
         }
         diskFails = false;
@@ -446,9 +451,21 @@ final class ReplicaKeeper {
         closed = failures >= FAILURES_BEFORE_REBUILD && !outOfRoom ? Closed.DAMAGED : Closed.FOR_NOW;
     }
 
+    private boolean diskWorks() {
+        try {
+            folder.probeDisk();
+            return true;
+        } catch (IOException e) {
+            diskTrustedAt = LocalServer.millis() + DISK_DOUBTED_MILLIS;
+            awaitDisk("waits because the disk fails: " + e);
+            return false;
+        }
+    }
+
     private void awaitDisk(String why) {
         trouble = "the replica of " + Groups.name(group) + " " + why;
         diskFails = true;
+        failures = 0;
         closed = Closed.FOR_NOW;
         openAt = LocalServer.millis() + DISK_RETRY_MILLIS;
     }

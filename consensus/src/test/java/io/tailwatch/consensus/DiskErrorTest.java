@@ -18,6 +18,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks that fail for a while cost only time, and files that do not work go only when others hold what they did. */
 class DiskErrorTest {
@@ -45,6 +47,30 @@ class DiskErrorTest {
             cluster.beforeOpening(() -> {});
             cluster.commit(SHARD, 1, 8);
             cluster.awaitWhole(SHARD, 0, 1, 2);
+        }
+    }
+
+    @ParameterizedTest
+    @Execution(CONCURRENT)
+    @ValueSource(ints = {1, 3})
+    void aGroupWhoseEveryReplicaCannotLoadForAWhileComesBack(int servers) {
+        try (var cluster = new TestCluster(folder, servers, 1, TestCluster.WHOLE_LOG)) {
+            int[] all = IntStream.range(0, servers).toArray();
+            cluster.startAll();
+            cluster.commit(SHARD, 20, 100);
+            cluster.awaitWhole(SHARD, all);
+            var tries = new AtomicInteger();
+            cluster.beforeOpening(() -> {
+                tries.incrementAndGet();
+                throw new UncheckedIOException(new IOException("planted"));
+            });
+            IntStream.of(all)
+                    .forEach(server -> replica(cluster, server).machine().fail(new IOException("planted")));
+            await("each has been found damaged, and tried again", () -> tries.get() >= 4 * servers);
+
+            cluster.beforeOpening(() -> {});
+            cluster.commit(SHARD, 1, 8);
+            cluster.awaitWhole(SHARD, all);
         }
     }
 

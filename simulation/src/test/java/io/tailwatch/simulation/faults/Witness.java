@@ -66,7 +66,7 @@ final class Witness {
         for (int id : cluster.ids()) {
             SimulatedServer server = cluster.server(id);
             List<Member> members =
-                    server.host.isAwake() ? server.running().liveness().members() : List.of();
+                    server.host.isAwake() ? server.running().liveness().counted() : List.of();
             BitSet reached = reachedBy(id, members);
             CutOff period = cutOff.get(id);
             if (period != null) {
