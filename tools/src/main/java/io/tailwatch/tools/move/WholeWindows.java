@@ -104,7 +104,7 @@ final class WholeWindows {
             lastShortfall += ", %,d of them on roads that its map lacks".formatted(offMap);
         }
         if (!unsent.isEmpty()) {
-            lastShortfall += ", and has lately had none of %,d vehicles, such as %d"
+            lastShortfall += ", and lately has had none of %,d vehicles, such as %d"
                     .formatted(unsent.size(), unsent.firstLong());
         }
         if (newMap == null) {
