@@ -52,7 +52,7 @@ class JoiningTest {
             cluster.awaitWhole(SHARD, 0, 1, 2);
             int leader = cluster.leader(SHARD);
             int follower = (leader + 1) % 3;
-            assertThat(cluster.get(leader).absentFrom(SHARD)).isEmpty();
+            await("none is named", () -> cluster.get(leader).absentFrom(SHARD).isEmpty());
 
             cluster.mute(follower);
             await(

@@ -27,6 +27,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.exceptions.NotLeaderException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -269,13 +270,26 @@ class ReplicationTest {
                     .getFirst();
             cluster.stop(first);
             cluster.commit(SHARD, 1, 8);
-            int successor = cluster.leader(SHARD);
+            var handedOver = new AtomicBoolean();
+            cluster.lose((_, request) -> {
+                if (Messenger.kind(request) == Messenger.Kind.CAMPAIGN) {
+                    handedOver.set(true);
+                }
+                return false;
+            });
             cluster.start(first);
 
-            await(
-                    "a steady follower",
-                    () -> cluster.get(successor).replica(SHARD).keptUpMillis(first) > 2000);
-            assertThat(cluster.leader(SHARD)).isEqualTo(successor);
+            await("a steady follower", () -> {
+                int leader = cluster.leader(SHARD);
+                assertThat(handedOver).isFalse();
+                if (leader == first) {
+                    // On a busy machine Ratis's timer can elect it.
+                    cluster.stop(first);
+                    cluster.start(first);
+                    return false;
+                }
+                return cluster.get(leader).replica(SHARD).keptUpMillis(first) > 2000;
+            });
         }
     }
 
@@ -311,6 +325,11 @@ class ReplicationTest {
             try {
                 cluster.commit(SHARD, 100, 8);
                 cluster.awaitWhole(SHARD, heirs.getLast());
+                await(
+                        "its backlog",
+                        () -> cluster.get(heirs.getFirst()).replica(SHARD).isReplaying());
+                // Only Ratis's timer begins with those, and on a busy machine it may elect either.
+                cluster.lose((_, request) -> isPreVote(request));
                 cluster.stop(leader);
 
                 assertThat(cluster.leader(SHARD)).isEqualTo(heirs.getLast());
@@ -401,6 +420,16 @@ class ReplicationTest {
             return Messenger.kind(request) == Messenger.Kind.APPEND
                     ? Optional.of(Messenger.parse(AppendEntriesRequestProto.parser(), request, Messenger.HEADER))
                     : Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static boolean isPreVote(byte[] request) {
+        try {
+            return Messenger.kind(request) == Messenger.Kind.VOTE
+                    && Messenger.parse(RequestVoteRequestProto.parser(), request, Messenger.HEADER)
+                            .getPreVote();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -7,6 +7,7 @@ import io.tailwatch.model.Schedule;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +17,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -222,6 +225,36 @@ class LivenessTest {
         await(
                 "one of three",
                 () -> IntStream.of(0, 3, 4).noneMatch(id -> liveness(id).hasMajority()));
+    }
+
+    @Test
+    void nobodyWaitsForTheListToBeSaved(@TempDir Path dumps) throws IOException {
+        start(0);
+        try (var recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            liveness(0).setMembers(4, config.members().subList(0, 2));
+            await("the file", () -> Files.exists(networks.dataDir(0).resolve("raft/members.json")));
+            recording.dump(dumps.resolve("syncs.jfr"));
+        }
+        assertThat(RecordingFile.readAllEvents(dumps.resolve("syncs.jfr")))
+                .isNotEmpty()
+                .noneMatch(sync -> sync.getThread().getJavaThreadId()
+                        == Thread.currentThread().threadId());
+    }
+
+    @Test
+    void aBugOnTheNetworkThreadIsUncaught() {
+        var uncaught = new CompletableFuture<Throwable>();
+        start(0);
+        liveness(0).onVerdict(() -> {
+            Thread.currentThread().setUncaughtExceptionHandler((_, bug) -> uncaught.complete(bug));
+            throw new IllegalStateException("planted");
+        });
+        start(1);
+        assertThat(uncaught.thenApply(Throwable::getMessage))
+                .succeedsWithin(Duration.ofSeconds(30))
+                .isEqualTo("planted");
     }
 
     @Test
