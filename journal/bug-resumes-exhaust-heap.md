@@ -6,7 +6,10 @@ Found by an independent check by a model that wrote none of the product. One JSO
 Nothing bounded one event either, up to an overflow past 1 GB.
 
 **Fix.** A batch reserves its expected bytes once it knows its queries. A large one that is not the present's waits for its turn, and gives up its place meanwhile, so riders' resumes pass it.
-Slow readers of large events are closed after two ticks once three such events are held. A stream whose one event would take over an eighth of the heap is ended, and its kind gets 429 for 10 s.
+Slow readers of large events are closed after two ticks once three such events are held. A stream whose one event would take over an eighth of the heap is ended, and those that would need that event get 429 for 10 s.
+
+The first version judged a whole batch, which was bounded by its results and not their matches. A model that tested the fix found a feed of 10 MB events refused when it resumed 12 ticks back.
+A batch is now bounded by its matches, and the limit is on one event.
 
 Encoding slice by slice would need no such limit, but each subscriber would then encode for itself, on its event loop.
 

@@ -1,10 +1,11 @@
 package io.tailwatch.gateway.streams;
 
+import io.tailwatch.control.QueryBook;
 import io.tailwatch.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -21,35 +22,43 @@ final class EventRoom {
     /** After this long a kind of stream is tried again, since its feed may have shrunk. */
     private static final Duration REFUSED_FOR = Duration.ofSeconds(10);
 
+    private static final int RECENT_TICKS = 10;
+
     private record Turn(long bytes, Runnable start) {}
 
     private final Outbox outbox;
     private final Loop loop;
+    private final QueryBook book;
     private final long mostEventBytes;
     private final Queue<Turn> turns = new ArrayDeque<>();
-    private final Set<Order.Kind> tooLarge = ConcurrentHashMap.newKeySet();
+    private final Map<Order.Kind, Long> tooLargeAt = new ConcurrentHashMap<>();
     private long reserved;
 
     EventRoom(Streams.Parts parts, Outbox outbox) {
         this.outbox = outbox;
         loop = parts.loop();
+        book = parts.book();
         mostEventBytes = Math.clamp(parts.platform().heapBytes() / HEAP_DIVISOR, Outbox.MAX_BYTES, MOST_EVENT_BYTES);
     }
 
-    /** Whether no turn would ever have room for it. Streams of its kind are then refused for a while. */
+    /** Whether no turn would ever have room for one of its events. Streams that would need that one are then refused for a while. */
     boolean refuses(Order.Share share, boolean lost) {
-        if (share.bytes(lost) <= mostEventBytes) {
-            return false;
-        }
         Order.Kind kind = Order.Kind.of(share.streams().getFirst().subscription);
-        if (tooLarge.add(kind)) {
-            loop.after(REFUSED_FOR, () -> tooLarge.remove(kind));
+        for (Order.Line line : share.lines()) {
+            if (share.bytesOf(line, lost) > mostEventBytes) {
+                long tick = line.tick();
+                tooLargeAt.put(kind, tick);
+                loop.after(REFUSED_FOR, () -> tooLargeAt.remove(kind, tick));
+                return true;
+            }
         }
-        return true;
+        return false;
     }
 
+    /** A feed that was too large long ago is no reason to refuse its present. */
     boolean isTooLarge(Subscription subscription) {
-        return tooLarge.contains(Order.Kind.of(subscription));
+        Long tick = tooLargeAt.get(Order.Kind.of(subscription));
+        return tick != null && subscription.fromTick().orElse(book.fixedThrough() - RECENT_TICKS) <= tick;
     }
 
     /** Whether so many bytes can be reserved now, ahead of nobody. */

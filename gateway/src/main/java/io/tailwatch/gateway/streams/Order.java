@@ -42,14 +42,13 @@ record Order(int ticks, WantedQueries queries, List<Share> shares) {
 
     /** The streams of one subject and format, and their events from the batch's first tick on. A query's may end early. */
     record Share(List<Subscriber> streams, List<Line> lines) {
-        /** A lost tick's results have no matches, and each takes about as much as one. */
         long bytes(boolean lost) {
-            return streams.getFirst()
-                    .subscription
-                    .format()
-                    .bytesOf(lines.stream()
-                            .mapToLong(line -> lost ? line.places.length : line.weight)
-                            .sum());
+            return lines.stream().mapToLong(line -> bytesOf(line, lost)).sum();
+        }
+
+        /** A lost tick's results have no matches, and each takes about as much as one. */
+        long bytesOf(Line line, boolean lost) {
+            return streams.getFirst().subscription.format().bytesOf(lost ? line.places.length : line.weight);
         }
     }
 
@@ -86,11 +85,11 @@ record Order(int ticks, WantedQueries queries, List<Share> shares) {
             expected += alike.getFirst().results;
         }
         WantedQueries queries = new WantedQueries(expected);
-        int mostResults = BATCH_WEIGHT / (lost ? RESULT_WEIGHT : Query.DEFAULT_K);
+
         long endNanos = nanos.getAsLong() + LONGEST_NANOS;
         int ticks = 0;
-        for (int results = 0;
-                ticks == 0 || (ticks < mostTicks && results < mostResults && nanos.getAsLong() - endNanos < 0);
+        for (long weight = 0;
+                ticks == 0 || (ticks < mostTicks && weight < BATCH_WEIGHT && nanos.getAsLong() - endNanos < 0);
                 ticks++) {
             for (Share share : shares) {
                 Subject subject = share.streams.getFirst().subject;
@@ -99,7 +98,7 @@ record Order(int ticks, WantedQueries queries, List<Share> shares) {
                     // Asked after the queries, so that it covers any that were forgotten meanwhile.
                     boolean partial = subject instanceof Subject.Feed && fromTick + ticks <= book.forgottenThrough();
                     share.lines.add(line(event, fromTick + ticks, queries, partial));
-                    results += event.size();
+                    weight += lost ? (long) RESULT_WEIGHT * event.size() : share.lines.getLast().weight;
                 }
             }
         }

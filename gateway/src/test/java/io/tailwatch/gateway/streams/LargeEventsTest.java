@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +56,34 @@ class LargeEventsTest {
         assertThat(isRefused.apply(Format.BINARY)).isFalse();
         gateway.pass(10_000);
         assertThat(isRefused.apply(Format.FEED_EVENTS)).isFalse();
+    }
+
+    @Test
+    void eventsThatAreTooLargeOnlyTogetherAreTakenApart() {
+        var gateway = new SteppedGateway(ON_HEAP);
+        gateway.add("a", 100, LongStream.range(0, 1000));
+        gateway.begin(0);
+        var subscription =
+                new Subscription(new Subject.Feed("a"), Format.FEED_EVENTS, OptionalLong.of(START - 12), 15_000);
+        List<Subscriber> stream = List.of(new Subscriber(subscription, gateway.new Client(), START - 12, 0));
+        assertThat(Order.of(gateway.cluster.book, stream, START - 12, 8, false, () -> 0)
+                        .ticks())
+                .isOne();
+    }
+
+    @Test
+    void anOldEventThatIsTooLargeKeepsNobodyFromThePresent() {
+        var gateway = new SteppedGateway(ON_HEAP);
+        gateway.add("a", 100, LongStream.range(0, 60_000));
+        gateway.cluster.book.fix(START + 1);
+        SteppedGateway.Client old = gateway.jsonFeed("a", START - 50);
+        gateway.pass(50);
+        assertThat(old.ended).isTrue();
+        Predicate<OptionalLong> isRefused = from ->
+                gateway.streams.isTooLarge(new Subscription(new Subject.Feed("a"), Format.FEED_EVENTS, from, 15_000));
+        assertThat(isRefused)
+                .accepts(OptionalLong.of(START - 50))
+                .rejects(OptionalLong.of(START), OptionalLong.empty());
     }
 
     @Test
