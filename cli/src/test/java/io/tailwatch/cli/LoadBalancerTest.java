@@ -16,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -131,19 +132,22 @@ class LoadBalancerTest {
         assertThat(bodies).containsExactly("body", "body", "body");
     }
 
-    @Test
-    void positionsGoPastAServerWithoutAMajority() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"POST /v1/positions", "POST /v1/queries", "PUT /v1/queries/7"})
+    void aWriteGoesPastAServerWithoutAMajority(String request) throws IOException {
         statuses.add(503);
-        assertThat(send("POST /v1/positions")).isEqualTo(200);
+        assertThat(send(request)).isEqualTo(200);
+        assertThat(bodies).containsExactly("body", "body");
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"GET /v1/vehicles/5/path", "GET /v1/positions", "PUT /v1/queries/7"})
     void otherRequestsThatEveryServerRefusesTakeNoneFromPositions(String request) throws IOException {
-        statuses.addAll(List.of(503, 503, 503));
-        while (!statuses.isEmpty()) {
+        statuses.addAll(Collections.nCopies(20, 503));
+        for (String _ : HOSTS) {
             assertThat(send(request)).isEqualTo(503);
         }
+        statuses.clear();
         assertThat(send("POST /v1/positions")).isEqualTo(200);
     }
 

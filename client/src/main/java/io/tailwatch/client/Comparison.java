@@ -19,6 +19,9 @@ record Comparison(Router old, Router next, Backoff backoff) {
     /** A change reaches one cluster a moment before the other. */
     private static final int ROUNDS = 3;
 
+    /** Changes that are this close may be two that reached the clusters in different orders. */
+    private static final int RACING_TICKS = 2;
+
     private static final int MOST_NAMED = 10;
 
     private record Page(List<ShownQuery> queries, @Nullable Long nextAfter) {}
@@ -68,11 +71,11 @@ record Comparison(Router old, Router next, Backoff backoff) {
         }
         ShownQuery copy = onNew.get();
         ShownQuery original = onOld.get();
-        if (copy.stated().equals(original.stated()) && (copy.wasCutShort() || !original.wasCutShort())) {
+        if (copy.stated().equals(original.stated()) && copy.wasCutShort() == original.wasCutShort()) {
             return true;
         }
         // A booked query's first tick does not tell when it was added.
-        return (copy.wasCutShort() || copy.fromTick() == null) && changedAt(copy) >= changedAt(original);
+        return (copy.wasCutShort() || copy.fromTick() == null) && changedAt(copy) > changedAt(original) + RACING_TICKS;
     }
 
     private static long changedAt(ShownQuery query) {

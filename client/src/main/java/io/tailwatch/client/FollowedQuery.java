@@ -43,9 +43,9 @@ final class FollowedQuery {
      *
      * @param moves whether the subscription comes from another cluster
      */
-    boolean isStreamOf(
-            Router cluster, StreamConnection stream, OptionalLong lastDelivered, boolean moves, Backoff backoff)
+    boolean isStreamOf(Router cluster, StreamConnection stream, Leg.Request request, boolean moves, Backoff backoff)
             throws InterruptedException {
+        OptionalLong lastDelivered = request.lastEventId();
         Long version = stream.number("Tailwatch-Added-Version");
         Long itsRider = stream.number("Tailwatch-Rider");
         if (version == null && !moves) {
@@ -54,8 +54,13 @@ final class FollowedQuery {
         }
         if (versionIn(cluster) == null && (itsRider == null || lastDelivered.isPresent())) {
             Optional<ShownQuery> shown = ShownQuery.read(cluster, id, version, backoff);
-            if (shown.isEmpty() || shown.get().first() > lastDelivered.orElse(Long.MAX_VALUE)) {
+            if (shown.isEmpty()) {
                 return false;
+            }
+            if (shown.get().first() > lastDelivered.orElse(Long.MAX_VALUE)) {
+                // Such a release shows only the newest query, but resumes the one that had the tick, as the original
+                // did.
+                return version == null && request.goesBack();
             }
             itsRider = shown.get().rider();
         }

@@ -13,11 +13,17 @@ import org.jspecify.annotations.Nullable;
 final class Leg implements Runnable {
     private static final Duration LONGEST_QUEUING = Duration.ofSeconds(10);
 
-    /** What it asks for. The version is the one that the target names. */
+    /**
+     * What it asks for.
+     *
+     * @param addedVersion the one that the target names
+     * @param goesBack whether it is from the new cluster of a move to the old
+     */
     record Request(
             String target,
             OptionalLong lastEventId,
-            @Nullable Long addedVersion) {}
+            @Nullable Long addedVersion,
+            boolean goesBack) {}
 
     final Router cluster;
     final Endpoint endpoint;

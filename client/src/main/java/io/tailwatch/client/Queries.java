@@ -6,7 +6,6 @@ import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,8 +23,8 @@ final class Queries {
 
     private record EndedFeed(long lastTick) {}
 
-    /** The cluster whose added version each has. A copy in another has its own, and is known by its body. */
-    private final Map<StandingQuery, Router> givenBy = Collections.synchronizedMap(new WeakHashMap<>());
+    /** The added version of each in each cluster, as far as it is known. Where it is not, a copy is known by its body. */
+    private final Map<StandingQuery, Map<Router, Long>> versions = new WeakHashMap<>();
 
     private final Router firstCluster;
 
@@ -35,10 +34,25 @@ final class Queries {
 
     /** The version to name in that cluster. One that this client did not give out is taken for its first cluster's. */
     @Nullable
-    Long versionIn(Router cluster, StandingQuery standing) {
-        boolean known = standing.addedVersion() != StandingQuery.NO_VERSION
-                && givenBy.getOrDefault(standing, firstCluster).equals(cluster);
-        return known ? standing.addedVersion() : null;
+    synchronized Long versionIn(Router cluster, StandingQuery standing) {
+        return versionsOf(standing).get(cluster);
+    }
+
+    private Map<Router, Long> versionsOf(StandingQuery standing) {
+        boolean hasOne = standing.addedVersion() != StandingQuery.NO_VERSION;
+        return versions.getOrDefault(standing, hasOne ? Map.of(firstCluster, standing.addedVersion()) : Map.of());
+    }
+
+    private synchronized void noteAdded(StandingQuery standing, Map<Router, Long> known) {
+        // An equal key would stay, and take the entry with it when it is collected.
+        versions.remove(standing);
+        versions.put(standing, Map.copyOf(known));
+    }
+
+    private synchronized void noteFound(StandingQuery standing, Router cluster, long version) {
+        Map<Router, Long> known = new HashMap<>(versionsOf(standing));
+        known.put(cluster, version);
+        versions.put(standing, Map.copyOf(known));
     }
 
     List<StandingQuery> add(Destinations clusters, List<Query> queries) throws InterruptedException {
@@ -63,9 +77,14 @@ final class Queries {
                             both.otherAnswer().each().get(i).firstTick()),
                     queries.get(i).untilTick(),
                     version == null ? StandingQuery.NO_VERSION : version);
-            // An equal key would stay, and take the entry with it when it is collected.
-            givenBy.remove(standing);
-            givenBy.put(standing, both.answer().cluster());
+            Map<Router, Long> known = new HashMap<>();
+            for (Starts starts : List.of(both.answer(), both.otherAnswer())) {
+                Long its = starts.each().get(i).addedVersion();
+                if (its != null) {
+                    known.put(starts.cluster(), its);
+                }
+            }
+            noteAdded(standing, known);
             added.add(standing);
         }
         return added;
@@ -101,7 +120,12 @@ final class Queries {
                 .flatMap(Optional::stream)
                 .toList();
         if (ended.isEmpty()) {
-            throw new ClientException(404, "there is no query " + id + (standing == null ? "" : " that is this one"));
+            throw new ClientException(
+                    404,
+                    "there is no query " + id
+                            + (standing == null
+                                    ? ""
+                                    : " that is this one; if it is from another cluster, end it by its id"));
         }
         return ended;
     }
@@ -120,7 +144,14 @@ final class Queries {
         ShownQuery query = found.get();
         boolean isAnother = (standing != null && !query.stated().equals(standing.query()))
                 || (old != null && standsAgain(old, query, change.backoff));
-        return isAnother ? Optional.empty() : Optional.of(change.end(query));
+        if (isAnother) {
+            return Optional.empty();
+        }
+        Long itsVersion = query.addedVersion();
+        if (standing != null && itsVersion != null) {
+            noteFound(standing, change.cluster, itsVersion);
+        }
+        return Optional.of(change.end(query));
     }
 
     /** Whether another backend has added it since the old cluster ended the id's query. */

@@ -202,16 +202,16 @@ public final class Subscription implements AutoCloseable {
         legs.add(startLeg(router, endpoint, now, false));
     }
 
-    /** @param overlaps whether it begins with the last tick that was delivered */
-    private Leg startLeg(Router cluster, Endpoint endpoint, long now, boolean overlaps) {
+    private Leg startLeg(Router cluster, Endpoint endpoint, long now, boolean goesBack) {
         OptionalLong last = cursor.lastDelivered();
-        int back = overlaps && last.isPresent() ? 1 : 0;
+        // A feed that goes back begins with its last tick, to learn which queries had started there by then.
+        int back = goesBack && query == null && last.isPresent() ? 1 : 0;
         Long version = query == null ? null : query.versionIn(cluster);
         String target = path + "/results?keepalive_ms=" + keepAliveMillis
                 + (version == null ? "" : "&" + ShownQuery.ADDED_VERSION + "=" + version)
                 + (cursor.nextTick() == FROM_NOW ? "" : "&from=" + (cursor.nextTick() - back));
         OptionalLong lastEventId = last.isPresent() ? OptionalLong.of(last.getAsLong() - back) : last;
-        Leg leg = new Leg(this, cluster, endpoint, new Leg.Request(target, lastEventId, version), now);
+        Leg leg = new Leg(this, cluster, endpoint, new Leg.Request(target, lastEventId, version, goesBack), now);
         threads.execute(leg);
         return leg;
     }
@@ -284,7 +284,7 @@ public final class Subscription implements AutoCloseable {
             throws InterruptedException {
         Leg leg;
         synchronized (this) {
-            boolean goesBack = query == null && hasEveryChange && !cluster.equals(router);
+            boolean goesBack = hasEveryChange && !cluster.equals(router);
             leg = startLeg(cluster, endpoint, router.options.clock().millis(), goesBack);
             successor = leg;
         }
@@ -333,8 +333,7 @@ public final class Subscription implements AutoCloseable {
         try {
             Backoff brief = new Backoff(SUCCESSOR_PATIENCE);
             boolean moves = !leg.cluster.equals(router);
-            if (reply.isSuccess()
-                    && followed.isStreamOf(leg.cluster, connection, leg.request.lastEventId(), moves, brief)) {
+            if (reply.isSuccess() && followed.isStreamOf(leg.cluster, connection, leg.request, moves, brief)) {
                 return reply;
             }
         } catch (ClientException notKnownYet) {

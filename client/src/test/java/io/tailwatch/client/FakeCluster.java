@@ -43,6 +43,9 @@ final class FakeCluster implements AutoCloseable {
     volatile boolean down;
     volatile boolean onWallClock;
 
+    /** A release before 0.4.0 does not. */
+    volatile boolean namesStreams = true;
+
     /** If it is set, each change is made twice, with this in between, and only the second reply is passed on. */
     volatile Runnable betweenCopies;
 
@@ -167,6 +170,10 @@ final class FakeCluster implements AutoCloseable {
                         .isPresent();
                 return new Answer(412, repeated ? Map.of("repeated", true) : Map.of());
             }
+            if (newest(life -> life.query().id() == query.id() && life.lastTick() > after)
+                    .isPresent()) {
+                return new Answer(409, Map.of());
+            }
             return new Answer(200, List.of(shown(add(query, after)).body()));
         }
         if (exchange.getRequestURI().getPath().startsWith("/v1/feeds")) {
@@ -197,6 +204,9 @@ final class FakeCluster implements AutoCloseable {
             exchange.getResponseHeaders().add("Tailwatch-Added-Version", Long.toString(chosen.addedVersion()));
             exchange.getResponseHeaders()
                     .add("Tailwatch-Rider", Long.toString(chosen.query().rider()));
+            if (!namesStreams) {
+                exchange.getResponseHeaders().clear();
+            }
             next = Math.max(next, chosen.firstTick());
             if (next > chosen.lastTick()) {
                 FakeServer.reply(exchange, 204, "");

@@ -1,6 +1,7 @@
 package io.tailwatch.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.model.Query;
@@ -105,15 +106,110 @@ class MovingQueriesTest {
     void aFeedMovesIfABackendThatHasFinishedHasChangedOnlyTheNewCluster() throws InterruptedException {
         addToBoth();
         client.subscribeToFeed("default", 1, Query.FOREVER, heard);
-        publish(1);
-        heard.await(1);
+        publish(3);
+        heard.await(3);
         next.end(7);
         next.add(SECOND);
 
         client.finishMove();
+        publish(4);
+        heard.await(4);
+        assertThat(heard.results).containsExactly("1:1*", "2:1", "3:1", "4:2*");
+    }
+
+    @Test
+    void aFeedStaysIfAnAdditionAndAnEndReachedTheClustersInDifferentOrders() {
+        client.subscribeToFeed("default", 1, Query.FOREVER, heard);
+        addToBoth();
+        next.end(7);
+
+        assertThatThrownBy(client::moveSubscriptions).hasMessageContaining("[7]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEndThatIsRepeatedAfterTheMoveLeavesTheSameRidersNextQuery(boolean addedBefore) throws InterruptedException {
+        StandingQuery standing = addedBefore ? addToBoth() : client.addQuery(FIRST);
+        client.finishMove();
         publish(2);
-        heard.await(2);
-        assertThat(heard.results).containsExactly("1:1*", "2:2*");
+        if (addedBefore) {
+            client.endQuery(standing);
+        } else {
+            next.end(7);
+        }
+        next.add(FIRST);
+
+        assertThat(client.endQuery(standing)).isEqualTo(2);
+        assertThat(next.standing()).containsExactly(FIRST);
+    }
+
+    @Test
+    void goingBackToAnEarlierReleaseBringsTheLastTicksOfAQueryWhoseIdIsUsedAgain() throws InterruptedException {
+        old.namesStreams = false;
+        addToBoth();
+        client.moveSubscriptions();
+        Subscription subscription = client.subscribeToQuery(7, 1, heard);
+        publish(1);
+        heard.await(1);
+        old.tick = 3;
+        old.end(7);
+        old.add(SECOND);
+
+        client.abandonMove();
+        FakeCluster.await(() -> subscription.done().isDone() || heard.results.size() == 3);
+        assertThat(heard.results).containsExactly("1:1*", "2:1", "3:1");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a backend that has not moved lets the new cluster miss a change",
+            withExceptions = AssertionError.class)
+    void aBackendThatHasMovedGetsNoEarlierRiderThroughAnothersMissedChange() throws InterruptedException {
+        addToBoth();
+        client.moveSubscriptions();
+        try (var behind = new TailwatchClient(old.options(), next.options())) {
+            next.down = true;
+            behind.endQuery(7);
+            behind.addQuery(SECOND);
+            next.down = false;
+        }
+        client.subscribeToFeed("default", 1, Query.FOREVER, heard);
+        publish(1);
+        heard.await(1);
+        assertThat(heard.results).containsExactly("1:2*");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a copy has no ticks from before it was made", withExceptions = AssertionError.class)
+    void aSubscriptionThatIsOpenedAfterTheMoveBeginsAtItsQuerysFirstTick() throws InterruptedException {
+        StandingQuery standing = old.add(FIRST);
+        publish(2);
+        next.add(FIRST);
+        client.moveSubscriptions();
+        client.subscribeToQuery(standing, heard);
+        publish(3);
+        heard.await(3);
+        assertThat(heard.results).hasSize(3);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a query's version does not name its cluster", withExceptions = AssertionError.class)
+    void aClientOfTheNewClusterAloneEndsAQueryFromBeforeTheMove() {
+        StandingQuery standing = addToBoth();
+        try (var later = new TailwatchClient(next.options())) {
+            assertThatCode(() -> later.endQuery(standing)).doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the old cluster holds an id that a finished backend has freed",
+            withExceptions = AssertionError.class)
+    void anIdThatAFinishedBackendHasFreedCanBeUsed() throws InterruptedException {
+        addToBoth();
+        client.moveSubscriptions();
+        next.end(7);
+        assertThatCode(() -> client.addQuery(SECOND)).doesNotThrowAnyException();
     }
 
     @Test
@@ -288,7 +384,7 @@ class MovingQueriesTest {
         subscription.done().join();
         assertThat(heard.results).containsExactly("1:1*");
         next.add(SECOND);
-        assertThatThrownBy(() -> client.endQuery(standing)).isInstanceOf(ClientException.class);
+        assertThat(client.endQuery(standing)).isEqualTo(1);
         assertThat(next.standing()).containsExactly(SECOND);
     }
 
