@@ -1,5 +1,7 @@
 # Trusting a disk
 
+Since 0.4.0 no disk is taken at its word: see [the rolled-back volume](bug-rolled-back-disk.md) and [the second founding](bug-founded-twice.md). The rules below are those up to 0.3.0.
+
 ## The problem
 
 Raft assumes that a disk forgets nothing. Let A and B hold 600 entries and C hold 100. If B returns with an empty disk

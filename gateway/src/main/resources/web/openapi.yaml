@@ -641,6 +641,7 @@ components:
         retired: {type: array, items: {type: integer}, description: The servers that have left for good.}
         survives_zone_loss: {type: boolean, description: Whether every group would now keep a majority without any one zone.}
         cluster_id: {type: string}
+        history: {type: [string, 'null'], description: 'Opaque. It changes when the cluster is founded, is restored, or goes on after an accepted loss.'}
         graph: {type: string, description: The fingerprint of the graph's files.}
         tokens_digest: {type: [string, 'null'], description: Equal on servers that have loaded the same tokens.}
         certificates: {type: array, items: {type: object, required: [role, serial, expires_ms]}}

@@ -84,7 +84,7 @@ final class DiskCheck {
                 .filter(Objects::nonNull)
                 .max(Comparator.comparing(this::namesThisDisk));
         Optional<String> obstacle =
-                known.isPresent() ? obstacleToJoining(members, hellos) : obstacleToFounding(hellos, objection);
+                known.isPresent() ? obstacleToJoining(hellos) : obstacleToFounding(hellos, objection);
         if (obstacle.isPresent()) {
             waitingFor = obstacle.get();
             return;
@@ -109,7 +109,7 @@ final class DiskCheck {
         diskRecord.saveAt(diskRecord.counter() + 1);
         announce();
         founder.consumeOrder();
-        if (founders().size() == 1 && local.members().size() > 1) {
+        if (founders().size() == 1 && local.counted().size() > 1) {
             founder.noteGrowth();
         }
     }
@@ -137,14 +137,13 @@ final class DiskCheck {
                 .map(_ -> "a server that holds the cluster's data");
     }
 
-    private Optional<String> obstacleToJoining(List<Integer> members, Map<Integer, Hello> hellos) throws IOException {
-        List<Integer> counted =
-                local.liveness().counted().stream().map(Member::id).toList();
+    private Optional<String> obstacleToJoining(Map<Integer, Hello> hellos) throws IOException {
+        List<Integer> counted = local.counted();
         if (counted.stream().filter(hellos::containsKey).count() <= counted.size() / 2) {
             return Optional.of(
                     "a majority to vouch for this disk; servers " + absent(counted, hellos) + " do not answer");
         }
-        if (members.size() > 1) {
+        if (counted.size() > 1) {
             return Optional.empty();
         }
         // A disk from before the cluster grew knows of nobody to ask.

@@ -147,7 +147,7 @@ final class FenceFinder {
         boolean leaderless = statuses.values().stream().noneMatch(ReplicaStatus::settledLeader);
         boolean voter = voters.contains(local.self());
         Fence.Leeway leeway = voter && leaderless && !proofIsNear ? offered : Fence.Leeway.NONE;
-        Optional<Fence> fence = Fence.from(local.self(), local.members(), statuses, leeway);
+        Optional<Fence> fence = Fence.from(local.self(), local.counted(), statuses, leeway);
         if (replica != null) {
             if (fence.isPresent() && !keeper.gate().caughtUp(replica)) {
                 adopt(replica, fence.get(), statuses);
@@ -182,7 +182,7 @@ final class FenceFinder {
 
     /** One server acts for all, and only once each has said that it has nothing. */
     private void decideWithoutReplicas(Map<Integer, ReplicaStatus> statuses, Fence.Leeway leeway) throws IOException {
-        if (!statuses.keySet().containsAll(local.members())
+        if (!statuses.keySet().containsAll(local.counted())
                 || placement.of(group).getFirst() != local.self()) {
             problem = null;
         } else if (leeway == Fence.Leeway.COPIES) {
@@ -238,7 +238,7 @@ final class FenceFinder {
     /** The voters whose word is missing, or, where there is no other voter, the servers that do not answer. */
     private List<Integer> unheard(List<Integer> voters, Map<Integer, ReplicaStatus> statuses) {
         if (voters.size() <= 1) {
-            return local.members().stream()
+            return local.counted().stream()
                     .filter(server -> !statuses.containsKey(server))
                     .toList();
         }

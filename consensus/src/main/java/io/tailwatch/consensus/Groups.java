@@ -63,6 +63,11 @@ public interface Groups {
         return Optional.empty();
     }
 
+    /** When any group was last restored or accepted a loss, or 0. Never waits. */
+    default long brokenAtMillis() {
+        return 0;
+    }
+
     /** What an operator should know, such as a disk that nothing vouches for. Empty when all is well. */
     List<String> problems();
 }

@@ -24,6 +24,11 @@ record LocalServer(
         return liveness.members().stream().map(Member::id).toList();
     }
 
+    /** Without those that were added and have yet to be heard, which hold nothing. */
+    List<Integer> counted() {
+        return liveness.counted().stream().map(Member::id).toList();
+    }
+
     int groups() {
         return config.shards() + 1;
     }

@@ -248,6 +248,11 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     }
 
     @Override
+    public long brokenAtMillis() {
+        return local.diskRecord().brokenAtMillis();
+    }
+
+    @Override
     public List<String> problems() {
         List<String> problems = new ArrayList<>(failingChores.values());
         if (!diskCheck.admitted()) {

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.tailwatch.runtime.disk.DurableFiles;
+import io.tailwatch.transport.LocalNetworks;
+import io.tailwatch.transport.Member;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -93,6 +96,23 @@ class FoundedOnceTest {
             cluster.forgetAfter(SHARD, saved);
             cluster.commit(SHARD, 1, 8);
             await("the first history", () -> cluster.tally(0, SHARD).count() == saved + 1);
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aLoneServerRestartsWithoutOneThatWasAddedAndNeverStarted() {
+        try (var cluster = new TestCluster(folder, 1, 1, TestCluster.WHOLE_LOG)) {
+            cluster.startAll();
+            List<Member> members = List.of(
+                    cluster.config.members().getFirst(), LocalNetworks.member(1).withJoining(true));
+            cluster.networks.get(0).liveness().setMembers(1, members);
+            cluster.commit(SHARD, 5, 8);
+            cluster.stop(0);
+
+            cluster.start(0);
+            cluster.commit(SHARD, 1, 8);
+            assertThat(cluster.tally(0, SHARD).count()).isEqualTo(6);
         }
     }
 

@@ -3,6 +3,7 @@ package io.tailwatch.control;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tailwatch.transport.Member;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Command.AddMember.class),
     @JsonSubTypes.Type(Command.CountMember.class),
     @JsonSubTypes.Type(Command.RetireMember.class),
+    @JsonSubTypes.Type(Command.ReconcileMembers.class),
     @JsonSubTypes.Type(Command.RemoveMember.class),
     @JsonSubTypes.Type(Command.EndFeed.class),
     @JsonSubTypes.Type(Command.Rewind.class),
@@ -97,6 +99,12 @@ public sealed interface Command {
     record CountMember(int id) implements Command {}
 
     record RetireMember(int id) implements Command {}
+
+    /**
+     * After a restore, servers may hold lists of members from the history that was given up. This takes the newest that
+     * the leader has heard, and gives the outcome a version that none of them reaches.
+     */
+    record ReconcileMembers(long heardVersion, List<Member> heard, long brokenAtMillis) implements Command {}
 
     record RemoveMember(int id) implements Command {}
 

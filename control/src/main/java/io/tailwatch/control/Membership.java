@@ -1,12 +1,14 @@
 package io.tailwatch.control;
 
 import io.tailwatch.transport.Member;
+import io.tailwatch.transport.MemberList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -111,6 +113,39 @@ public record Membership(long version, List<Member> members, Set<Integer> retiri
                 members.stream().filter(member -> member.id() != id).toList(),
                 retiring.stream().filter(other -> other != id).collect(Collectors.toUnmodifiableSet()),
                 plus(retired, id));
+    }
+
+    /**
+     * The command that makes these the members by which servers count, if a restore may have left them others.
+     *
+     * @param brokenAtMillis see {@code Groups.brokenAtMillis}
+     */
+    public Optional<Command> reconciliation(MemberList heard, long brokenAtMillis) {
+        return isOutdated(heard.version(), brokenAtMillis)
+                ? Optional.of(new Command.ReconcileMembers(heard.version(), heard.members(), brokenAtMillis))
+                : Optional.empty();
+    }
+
+    /** The founders' list stays at version 0, so that servers still take it from their configuration. */
+    private boolean isOutdated(long heardVersion, long brokenAtMillis) {
+        return heardVersion > version || (version > 0 && brokenAtMillis > version);
+    }
+
+    /** A server that has just been added stays, though no list has it yet. */
+    Membership reconciled(Command.ReconcileMembers newest) {
+        if (!isOutdated(newest.heardVersion(), newest.brokenAtMillis())) {
+            return this;
+        }
+        Map<Integer, Member> kept = new TreeMap<>();
+        (newest.heardVersion() > version ? newest.heard() : members).forEach(member -> kept.put(member.id(), member));
+        members.stream().filter(Member::joining).forEach(member -> kept.putIfAbsent(member.id(), member));
+        return new Membership(
+                Math.max(newest.heardVersion() + 1, newest.brokenAtMillis()),
+                List.copyOf(kept.values()),
+                retiring.stream().filter(kept::containsKey).collect(Collectors.toUnmodifiableSet()),
+                Stream.concat(retired.stream(), members.stream().map(Member::id))
+                        .filter(id -> !kept.containsKey(id))
+                        .collect(Collectors.toUnmodifiableSet()));
     }
 
     private static Set<Integer> plus(Set<Integer> ids, int id) {

@@ -103,6 +103,8 @@ final class Transition {
                 clusterState = clusterState.with(clusterState.membership().adding(member));
             case Command.CountMember(int id) ->
                 clusterState = clusterState.with(clusterState.membership().counting(id));
+            case Command.ReconcileMembers newest ->
+                clusterState = clusterState.with(clusterState.membership().reconciled(newest));
             case Command.RetireMember(int id) ->
                 clusterState = clusterState.with(clusterState.membership().startingToRetire(id));
             case Command.SetZones(var zones) ->

@@ -11,15 +11,18 @@ import io.tailwatch.roads.city.CityGenerator;
 import io.tailwatch.runtime.disk.DurableFiles;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.LocalNetworks;
+import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Relays;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -81,6 +84,31 @@ class RestoredClusterTest {
                     && !history.asText().equals(before);
         });
         await("the report", () -> get(2, "/v1/status").toString().contains("saved data was lost"));
+    }
+
+    @Test
+    void theControlGroupTakesUpMembersThatOnlyTheServersRemember() throws IOException {
+        GraphFolder.write(CityGenerator.generate(200, 3), folder.resolve("graph"));
+        start(0, 1, 2);
+        addQuery(0, 1);
+        stop(0, 1, 2);
+        // As a server that was not restored would have spread it.
+        List<Member> remembered = Stream.concat(
+                        config.members().stream(),
+                        Stream.of(LocalNetworks.member(3).withJoining(true)))
+                .toList();
+        try (var networks = new LocalNetworks(folder)) {
+            networks.start(config, config.members().getFirst()).liveness().setMembers(7, remembered);
+            await("the saved list", () -> Files.exists(networks.dataDir(0).resolve("raft/members.json")));
+            Files.copy(networks.dataDir(0).resolve("raft/members.json"), raft(0).resolve("members.json"));
+        }
+
+        start(0, 1, 2);
+        String added = new String(Json.write(LocalNetworks.member(4)), StandardCharsets.UTF_8);
+        await("server 4 among the members", () -> {
+            var _ = call(request(0, "/v1/members").POST(HttpRequest.BodyPublishers.ofString(added)));
+            return get(1, "/v1/status").path("servers").findValuesAsText("id").equals(List.of("0", "1", "2", "3", "4"));
+        });
     }
 
     private void addQuery(int server, int query) {

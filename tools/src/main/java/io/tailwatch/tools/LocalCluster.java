@@ -3,12 +3,14 @@ package io.tailwatch.tools;
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.consensus.DataStamp;
+import io.tailwatch.consensus.FoundingRecord;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.distance.RoadIndexes;
 import io.tailwatch.runtime.disk.DurableFiles;
 import io.tailwatch.runtime.disk.PrivateFiles;
+import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -96,9 +98,7 @@ public final class LocalCluster implements AutoCloseable {
             members.forEach(LocalCluster::requireFreePorts);
             String fingerprint = GraphFolder.fingerprint(graph);
             if (resuming) {
-                for (Member member : members) {
-                    DataStamp.check(folder.dataOf(member), folder.config(), fingerprint);
-                }
+                requireData(members, fingerprint);
             }
             // Built once here, so that the servers only map it.
             RoadIndexes.open(graph, fingerprint);
@@ -117,6 +117,19 @@ public final class LocalCluster implements AutoCloseable {
             if (!ready) {
                 close();
             }
+        }
+    }
+
+    /** Servers that have all lost their data would wait for each other. */
+    private void requireData(List<Member> members, String fingerprint) throws IOException {
+        ClusterConfig config = folder.config();
+        for (Member member : members) {
+            DataStamp.check(folder.dataOf(member), config, fingerprint);
+        }
+        if (new FoundingRecord(folder.path(), config.clusterId()).saysFounded()
+                && members.stream().map(folder::dataOf).noneMatch(Files::exists)) {
+            throw new BadInputException("the servers' data is gone from " + folder.path()
+                    + ": put it back, or delete that folder to begin a new cluster");
         }
     }
 

@@ -93,6 +93,11 @@ public final class FailureDetector implements Liveness {
     }
 
     @Override
+    public MemberList memberList() {
+        return newestList();
+    }
+
+    @Override
     public void setMembers(long version, List<Member> members) {
         if (version > newestList().version()) {
             var offered = new MemberList(version, members).withoutLargeIds();
@@ -204,9 +209,11 @@ public final class FailureDetector implements Liveness {
         long now = nanos.getAsLong();
         Beat beat = Beat.read(note);
         if (beat.members().length > 0 && beat.membersVersion() > newestList().version()) {
-            setMembers(
-                    beat.membersVersion(),
-                    Json.read(beat.members(), MemberList.class).members());
+            List<Member> offered = Json.read(beat.members(), MemberList.class).members();
+            // A retired server runs on, and its list may be from a history that a restore has given up.
+            if (offered.stream().anyMatch(member -> member.id() == sender)) {
+                setMembers(beat.membersVersion(), offered);
+            }
         }
         followMembers(now);
         PeerWatch peer = byId.get(sender);

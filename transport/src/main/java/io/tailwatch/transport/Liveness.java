@@ -23,6 +23,11 @@ public interface Liveness {
         return members().stream().filter(member -> !member.joining()).toList();
     }
 
+    /** The same with their version. */
+    default MemberList memberList() {
+        return new MemberList(0, members());
+    }
+
     /** Adopts a newer list of members, and keeps it across restarts. */
     void setMembers(long version, List<Member> members);
 

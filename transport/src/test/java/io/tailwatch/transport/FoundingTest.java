@@ -105,6 +105,20 @@ class FoundingTest {
         }
     }
 
+    @Test
+    void aRetiredServersListIsNotTaken() {
+        List<Member> later = List.of(config.members().get(0), config.members().get(1), LocalNetworks.member(4));
+        Network retired = networks.start(config, LocalNetworks.member(3));
+        retired.liveness().setMembers(5, later);
+        Network restored = networks.start(config, config.members().get(1));
+
+        // Calls and beats share a connection, so some beats have been read by then.
+        await("a connection", () -> answers(retired, 1));
+        long until = System.nanoTime() + Duration.ofSeconds(1).toNanos();
+        await("a second of beats", () -> answers(retired, 1) && System.nanoTime() - until > 0);
+        assertThat(restored.liveness().members()).isEqualTo(config.members());
+    }
+
     private static boolean answers(Network caller, int server) {
         return caller.call(server, Topic.ECHO, new byte[0], Duration.ofSeconds(5))
                 .handle((_, failure) -> failure == null)

@@ -153,7 +153,13 @@ public final class Steering {
     private void lead(ClusterState state) {
         attend(Duty.MAPS, () -> maps.next(state, parts.platform.nanos()).map(this::makeMap));
         attend(Duty.TICKS, () -> nextTick(state).map(this::commit));
-        attend(Duty.MEMBERS, () -> joined(state).or(() -> retired(state)).map(this::commit));
+        attend(
+                Duty.MEMBERS,
+                () -> state.membership()
+                        .reconciliation(parts.liveness.memberList(), parts.groups.brokenAtMillis())
+                        .or(() -> joined(state))
+                        .or(() -> retired(state))
+                        .map(this::commit));
     }
 
     /**
