@@ -54,6 +54,19 @@ class EndToEndTest {
     }
 
     @Test
+    void replayTakesMoreRecordsOfOneVehicleAndTickThanARequestHolds() throws IOException {
+        Files.writeString(
+                folder.resolve("stuck.csv"), "tick,vehicle,edge,offset_m\n5,1,0,0\n" + "5,1,0,1\n".repeat(70_000));
+        Files.writeString(folder.resolve("stuck-queries.csv"), "query,rider,k,from_tick,until_tick\n1,1,5,5,5\n");
+
+        assertThat(Run.succeeding(
+                        folder,
+                        "replay --graph @/g --positions @/stuck.csv --queries @/stuck-queries.csv --accept ticks,offsets"
+                                + " --servers 1 --shards 1 --out @/stuck.jsonl"))
+                .contains("70000 conflict");
+    }
+
+    @Test
     void replayKeepsTheEarlierRecordAndCrossesHugeGaps() throws IOException {
         Files.writeString(folder.resolve("gaps.csv"), """
                 tick,vehicle,edge,offset_m

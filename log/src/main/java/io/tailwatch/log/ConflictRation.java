@@ -12,8 +12,8 @@ import java.util.function.LongSupplier;
  * position in a tick is never affected. On the leader's loop only.
  */
 final class ConflictRation {
-    /** Enough for a device that reports ten times in a tick. */
-    private static final long NANOS_A_CONFLICT = Duration.ofMillis(100).toNanos();
+    /** Twice what a device needs that reports ten times a second, so that its backlog drains too. */
+    private static final long NANOS_A_CONFLICT = Duration.ofMillis(50).toNanos();
 
     /** How much of the ration a vehicle can save up, for its sender's backlog after a fault. */
     private static final long SAVED_UP_NANOS = Duration.ofSeconds(10).toNanos();

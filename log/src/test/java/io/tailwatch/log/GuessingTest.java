@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whoever may save positions must not be able to use their outcomes to find a vehicle. */
 class GuessingTest {
@@ -34,8 +35,8 @@ class GuessingTest {
 
         byte[] outcomes = save(1, tick, offsets(0, 1000));
 
-        assertThat(Arrays.copyOf(outcomes, 100)).containsOnly(CONFLICT.code());
-        assertThat(Arrays.copyOfRange(outcomes, 100, 1000)).containsOnly(WITHHELD);
+        assertThat(Arrays.copyOf(outcomes, 200)).containsOnly(CONFLICT.code());
+        assertThat(Arrays.copyOfRange(outcomes, 200, 1000)).containsOnly(WITHHELD);
         cluster.advance(100);
         assertThat(save(2, tick, PLACE)).as("once the guessing has ended").containsExactly(ACCEPTED.code());
     }
@@ -55,7 +56,7 @@ class GuessingTest {
             }
             cluster.advance(Math.max(0, tick * 1000 - cluster.time.wall().millis()));
         }
-        assertThat(answered).isBetween(100L, 100 + (cluster.time.wall().millis() - start) / 100);
+        assertThat(answered).isBetween(200L, 200 + (cluster.time.wall().millis() - start) / 50);
     }
 
     @Test
@@ -70,6 +71,35 @@ class GuessingTest {
         assertThat(Arrays.copyOfRange(outcomes, 1, 300)).containsOnly(CONFLICT.code());
         assertThat(new byte[] {outcomes[0], outcomes[300]}).containsOnly(ACCEPTED.code());
         assertThat(cluster.await(guesses)).containsOnly(WITHHELD);
+    }
+
+    @Test
+    void aDeviceThatReportsTenTimesASecondCanSendTenSecondsAgain() {
+        long first = cluster.tick() + 1;
+        for (long tick = first; tick < first + 20; tick++) {
+            assertThat(save(0, tick, PLACE)).containsExactly(ACCEPTED.code());
+            assertThat(save(1, tick, offsets(0, 9))).containsOnly(CONFLICT.code());
+            cluster.advance(Math.max(0, tick * 1000 - cluster.time.wall().millis()));
+        }
+        for (int again = 0; again < 2; again++) {
+            for (long tick = first + 10; tick < first + 20; tick++) {
+                assertThat(save(2, tick, offsets(0, 9))).containsOnly(CONFLICT.code());
+            }
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "all senders share a vehicle's ration", withExceptions = AssertionError.class)
+    void anHonestRepeatGetsItsOutcomeWhileAnotherSenderGuesses() {
+        long tick = cluster.tick() + 1;
+        save(0, tick, PLACE);
+
+        for (long guess : offsets(0, 400)) {
+            var _ = cluster.log(1).save(tick, sameVehicle(1), new long[] {guess});
+        }
+        var repeat = cluster.log(1).save(tick, sameVehicle(1), new long[] {PLACE});
+
+        assertThat(cluster.await(repeat)).containsExactly(ACCEPTED.code());
     }
 
     private byte[] save(int server, long tick, long... points) {

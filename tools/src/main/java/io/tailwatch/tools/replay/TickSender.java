@@ -7,7 +7,9 @@ import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.tools.Outcomes;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 
@@ -17,6 +19,12 @@ import java.util.concurrent.Semaphore;
  * position does, so batches are as large as it takes.
  */
 final class TickSender {
+    private record Place(int edgeId, int offsetDm) {
+        static Place of(PositionBatch batch, int index) {
+            return new Place(batch.edgeIds()[index], batch.offsetsDm()[index]);
+        }
+    }
+
     private static final int SPARE_BATCHES_IN_FLIGHT = 2;
 
     /** What a request counts for among those in flight, in positions, however few it holds. */
@@ -34,12 +42,43 @@ final class TickSender {
 
     /** Returns when every position has its outcome. */
     void send(PositionBatch tick) throws InterruptedException {
-        for (List<PositionBatch> wave : Waves.of(tick)) {
-            sendWave(wave);
+        List<List<PositionBatch>> waves = Waves.of(tick);
+        Map<Long, Place> saved = new HashMap<>();
+        for (int wave = 0; wave < waves.size(); wave++) {
+            List<PositionBatch> batches = waves.get(wave).stream()
+                    .map(batch -> saved.isEmpty() ? batch : settleRepeats(batch, saved))
+                    .filter(batch -> batch.size() > 0)
+                    .toList();
+            List<Receipt> receipts = sendWave(batches);
+            for (int i = 0; wave + 1 < waves.size() && i < batches.size(); i++) {
+                noteSaved(batches.get(i), receipts.get(i), saved);
+            }
         }
     }
 
-    private void sendWave(List<PositionBatch> wave) throws InterruptedException {
+    private static void noteSaved(PositionBatch batch, Receipt receipt, Map<Long, Place> saved) {
+        for (int i = 0; i < batch.size(); i++) {
+            if (receipt.outcome(i) == Outcome.ACCEPTED) {
+                saved.put(batch.vehicles()[i], Place.of(batch, i));
+            }
+        }
+    }
+
+    /** Gives the records that are left to send. A cluster would take the others for guesses, and answer only a few. */
+    private PositionBatch settleRepeats(PositionBatch batch, Map<Long, Place> saved) {
+        PositionBatch.Builder left = new PositionBatch.Builder(batch.tick());
+        for (int i = 0; i < batch.size(); i++) {
+            Place first = saved.get(batch.vehicles()[i]);
+            if (first == null) {
+                left.add(batch.vehicles()[i], batch.edgeIds()[i], batch.offsetsDm()[i]);
+            } else {
+                outcomes.add(first.equals(Place.of(batch, i)) ? Outcome.ACCEPTED : Outcome.CONFLICT, 1);
+            }
+        }
+        return left.build();
+    }
+
+    private List<Receipt> sendWave(List<PositionBatch> wave) throws InterruptedException {
         List<CompletableFuture<Receipt>> receipts = new ArrayList<>();
         for (PositionBatch batch : wave) {
             int weight = Math.max(LEAST_WEIGHT, batch.size());
@@ -59,5 +98,6 @@ final class TickSender {
                                 + client.status().path("problems"));
             }
         }
+        return receipts.stream().map(CompletableFuture::join).toList();
     }
 }
