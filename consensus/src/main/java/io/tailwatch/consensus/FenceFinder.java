@@ -117,7 +117,7 @@ final class FenceFinder {
             }
             if (asked == keeper.replica()
                     && !keeper.isEmpty()
-                    && statuses.values().stream().anyMatch(this::dropsUs)) {
+                    && statuses.values().stream().anyMatch(other -> dropsUs(other, statuses))) {
                 keeper.delete();
                 return;
             }
@@ -249,12 +249,21 @@ final class FenceFinder {
                 .toList();
     }
 
-    /** An old leader's word counts for nothing if this replica has since been made a voter again. */
-    private boolean dropsUs(ReplicaStatus other) {
+    /**
+     * An old leader's word counts for nothing if this replica has since been made a voter again. Files that are closed
+     * cannot always tell, and then a majority must show that the leader is the present one.
+     */
+    private boolean dropsUs(ReplicaStatus other, Map<Integer, ReplicaStatus> statuses) {
+        long inItsTerm = other.voters().stream()
+                .filter(voter ->
+                        statuses.getOrDefault(voter, ReplicaStatus.ABSENT).term() == other.term())
+                .count();
         return other.settledLeader()
                 && !other.voters().contains(local.self())
                 && !directory.isJoining(group, local.self())
-                && other.votersIndex() >= keeper.votersIndex();
+                && (other.votersIndex() >= keeper.votersIndex()
+                        || (keeper.replica() == null
+                                && inItsTerm > other.voters().size() / 2));
     }
 
     /** With no leader to send one, as when the election needs this server's vote. */

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -158,6 +159,26 @@ class DiskErrorTest {
             }
             cluster.commit(SHARD, 1, 8);
             cluster.awaitWhole(SHARD, 0, 1, 2);
+        }
+    }
+
+    /** On a full disk, opening it needs the room that only deleting it gives. */
+    @Test
+    @Execution(CONCURRENT)
+    void aReplicaThatHasNeverBeenOpenGoesOnceItsGroupHasMovedOn() throws IOException {
+        try (var cluster = started()) {
+            int leaving = followers(cluster)[0];
+            cluster.stop(leaving);
+            Path root = files(cluster, leaving).root();
+            Files.writeString(root.resolve("checkpoint"), "damaged");
+            Files.createDirectories(
+                    root.resolveSibling("probe-group-" + SHARD + ".draft").resolve("full"));
+            cluster.add();
+            cluster.start(leaving);
+            cluster.all().forEach(server -> server.place(Set.of(leaving), Set.of()));
+
+            await("its files are deleted", () -> Files.notExists(root));
+            cluster.awaitWhole(SHARD, 3);
         }
     }
 
