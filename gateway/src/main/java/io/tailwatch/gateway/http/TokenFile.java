@@ -120,7 +120,7 @@ public final class TokenFile implements TokenSource {
 
     /** A secret that has had characters added is another secret. */
     private static boolean holdsWhole(String text, String secret) {
-        return Pattern.compile("(?<![^\\s\"':,])" + Pattern.quote(secret) + "(?![^\\s\"',}])")
+        return Pattern.compile("(?m)secret\\W?\\s*:?\\s*[\"']?" + Pattern.quote(secret) + "(?:[\"']|\\s*(?:[,}]|$))")
                 .matcher(text)
                 .find();
     }

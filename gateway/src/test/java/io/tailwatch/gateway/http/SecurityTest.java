@@ -259,7 +259,7 @@ class SecurityTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"tw_%s-of-the-same-length", "tw_%s0", "{%s"})
+    @ValueSource(strings = {"tw_%s-of-the-same-length", "tw_%s0", "{%s", "DISABLED:tw_%s", "old tw_%s", "tw_%s off"})
     void secretsThatWereAllReplacedAreGoneEvenIfTheEditBrokeTheFile(String replacement) throws IOException {
         Path file = folder.resolve("tokens.json");
         Tokens first = Tokens.create(file);
@@ -364,7 +364,14 @@ class SecurityTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"{'format':2,'tokens':[]}", "{'tokens':[ ]}", "{'format':2,'tokens':[\n],}", "[]\n"})
+    @ValueSource(
+            strings = {
+                "{'format':2,'tokens':[]}",
+                "{'tokens':[ ]}",
+                "{'format':2,'tokens':[\n],}",
+                "{'format':2,'tokens':[null]}",
+                "[]\n"
+            })
     void anEmptiedListRevokesEveryTokenEvenIfTheFileHasAMistake(String emptied) throws IOException {
         Path file = folder.resolve("tokens.json");
         SimulatedTime time = new SimulatedTime(1, Instant.EPOCH);
