@@ -44,8 +44,9 @@ record MoveRecord(
         DurableFiles.replace(file, Json.write(this));
     }
 
+    /** Once clients may have left, two equal queries need not be the same one, so nothing more is noted. */
     MoveRecord seeing(Set<Long> ids, long tick, long version) {
-        return new MoveRecord(format, from, ids, tick, version, readyTick);
+        return readyTick == null ? new MoveRecord(format, from, ids, tick, version, null) : this;
     }
 
     MoveRecord ready() {

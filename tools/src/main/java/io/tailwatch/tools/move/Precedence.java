@@ -6,7 +6,7 @@ import java.util.Optional;
 
 /**
  * Tells which cluster has had the later change of an id. Until a move has been ready, clients change the old cluster
- * first. After that some change only the new one, so it is changed only where the ticks prove it to be behind.
+ * first. After that some change only the new one, so it is changed only where it is certainly behind.
  */
 record Precedence(MoveRecord record, long oldTick) {
     /** One change takes effect on the two clusters within this many ticks. */
@@ -16,20 +16,22 @@ record Precedence(MoveRecord record, long oldTick) {
     boolean isOver(StandingQuery onNew, Optional<StandingQuery> newestOnOld) {
         boolean idWasShared = record.onBoth().contains(onNew.query().id());
         boolean wasShared = idWasShared && onNew.addedVersion() <= record.seenVersion();
+        if (record.readyTick() != null && !wasShared) {
+            // It may be the query of a client that has left, whatever has become of the id on the old cluster.
+            return false;
+        }
         if (newestOnOld.isEmpty()) {
             // The old cluster has forgotten it, or never had it.
-            return wasShared || (idWasShared && record.readyTick() == null);
+            return idWasShared;
         }
         StandingQuery onOld = newestOnOld.get();
         if (!onOld.query().equals(onNew.query())) {
-            return wasShared
-                    || (onNew.firstTick() < onOld.firstTick() && (record.readyTick() == null || beganWhenAdded(onOld)));
+            return wasShared || onNew.firstTick() < onOld.firstTick();
         }
-        boolean ranTogether = onNew.firstTick() < onOld.lastTick();
         boolean beganTogether = onNew.firstTick() <= Math.max(onOld.lastTick(), onOld.firstTick() + APART_TICKS);
         boolean ended =
                 onOld.lastTick() <= oldTick || onOld.lastTick() < onOld.query().untilTick();
-        return ended && (wasShared || (record.readyTick() == null ? beganTogether : ranTogether));
+        return ended && (wasShared || beganTogether);
     }
 
     /**

@@ -60,6 +60,10 @@ class PrecedenceTest {
                     .isFalse();
         }
         assertThat(AFTER_READY.isOver(standing(RIDE, 301), Optional.empty())).isFalse();
+        assertThat(AFTER_READY.isOver(standing(RIDE, 301), ended(OTHER_RIDE, 310, 320)))
+                .isFalse();
+        Precedence seenAgain = new Precedence(SEEN.ready().seeing(Set.of(7L), 350, 350), 1000);
+        assertThat(seenAgain.isOver(standing(RIDE, 301), ended(RIDE, 100, 400))).isFalse();
         assertThat(AFTER_READY.isOver(standing(BOOKED, 900), ended(BOOKED, 900, 300)))
                 .isFalse();
         assertThat(AFTER_READY.isOver(standing(OTHER_RIDE, 301), Optional.of(standing(BOOKED, 900))))
