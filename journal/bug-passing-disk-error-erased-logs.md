@@ -13,6 +13,7 @@ A doubt is saved before a repair, and what is cut off is kept.
 
 **Fixes that failed.** Waiting for the leader to commit an entry without the follower was dropped on paper: an idle group never would. A second check by a model found two holes in the first version. With no open replica anywhere, the
 proof was over an empty set of voters, so disks that failed one sync in four set every copy aside. And a replica that had never been open was never dropped, so a disk that was full at a restart stayed full. Such a replica now goes on the word of a leader whose term a majority confirms.
+It also read that files which had been set aside were deleted even if a loss was accepted meanwhile. They are now kept and reported.
 
 **Cost.** Damaged files are rebuilt about a second later, and only while both other replicas answer. The new replica could not vote before that anyway.
 

@@ -144,7 +144,7 @@ final class Group {
                 fenceFinder.restartWait();
             }
             if (keeper.isEmpty() && directory.leader(number).isPresent() && !directory.involves(number, self)) {
-                keeper.deleteReplacedFiles();
+                keeper.releaseReplacedFiles(directory.term(number));
             }
             fenceFinder.tend();
             mover.forgetStepUnlessLeading(replica);

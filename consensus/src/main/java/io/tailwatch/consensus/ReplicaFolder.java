@@ -9,12 +9,14 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's files: our checkpoint, and beside it the folder in which Ratis keeps its log and its vote. */
 final class ReplicaFolder {
     private static final String PREFIX = "group-";
+    private static final String DAMAGED_PREFIX = "damaged-in-term-";
     private static final String LOST_PREFIX = "lost-";
 
     private final Path root;
@@ -80,7 +82,7 @@ final class ReplicaFolder {
         DurableFiles.writeNew(draft.resolve(root.relativize(vote())), vote);
         DurableFiles.writeNew(draft.resolve(checkpoint.getFileName()), DurableFiles.seal(snapshot.encode()));
         if (exists()) {
-            moveToReplaced();
+            moveToReplaced("behind-");
         }
         DurableFiles.publish(draft, root);
     }
@@ -161,23 +163,38 @@ final class ReplicaFolder {
         return root.resolveSibling(LOST_PREFIX + root.getFileName() + "-term-" + term);
     }
 
-    void moveToReplaced() throws IOException {
-        Files.move(root, placeInReplaced(), StandardCopyOption.ATOMIC_MOVE);
+    /** For files that cannot be read, once other replicas are known to hold all that they did, as of that term. */
+    void moveDamagedToReplaced(long term) throws IOException {
+        moveToReplaced(DAMAGED_PREFIX + term + "-");
+    }
+
+    /** The earliest term of {@link #moveDamagedToReplaced}. */
+    OptionalLong damagedInTerm() throws IOException {
+        return Files.notExists(replaced)
+                ? OptionalLong.empty()
+                : list(replaced, DAMAGED_PREFIX + "*").stream()
+                        .mapToLong(files -> Long.parseLong(
+                                String.valueOf(files.getFileName()).replaceAll("\\D*(\\d+).*", "$1")))
+                        .min();
+    }
+
+    private void moveToReplaced(String prefix) throws IOException {
+        Files.move(root, placeInReplaced(prefix), StandardCopyOption.ATOMIC_MOVE);
         DurableFiles.sync(replaced);
         DurableFiles.sync(root.resolveSibling("."));
     }
 
     void copyToReplaced(Path file) throws IOException {
-        DurableFiles.writeNew(placeInReplaced(), Files.readAllBytes(file));
+        DurableFiles.writeNew(placeInReplaced("cut-"), Files.readAllBytes(file));
     }
 
     void deleteReplaced() throws IOException {
         DurableFiles.deleteTree(replaced);
     }
 
-    private Path placeInReplaced() throws IOException {
+    private Path placeInReplaced(String prefix) throws IOException {
         DurableFiles.createFolder(replaced);
-        return replaced.resolve(UUID.randomUUID().toString());
+        return replaced.resolve(prefix + UUID.randomUUID());
     }
 
     void delete() throws IOException {

@@ -153,6 +153,7 @@ final class ReplicaKeeper {
             failures = index > failedAtIndex ? 0 : failures;
             failedAtIndex = Math.max(index, failedAtIndex);
             Throwable cause = open.failure().get();
+            failures = cause instanceof Watchdog.StuckException ? 0 : failures;
             // Asked before closing frees its scratch files. A rebuilt replica would fit no better.
             boolean outOfRoom = isDiskFull();
             close();
@@ -165,7 +166,7 @@ final class ReplicaKeeper {
                 gate.noteHeard();
             }
             if (local.diskRecord().mark(group).doubt() == Doubt.NONE && gate.caughtUp(open)) {
-                deleteReplacedFiles();
+                releaseReplacedFiles(open.info().getCurrentTerm());
             }
         }
     }
@@ -309,7 +310,7 @@ final class ReplicaKeeper {
         try {
             if (proven) {
                 holdsReplacedFiles = true;
-                folder.moveToReplaced();
+                folder.moveDamagedToReplaced(term);
             } else {
                 folder.setAside(term);
             }
@@ -319,12 +320,21 @@ final class ReplicaKeeper {
         }
     }
 
-    /** For when a new replica has caught up, or the group's leader wants none here. */
-    void deleteReplacedFiles() throws IOException {
-        if (holdsReplacedFiles) {
-            folder.deleteReplaced();
-            holdsReplacedFiles = false;
+    /**
+     * For when a new replica has caught up, or the group's leader wants none here. If the group has meanwhile gone on without
+     * proof, damaged files may be the last copy of something, and are kept for the operator.
+     */
+    void releaseReplacedFiles(long term) throws IOException {
+        if (!holdsReplacedFiles) {
+            return;
         }
+        if (term - folder.damagedInTerm().orElse(term) >= UnprovenRestart.LEAST_LEAP
+                && !new UnprovenRestart(term, 0).followsExpiry()) {
+            folder.setAsideReplaced(term);
+        } else {
+            folder.deleteReplaced();
+        }
+        holdsReplacedFiles = false;
     }
 
     /** The group has gone on without this replica. */

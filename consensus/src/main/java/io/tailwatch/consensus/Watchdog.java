@@ -8,6 +8,13 @@ import org.apache.ratis.server.DivisionInfo;
  * or a leader whose handover never ends, and only opening the replica again cures those. On the group's thread.
  */
 final class Watchdog {
+    /** It says nothing against the replica's files. */
+    static final class StuckException extends IOException {
+        StuckException(String message) {
+            super(message);
+        }
+    }
+
     /** Each round of an election takes 1.5 s at most, and a handover 0.3 s. */
     private static final int STUCK_MILLIS = 3_000;
 
@@ -36,9 +43,9 @@ final class Watchdog {
         uncommittedMillis = waiting && committedNow == committed ? uncommittedMillis + step : 0;
         committed = committedNow;
         if (candidateMillis >= STUCK_MILLIS) {
-            replica.machine().fail(new IOException("its election has ended without a result"));
+            replica.machine().fail(new StuckException("its election has ended without a result"));
         } else if (handoverMillis >= STUCK_MILLIS) {
-            replica.machine().fail(new IOException("a handover of its lead did not end"));
+            replica.machine().fail(new StuckException("a handover of its lead did not end"));
         }
     }
 

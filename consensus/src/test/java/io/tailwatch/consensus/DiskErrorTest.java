@@ -109,6 +109,52 @@ class DiskErrorTest {
 
     @Test
     @Execution(CONCURRENT)
+    void damagedFilesAreKeptIfALossIsAcceptedBeforeTheNewReplicaHasCaughtUp() throws IOException {
+        try (var cluster = started()) {
+            int leader = cluster.leader(SHARD);
+            int damaged = followers(cluster)[0];
+            cluster.stop(damaged);
+            Files.writeString(files(cluster, damaged).root().resolve("checkpoint"), "damaged");
+            cluster.lose((_, request) -> Messenger.kind(request).name().endsWith("SNAPSHOT"));
+            cluster.start(damaged);
+            await("they are set aside", () -> cluster.get(damaged).keeper(SHARD).isEmpty());
+            cluster.stop(leader);
+            cluster.lose((_, _) -> false);
+            await(
+                    "it waits",
+                    () -> cluster.get(damaged)
+                            .problems()
+                            .toString()
+                            .contains("nothing vouches for the replica of shard 0"));
+
+            Files.createFile(cluster.disk(damaged).resolve("accept-loss"));
+            await("the report", () -> cluster.get(damaged).problems().toString().contains("lost-group-" + SHARD));
+            assertThat(ReplicaFolder.setAsideIn(cluster.disk(damaged)).getFirst())
+                    .isDirectoryRecursivelyContaining("glob:**/log_*");
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aReplicaThatIsStuckAgainAndAgainKeepsItsFiles() {
+        try (var cluster = started()) {
+            int follower = followers(cluster)[0];
+            ReplicaKeeper keeper = cluster.get(follower).keeper(SHARD);
+            for (int round = 0; round < 5; round++) {
+                Replica stuck = replica(cluster, follower);
+                stuck.machine().fail(new Watchdog.StuckException("planted"));
+                await("its reopening", () -> {
+                    assertThat(keeper.isDamaged()).isFalse();
+                    Replica open = keeper.replica();
+                    return open != null && open != stuck;
+                });
+            }
+            cluster.awaitWhole(SHARD, 0, 1, 2);
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void aReplicaWaitsForADiskThatFailsAndIsNotRebuilt() throws IOException {
         try (var cluster = started()) {
             int follower = followers(cluster)[0];
