@@ -6,6 +6,7 @@ Found by an independent check by a model that wrote none of the product. Servers
 A leaver's region went to whoever still had one, however few.
 
 **Fix.** On the wall clock a restarted server is ready only once a map that includes it is in force, or after 45 s. The warm-up ends after 25 s at most, and plays a window of 60 at most.
+`problems` names a server that has waited for 10 s; the first version left that out.
 For an operator who does not wait, a leaver's region goes to cold servers too when two or more would otherwise have none.
 
 That last rule alone would keep the memory safe, but [cold regions cost ticks](cold-joiners.md). Making the leaver wait would not do either: it has 25 s to exit.

@@ -43,8 +43,9 @@ final class Absences {
         return problems;
     }
 
-    void review(boolean ready) {
-        liveness.mention(SUBJECT, new byte[] {(byte) (ready ? 1 : 0)});
+    /** @param home see {@link Homecoming} */
+    void review(boolean ready, boolean home) {
+        liveness.mention(SUBJECT, new byte[] {(byte) (ready ? 1 : 0), (byte) (home ? 1 : 0)});
         long now = nanos.getAsLong();
         Map<String, String> found = find();
         since.keySet().retainAll(found.keySet());
@@ -66,6 +67,10 @@ final class Absences {
                 found.put("server " + member.id(), "is down");
             } else if (!isReady(member.id())) {
                 found.put("server " + member.id(), "is not ready");
+            } else if (liveness.announced(member.id(), SUBJECT)
+                    .filter(said -> said[1] == 0)
+                    .isPresent()) {
+                found.put("server " + member.id(), "has started, and waits for its region");
             }
         }
         if (groups.leader(Groups.CONTROL).isEmpty()) {

@@ -263,7 +263,7 @@ public final class Core implements Admin {
         Set<Integer> retiring = clusterState.membership().retiring();
         memory.update(log.fullestShard(), view.queryLoad(), retiring);
         groups.place(retiring, clusterState.withoutRegion());
-        absences.review(ready());
+        absences.review(ready(), homecoming.isOver());
         if (ready()) {
             homecoming.review(clusterState);
         }

@@ -30,11 +30,24 @@ class AbsencesTest {
 
     private List<String> problemsAfter(int seconds, boolean lastIsReady) {
         for (int second = 0; second < seconds; second++) {
-            servers.get(2).review(lastIsReady);
-            servers.get(1).review(true);
-            servers.get(0).review(true);
+            servers.get(2).review(lastIsReady, true);
+            servers.get(1).review(true, true);
+            servers.get(0).review(true, true);
             time.advance(Duration.ofSeconds(1));
         }
         return servers.getFirst().problems();
+    }
+
+    @Test
+    void aServerThatWaitsLongForItsRegionIsNamed() {
+        var clock = new SimulatedTime(1, Instant.EPOCH);
+        var end = new SteppedNetwork(clock, 1).ends.getFirst();
+        var alone = new Absences(0, 0, end, new SoleVoter(0, 1), clock::nanos);
+        alone.review(true, false);
+        clock.advance(Duration.ofSeconds(10));
+        alone.review(true, false);
+        assertThat(alone.problems()).contains("server 0 has started, and waits for its region");
+        alone.review(true, true);
+        assertThat(alone.problems()).noneMatch(line -> line.contains("region"));
     }
 }

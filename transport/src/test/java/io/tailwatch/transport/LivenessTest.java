@@ -73,8 +73,8 @@ class LivenessTest {
                     "0 cut off",
                     () -> !liveness(0).hasMajority()
                             && !liveness(0).isUp(1)
-                            && !liveness(1).isUp(0)
-                            && liveness(1).isUp(2));
+                            && !liveness(1).isUp(0));
+            assertThat(liveness(1).isUp(2)).isTrue();
             relays.heal();
         }
         networks.awaitAllUp();
@@ -85,12 +85,9 @@ class LivenessTest {
         config.members().forEach(member -> networks.start(relays.seenBy(member.id(), config), member));
         networks.awaitAllUp();
         relays.cut(0, 2);
-        await(
-                "2 aside",
-                () -> !liveness(2).hasMajority()
-                        && !liveness(1).isUp(2)
-                        && liveness(0).hasMajority()
-                        && liveness(1).isUp(0));
+        await("2 aside", () -> !liveness(2).hasMajority() && !liveness(1).isUp(2));
+        assertThat(liveness(0).hasMajority()).isTrue();
+        assertThat(liveness(1).isUp(0)).isTrue();
         relays.heal();
         networks.awaitAllUp();
     }
@@ -170,14 +167,9 @@ class LivenessTest {
                             .filter(heard -> Arrays.equals(heard, mark))
                             .isPresent());
             for (int id = 0; id < 2; id++) {
-                // A slow round trip blurs the time until a quicker one. WrongClockTest bounds the error at every
-                // moment.
-                Liveness server = liveness(id);
-                await("the right time", () -> {
-                    long before = System.currentTimeMillis();
-                    long time = server.nowMillis();
-                    return time >= before - 100 && time <= System.currentTimeMillis() + 100;
-                });
+                long before = System.currentTimeMillis();
+                long time = liveness(id).nowMillis();
+                assertThat(time).isBetween(before - 100, System.currentTimeMillis() + 100);
             }
         }
     }

@@ -6,8 +6,9 @@ import io.tailwatch.runtime.Priority;
 import io.tailwatch.transport.Failures;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -22,7 +23,7 @@ final class Unpacker {
 
     static final int MOST_LARGE_WAITING = 32;
 
-    /** A body has proved not to be small. */
+    /** A body has proved larger than it said. */
     private static final class Outgrown extends RuntimeException {}
 
     private final Lane small;
@@ -44,29 +45,32 @@ final class Unpacker {
                         ByteBuffer.wrap(packed).order(ByteOrder.LITTLE_ENDIAN).getInt(packed.length - Integer.BYTES));
     }
 
-    /** {@code growth} starts from nothing again if a body is larger than it said. */
+    /** {@code growth} starts from nothing again if a body is larger than it said. Such a one goes behind all others. */
     CompletableFuture<byte[]> unpack(byte[] packed, PackedFiles.Growth growth) {
-        Supplier<byte[]> whole = () -> PackedFiles.gunzip(packed, growth);
-        if (statedSize(packed) > SMALL_BYTES) {
-            return large.run(whole);
-        }
-        return small.run(() -> PackedFiles.gunzip(packed, (bytes, soFar) -> {
-                    if (bytes > SMALL_BYTES - soFar) {
-                        throw new Outgrown();
-                    }
-                    growth.by(bytes, soFar);
-                }))
+        long size = Math.max(SMALL_BYTES, statedSize(packed));
+        Supplier<byte[]> asStated = () -> PackedFiles.gunzip(packed, (bytes, soFar) -> {
+            if (bytes > size - soFar) {
+                throw new Outgrown();
+            }
+            growth.by(bytes, soFar);
+        });
+        return (size == SMALL_BYTES ? small : large)
+                .run(size, asStated)
                 .exceptionallyCompose(failure -> Failures.cause(failure) instanceof Outgrown
-                        ? large.run(whole)
+                        ? large.run(Long.MAX_VALUE, () -> PackedFiles.gunzip(packed, growth))
                         : CompletableFuture.failedFuture(failure));
     }
 
-    /** Each job goes to the back of the workers' queue when an earlier one has ended. */
+    private record Job(long size, long number, Supplier<byte[]> work, CompletableFuture<byte[]> done) {}
+
+    /** The smallest body goes first and the largest gives way. Each goes to the back of the workers' queue when an earlier one has ended. */
     private static final class Lane {
         private final Executor workers;
         private final int mostWaiting;
-        private final Queue<Runnable> waiting = new ArrayDeque<>();
+        private final NavigableSet<Job> waiting =
+                new TreeSet<>(Comparator.comparingLong(Job::size).thenComparingLong(Job::number));
         private int free;
+        private long jobs;
 
         Lane(Executor workers, int width, int mostWaiting) {
             this.workers = workers;
@@ -74,22 +78,27 @@ final class Unpacker {
             free = width;
         }
 
-        synchronized CompletableFuture<byte[]> run(Supplier<byte[]> job) {
-            if (waiting.size() >= mostWaiting) {
-                return CompletableFuture.failedFuture(
+        CompletableFuture<byte[]> run(long size, Supplier<byte[]> work) {
+            var done = new CompletableFuture<byte[]>();
+            Job ousted;
+            synchronized (this) {
+                waiting.add(new Job(size, jobs++, work, done));
+                startNext();
+                ousted = waiting.size() > mostWaiting ? waiting.removeLast() : null;
+            }
+            if (ousted != null) {
+                ousted.done.completeExceptionally(
                         new Refusal(429, "this server is overloaded: too many large gzip bodies are waiting"));
             }
-            CompletableFuture<byte[]> done = CompletableFuture.supplyAsync(job, waiting::add);
-            startNext();
             return done;
         }
 
         private synchronized void startNext() {
             if (free > 0 && !waiting.isEmpty()) {
                 free--;
-                Runnable job = waiting.remove();
+                Job job = waiting.removeFirst();
                 workers.execute(() -> {
-                    job.run();
+                    var _ = job.done.completeAsync(job.work, Runnable::run);
                     ended();
                 });
             }

@@ -256,5 +256,8 @@ class QueryTokenTest {
         // So that the next request ends by itself.
         api.send("DELETE", "/v1/queries/7", "", as(Right.QUERY));
         TestGateway.await("room again", () -> api.get(path + "&from=99").status() == 204);
+        try (EventStream again = api.stream(path + "&from=4")) {
+            assertThat(again.nextSummary()).isEqualTo("4 [EXACT]");
+        }
     }
 }

@@ -60,4 +60,16 @@ class UnpackerTest {
         liveQueue.remove().run();
         assertThat(body.resultNow()).hasSize(2 * Unpacker.SMALL_BYTES + 1);
     }
+
+    @Test
+    void aLargeBodyPassesAFloodOfLargerOnes() throws IOException {
+        byte[] larger = gzip(8 * Unpacker.SMALL_BYTES);
+        IntStream.range(0, 200).forEach(_ -> {
+            var _ = unpack(larger);
+        });
+        CompletableFuture<byte[]> body = unpack(gzip(2 * Unpacker.SMALL_BYTES));
+        liveQueue.remove().run();
+        liveQueue.remove().run();
+        assertThat(body.resultNow()).hasSize(2 * Unpacker.SMALL_BYTES);
+    }
 }
