@@ -35,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -237,10 +238,19 @@ class MoveAndArchiveTest {
         play(newOnly, 0);
         play(client, 0);
         client.beginMove(next.withCredentials(trusted, next.token()));
-        client.endQuery(1);
-        client.endQuery(2);
-        client.addQueries(List.of(Query.of(2, 6, 3), Query.of(4, 7, 3)));
-        client.endFeed("f");
+        for (String feed : List.of(Query.DEFAULT_FEED, "f")) {
+            client.subscribeToFeed(feed, 1, Query.FOREVER, (_, _) -> {});
+        }
+        for (ThrowingCallable change : List.<ThrowingCallable>of(
+                () -> client.endQuery(1),
+                () -> client.endQuery(2),
+                () -> client.addQueries(List.of(Query.of(2, 6, 3), Query.of(4, 7, 3))),
+                () -> client.endFeed("f"))) {
+            assertThatThrownBy(change)
+                    .isInstanceOfSatisfying(
+                            ClientException.class,
+                            e -> assertThat(e.mayHaveTakenEffect()).isTrue());
+        }
         assertThat(newOnly.request("GET", "/v1/queries", null).get("queries")).hasSize(3);
         Files.copy(next.caCert(), trusted, StandardCopyOption.REPLACE_EXISTING);
         assertThatThrownBy(client::moveSubscriptions).hasMessageContaining("[1, 2, 3, 4]");

@@ -5,9 +5,6 @@ final class Cluster {
     final Router router;
     final Outbox outbox;
 
-    /** Only the new cluster of a move has any. */
-    final MissedChanges missed = new MissedChanges();
-
     /** Whether, during a move, a receipt was given up on and none has come since. */
     volatile boolean silent;
 

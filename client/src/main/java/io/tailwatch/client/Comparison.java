@@ -48,10 +48,6 @@ record Comparison(Router old, Router next, Backoff backoff) {
         requireEmpty(behind);
     }
 
-    void requireAlike(Collection<Long> ids) throws InterruptedException {
-        requireEmpty(differing(ids));
-    }
-
     private SortedSet<Long> differing(Collection<Long> ids) throws InterruptedException {
         SortedSet<Long> left = new TreeSet<>(ids);
         for (int round = 0; round < ROUNDS && !left.isEmpty(); round++) {
@@ -92,7 +88,7 @@ record Comparison(Router old, Router next, Backoff backoff) {
         }
     }
 
-    Map<Long, Query> standing(Router cluster) throws InterruptedException {
+    private Map<Long, Query> standing(Router cluster) throws InterruptedException {
         Call first = Call.of("GET", "/v1/queries").with("limit", Query.MAX_PER_REQUEST);
         Map<Long, Query> all = new HashMap<>();
         for (Call call = first; ; ) {

@@ -8,7 +8,7 @@ import java.util.concurrent.Future;
 
 /**
  * Where a client's writes go: to one cluster, or during a move to two. The one that subscribers read is <i>serving</i>.
- * The other is the <i>standby</i>, whose failure holds up no caller for long.
+ * The other is the <i>standby</i>, whose failure holds up no position for long.
  *
  * @param all the old cluster first
  */

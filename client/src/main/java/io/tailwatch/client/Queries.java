@@ -1,6 +1,5 @@
 package io.tailwatch.client;
 
-import io.tailwatch.client.BothClusters.Wanted;
 import io.tailwatch.client.QueryChange.Ended;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
@@ -10,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,13 +56,8 @@ final class Queries {
     List<StandingQuery> add(Destinations clusters, List<Query> queries) throws InterruptedException {
         Call call = Call.json(
                 "POST", "/v1/queries", queries.stream().map(ShownQuery::of).toList());
-        Map<Long, Optional<Query>> wanted = new HashMap<>();
-        queries.forEach(query -> wanted.put(query.id(), Optional.of(query)));
-        BothClusters<Starts> both = BothClusters.change(
-                clusters,
-                new Wanted(wanted, Set.of()),
-                change -> start(change, call),
-                change -> startCopy(change, call));
+        BothClusters<Starts> both =
+                BothClusters.change(clusters, change -> start(change, call), change -> startCopy(change, call));
         List<StandingQuery> added = new ArrayList<>(queries.size());
         for (int i = 0; i < queries.size(); i++) {
             Started started = both.answer().each().get(i);
@@ -112,7 +105,6 @@ final class Queries {
     List<Ended> end(Destinations clusters, long id, @Nullable StandingQuery standing) throws InterruptedException {
         BothClusters<Optional<Ended>> both = BothClusters.change(
                 clusters,
-                new Wanted(Map.of(id, Optional.empty()), Set.of()),
                 change -> endIn(change, id, standing, null),
                 change -> endIn(change, id, standing, clusters.all().get(0)));
         List<Ended> ended = Stream.of(both.first(), both.second())
@@ -185,7 +177,7 @@ final class Queries {
     long endFeed(Destinations clusters, String feed) throws InterruptedException {
         Call call = Call.of("DELETE", Call.feedPath(feed) + "/queries");
         BothClusters.Step<EndedFeed> step = change -> Json.read(change.make(call), EndedFeed.class);
-        BothClusters<EndedFeed> both = BothClusters.change(clusters, new Wanted(Map.of(), Set.of(feed)), step, step);
+        BothClusters<EndedFeed> both = BothClusters.change(clusters, step, step);
         return Math.max(both.answer().lastTick(), both.otherAnswer().lastTick());
     }
 }

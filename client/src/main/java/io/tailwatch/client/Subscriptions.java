@@ -57,10 +57,6 @@ final class Subscriptions implements AutoCloseable {
                 .collect(Collectors.toSet());
     }
 
-    boolean anyReads(Router cluster) {
-        return all().stream().anyMatch(open -> open.cluster().equals(cluster));
-    }
-
     void moveTo(Router cluster, boolean hasEveryChange, Backoff backoff) throws InterruptedException {
         workers.forEach(
                 all().stream().filter(open -> !open.cluster().equals(cluster)).toList(),

@@ -81,8 +81,8 @@ public final class TailwatchClient implements AutoCloseable {
 
     /**
      * Takes every subscription to the new cluster, with no tick skipped or repeated. Call it once {@code tailwatch move}
-     * has said that the new cluster is ready. It refuses while that lacks a change that this client made, or a query that it
-     * follows, alone or in a feed. If it fails, those that have not moved go on as before, and it can be repeated.
+     * has said that the new cluster is ready. It refuses while that lacks a query that this client follows,
+     * alone or in a feed. If it fails, those that have not moved go on as before, and it can be repeated.
      */
     public void moveSubscriptions() throws InterruptedException {
         take(this::serveFromNew);
@@ -132,24 +132,15 @@ public final class TailwatchClient implements AutoCloseable {
     private void serveFromNew(Backoff backoff) throws InterruptedException {
         Cluster old = moving().get(0);
         Cluster next = moving().get(1);
-        Comparison comparison = new Comparison(old.router, next.router, backoff);
-        boolean wasRead = next.missed.isRead();
-        try {
-            if (clusters.serving().equals(old)) {
-                // From here on changes wait for it, so it must be there.
-                next.router.lastReply(Call.of("GET", "/v1/status"), backoff).bodyOfRead();
-                next.missed.requireNone(comparison);
-                next.missed.setRead(true);
-                next.missed.requireNone(comparison);
-            }
-            Set<String> feeds = subscriptions.feedPathsIn(old.router);
-            if (!feeds.isEmpty()) {
-                comparison.requireAlike(feed -> feeds.contains(Call.feedPath(feed)));
-            }
-            serveFrom(next, false, backoff);
-        } finally {
-            next.missed.setRead(wasRead || clusters.serving().equals(next) || subscriptions.anyReads(next.router));
+        if (clusters.serving().equals(old)) {
+            // A client with no subscription would otherwise leave a live cluster for a dead one.
+            next.router.lastReply(Call.of("GET", "/v1/status"), backoff).bodyOfRead();
         }
+        Set<String> feeds = subscriptions.feedPathsIn(old.router);
+        if (!feeds.isEmpty()) {
+            new Comparison(old.router, next.router, backoff).requireAlike(feed -> feeds.contains(Call.feedPath(feed)));
+        }
+        serveFrom(next, false, backoff);
     }
 
     /** The cluster serves only once every stream that was open has got there, so a failure leaves the other in charge. */

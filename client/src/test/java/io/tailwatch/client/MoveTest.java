@@ -121,14 +121,17 @@ class MoveTest {
     }
 
     @Test
-    void aNewClusterThatRefusesEverythingHarmsNothingAndGetsNoSubscription() throws IOException, InterruptedException {
+    void aNewClusterThatRefusesEverythingLosesNothingAndGetsNoSubscription() throws IOException, InterruptedException {
         try (FakeServer old = cluster(OLD_VEHICLE, "0");
                 FakeServer next = new FakeServer((number, exchange) -> FakeServer.reply(exchange, 401, "{}"));
                 TailwatchClient client = new TailwatchClient(FakeServer.options(old), FakeServer.options(next))) {
             client.subscribeToFeed("f", 1, Query.FOREVER, (event, received) -> results.addAll(event.results()));
 
             assertThat(client.send(batchOf(1)).join().outcome(0)).isEqualTo(Outcome.UNKNOWN);
-            assertThat(client.endQuery(8)).isEqualTo(OLD_VEHICLE);
+            assertThatThrownBy(() -> client.endQuery(8))
+                    .isInstanceOfSatisfying(
+                            ClientException.class,
+                            e -> assertThat(e.mayHaveTakenEffect()).isTrue());
             assertThatThrownBy(client::finishMove).hasMessageContaining("401");
             publishAndAwait(2);
             client.abandonMove();

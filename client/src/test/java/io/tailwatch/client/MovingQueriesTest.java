@@ -9,9 +9,12 @@ import io.tailwatch.model.StandingQuery;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -69,22 +72,27 @@ class MovingQueriesTest {
         assertThat(next.standing()).containsExactly(SECOND);
     }
 
-    @Test
-    void subscriptionsStayUntilSomebodyHasMadeGoodWhatWasMissed() throws InterruptedException {
-        addToBoth();
-        client.subscribeToFeed("default", 1, Query.FOREVER, heard);
+    /** Runs the change while the new cluster is away, and returns once it has succeeded. */
+    private void whileNewIsAway(Callable<?> change) throws Exception {
         next.down = true;
-        client.endQuery(7);
-        client.addQuery(SECOND);
+        FutureTask<?> call = new FutureTask<>(change);
+        new Thread(call).start();
+        // Longer than positions wait for it.
+        assertThatThrownBy(() -> call.get(Destinations.STANDBY_PATIENCE.toMillis() + 500, TimeUnit.MILLISECONDS))
+                .isInstanceOf(TimeoutException.class);
         next.down = false;
+        call.get();
+    }
 
-        assertThatThrownBy(client::moveSubscriptions).hasMessageContainingAll("[7]", "tailwatch move");
-        assertThat(next.streams).isEmpty();
-        assertThat(next.changes).isEmpty();
-
-        next.end(7);
-        next.add(SECOND);
-        client.finishMove();
+    @Test
+    void aBackendThatHasMovedGetsNoEarlierRiderThroughAChangeOfOneThatHasNot() throws Exception {
+        addToBoth();
+        client.moveSubscriptions();
+        try (var behind = new TailwatchClient(old.options(), next.options())) {
+            whileNewIsAway(() -> behind.endQuery(7));
+            behind.addQuery(SECOND);
+        }
+        client.subscribeToFeed("default", 1, Query.FOREVER, heard);
         publish(1);
         heard.await(1);
         assertThat(heard.results).containsExactly("1:2*");
@@ -161,25 +169,6 @@ class MovingQueriesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a backend that has not moved lets the new cluster miss a change",
-            withExceptions = AssertionError.class)
-    void aBackendThatHasMovedGetsNoEarlierRiderThroughAnothersMissedChange() throws InterruptedException {
-        addToBoth();
-        client.moveSubscriptions();
-        try (var behind = new TailwatchClient(old.options(), next.options())) {
-            next.down = true;
-            behind.endQuery(7);
-            behind.addQuery(SECOND);
-            next.down = false;
-        }
-        client.subscribeToFeed("default", 1, Query.FOREVER, heard);
-        publish(1);
-        heard.await(1);
-        assertThat(heard.results).containsExactly("1:2*");
-    }
-
-    @Test
     @ExpectedToFail(value = "a copy has no ticks from before it was made", withExceptions = AssertionError.class)
     void aSubscriptionThatIsOpenedAfterTheMoveBeginsAtItsQuerysFirstTick() throws InterruptedException {
         StandingQuery standing = old.add(FIRST);
@@ -228,15 +217,9 @@ class MovingQueriesTest {
     }
 
     @Test
-    void aMissedEndOfAFeedCountsItsBookedQueries() throws InterruptedException {
+    void anEndOfAFeedWaitsForTheNewClusterAndEndsItsBookedQueries() throws Exception {
         client.addQuery(new Query(8, 1, 1, "acme", List.of(), 60, Query.FOREVER));
-        next.down = true;
-        client.endFeed("acme");
-        next.down = false;
-
-        assertThatThrownBy(client::finishMove).hasMessageContaining("[8]");
-        client.endFeed("acme");
-        client.finishMove();
+        whileNewIsAway(() -> client.endFeed("acme"));
         assertThat(next.standing()).isEmpty();
     }
 

@@ -139,13 +139,9 @@ class SendingTest {
         }
     }
 
-    private static Reply ask(Router router, String path) throws InterruptedException {
-        return router.ask(Call.of("POST", path), router.newBackoff());
-    }
-
     /** Copies would take the connections that new positions need to reach a server before their close. */
     @Test
-    void serversThatAllWaitForAnElectionAreSentNoCopies() throws IOException, InterruptedException {
+    void serversThatAllWaitForAnElectionAreSentNoCopies() throws IOException {
         AtomicReference<Endpoint> asked = new AtomicReference<>();
         FakeServer.Script electing = (number, exchange) -> {
             // Three quarters of the patience pass, a sign of life comes, and then the rest passes twice over.
@@ -159,7 +155,8 @@ class SendingTest {
                 FakeServer other = new FakeServer(electing).alive();
                 Router router = new Router(options(one, other), nanos::get)) {
             asked.set(router.best());
-            assertThat(ask(router, "/v1/positions").isSuccess()).isTrue();
+            assertThat(new Outbox(router).send(FOUR).join().count(Outcome.ACCEPTED))
+                    .isEqualTo(4);
             assertThat(one.requests() + other.requests()).isEqualTo(1);
         }
     }
@@ -175,27 +172,29 @@ class SendingTest {
 
     /** Each is silent for longer than the client's patience, as long as one reply takes. */
     @Test
-    void serversThatAreAllSlowAreSentNoCopies() throws IOException, InterruptedException {
-        Set<String> seen = ConcurrentHashMap.newKeySet();
-        List<String> copied = new CopyOnWriteArrayList<>();
+    void serversThatAreAllSlowAreSentNoCopies() throws IOException {
+        int usual = 64;
+        Set<Long> seen = ConcurrentHashMap.newKeySet();
+        List<Long> copied = new CopyOnWriteArrayList<>();
         FakeServer.Script slow = (number, exchange) -> {
-            String path = exchange.getRequestURI().getPath();
-            if (seen.add(path)) {
+            long tick = batchIn(exchange).tick();
+            if (seen.add(tick)) {
                 nanos.addAndGet(Duration.ofMillis(500).toNanos());
             } else {
-                copied.add(path);
+                copied.add(tick);
             }
-            Thread.sleep(path.equals("/v1/last") ? TIME_FOR_A_COPY_MILLIS : 0);
+            Thread.sleep(tick < usual ? 0 : TIME_FOR_A_COPY_MILLIS);
             reply(exchange, 200, ALL_ACCEPTED);
         };
         try (FakeServer one = new FakeServer(slow);
                 FakeServer other = new FakeServer(slow);
                 Router router = new Router(options(one, other), nanos::get)) {
-            for (int usual = 0; usual < 64; usual++) {
-                ask(router, "/v1/" + usual);
+            Outbox outbox = new Outbox(router);
+            for (int tick = 0; tick < usual + 2; tick++) {
+                PositionBatch batch = new PositionBatch(tick, new long[1], new int[1], new int[1]);
+                assertThat(outbox.send(batch).join().outcome(0)).isEqualTo(Outcome.ACCEPTED);
             }
-            assertThat(ask(router, "/v1/last").isSuccess()).isTrue();
-            assertThat(copied).doesNotContain("/v1/last");
+            assertThat(copied).allMatch(tick -> tick < usual);
         }
     }
 
