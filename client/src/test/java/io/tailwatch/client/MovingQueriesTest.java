@@ -126,6 +126,26 @@ class MovingQueriesTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "racing changes reach the clusters in different orders",
+            withExceptions = AssertionError.class)
+    void anAdditionThatRacesTheEndOfItsFeedLeavesTheClustersAlike() throws Exception {
+        CountDownLatch endedInOld = new CountDownLatch(1);
+        next.holds = exchange -> {
+            boolean holds = next.standing().isEmpty();
+            endedInOld.countDown();
+            return holds;
+        };
+        FutureTask<Long> end = new FutureTask<>(() -> client.endFeed(Query.DEFAULT_FEED));
+        new Thread(end).start();
+        endedInOld.await();
+        old.add(FIRST);
+        next.add(FIRST);
+        end.get();
+        assertThat(next.standing()).isEqualTo(old.standing());
+    }
+
+    @Test
     void aFeedStaysIfAnAdditionAndAnEndReachedTheClustersInDifferentOrders() {
         client.subscribeToFeed("default", 1, Query.FOREVER, heard);
         addToBoth();
