@@ -8,4 +8,4 @@ Found by a model that read the code and wrote none of it. It was not shown on re
 
 **Cost.** A region holds at most 1.9 million paths for each shard at W = 60, and 33,000 at W = 3600. With 12 shards that binds only heaps of about 20 GB or more.
 
-**Test.** `MemoryAccountTest.noRegionNeedsMoreFromAShardThanOneMessageHolds`. The charge for probes has no test of its own.
+**Tests.** `MemoryAccountTest.noRegionNeedsMoreFromAShardThanOneMessageHolds`. `theRidersOfAllAdmittedQueriesFitBesideAFullLog` covers the probes.

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -62,17 +63,22 @@ class BalancerTest {
 
     @Test
     void noServerIsGivenMorePathsThanItsRoomByAMoveOrALoss() {
-        City city = new City(6, 12);
-        long room = PATHS / 4;
+        City city = new City(7, 12);
         TreeMap<Cut, Integer> byCount = new TreeMap<>();
-        IntStream.range(0, 6)
-                .forEach(server -> byCount.put(server == 0 ? Cut.FIRST : city.places[server * PATHS / 6], server));
+        IntStream.range(0, 7)
+                .forEach(server -> byCount.put(server == 0 ? Cut.FIRST : city.places[server * PATHS / 7], server));
         city.map = RegionMap.of(1, city.map.servers(), byCount);
-        city.balancer = new Balancer(Balancer.ENDLESS_TICK, _ -> room);
+        // Server 1 has little to do, but is full.
+        city.balancer = new Balancer(Balancer.ENDLESS_TICK, server -> server == 1 ? PATHS / 7 : PATHS);
+        LongSupplier held = () -> IntStream.range(0, PATHS)
+                .filter(i -> city.owner(city.map, i) == 1)
+                .count();
         // The profiles' counts are estimates.
-        assertThat(city.settled().mostPaths()).isLessThan(room * 11 / 10);
-        city.adopt(city.balance(city.profiles(city.map), new int[] {1, 2, 3, 4, 5}));
-        assertThat(city.mostPaths()).isLessThan(room * 11 / 10);
+        long most = PATHS / 7 * 21 / 20;
+        city.settled();
+        assertThat(held.getAsLong()).isLessThan(most);
+        city.adopt(city.balance(city.profiles(city.map), new int[] {1, 2, 3, 4, 5, 6}));
+        assertThat(held.getAsLong()).isLessThan(most);
     }
 
     @Test

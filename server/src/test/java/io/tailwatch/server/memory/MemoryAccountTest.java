@@ -142,10 +142,9 @@ class MemoryAccountTest {
     void theRidersOfAllAdmittedQueriesFitBesideAFullLog() {
         MemoryAccount account = withLongWindow(SHARDS, SMALL_MACHINE);
         long most = account.queryLimit().roomFor(1, QueryLoad.NONE);
-        account.update(0, new QueryLoad(most, most, most), Set.of());
-        long vehicles = SHARDS * account.shardVehicles() + most;
-        // Two servers are left after a loss.
-        assertThat(vehicles / 2 * PredictingEngine.mostBytesPerPath(3600)).isLessThan(SMALL_MACHINE * 3 / 4);
+        // Two servers are left after a loss, so each has half of the riders' paths, and may be sent every probe.
+        long each = PredictingEngine.mostBytesPerPath(3600) / 2 + 4L * 3600;
+        assertThat(most * each).isPositive().isLessThan(account.queryLimit().maxBytes());
     }
 
     @Test
