@@ -11,6 +11,9 @@ Copies made one server at a time waited for servers that were running.
 
 A stamp or ledger that could not be read was also taken for a lost one, and overwritten. Only a missing or damaged one is now; any other error stops the start.
 
+**A fix that went too far.** At first the newest copy stood in any cluster. Another independent check restored five servers so: shards went on from tick 14 and the control group from tick 20, with no word of a loss.
+Now that holds only where every server is a voter, and other groups ask for `accept-loss` (`FenceTest.copiesFromDifferentTimesNeedTheOperatorIfALaterOneMayLieElsewhere`).
+
 **Limit.** A copy of `raft` alone that an earlier release made has no stamp, so nothing can check its graph.
 
 **Tests.** `RestoreTest.aBackupOfOneServerAfterAnotherStartsFromItsNewestCopy`, `DataStampTest`, `MemberFileTest`, `DiskTrustTest.aLedgerThatCannotBeReadIsNotTakenForLost`.

@@ -62,7 +62,7 @@ record Fence(long term, TermIndex last, Leeway leeway) {
         Leeway used;
         if (complete && sets.stream().allMatch(Witnesses::prove)) {
             used = Leeway.NONE;
-        } else if (allowed != Leeway.NONE && complete && sets.stream().allMatch(Witnesses::wereRestored)) {
+        } else if (allowed != Leeway.NONE && complete && sets.stream().allMatch(set -> set.wereRestored(members))) {
             used = Leeway.COPIES;
         } else if (couldElect && (allowed == Leeway.ACCEPT_LOSS || (allowed == Leeway.EXPIRED && complete))) {
             used = allowed;
@@ -81,11 +81,17 @@ record Fence(long term, TermIndex last, Leeway leeway) {
             return count(voter -> doubtOf(voter) == Doubt.NONE && (voter != self || allAnswer())) >= enough();
         }
 
-        /** Copies that were taken one after another outdate each other, and the newest then stands. */
-        boolean wereRestored() {
-            long uncontradicted = count(voter -> doubtOf(voter) == Doubt.NONE || doubtOf(voter) == Doubt.UNPROVEN);
-            long copies = count(voter -> doubtOf(voter) == Doubt.UNPROVEN || doubtOf(voter) == Doubt.OLD_COPY);
-            return allAnswer() && (uncontradicted >= enough() || copies == voters.size());
+        /**
+         * Copies that were taken one after another outdate each other. The newest stands only if every server is a voter,
+         * since another's copy may be later still, and this group would then lack what the other groups remember.
+         */
+        boolean wereRestored(List<Integer> members) {
+            long outdated = count(voter -> doubtOf(voter) == Doubt.OLD_COPY);
+            long copies = outdated + count(voter -> doubtOf(voter) == Doubt.UNPROVEN);
+            if (copies == voters.size()) {
+                return outdated == 0 || voters.containsAll(members);
+            }
+            return allAnswer() && copies - outdated + count(voter -> doubtOf(voter) == Doubt.NONE) >= enough();
         }
 
         boolean areAMajority() {

@@ -34,6 +34,17 @@ class FenceTest {
     }
 
     @Test
+    void copiesFromDifferentTimesNeedTheOperatorIfALaterOneMayLieElsewhere() {
+        List<List<Integer>> voters = List.of(List.of(0, 1, 2));
+        ReplicaStatus newest = status(Doubt.UNPROVEN, 30, voters);
+        var copies = Map.of(0, status(Doubt.OLD_COPY, 10, voters), 1, status(Doubt.UNPROVEN, 20, voters), 2, newest);
+
+        assertThat(Fence.from(2, MEMBERS, copies, Leeway.COPIES)).isEmpty();
+        assertThat(Fence.from(2, voters.getFirst(), copies, Leeway.COPIES))
+                .contains(new Fence(3, newest.last(), Leeway.COPIES));
+    }
+
+    @Test
     void serversWithoutAReplicaProveNothing() {
         assertThat(Fence.from(0, List.of(0), Map.of(0, ReplicaStatus.ABSENT), Leeway.COPIES))
                 .isEmpty();
