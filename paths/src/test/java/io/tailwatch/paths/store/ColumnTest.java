@@ -23,7 +23,9 @@ class ColumnTest {
             for (int slot : random.ints(random.nextInt(2 * points.length), 0, points.length)
                     .toArray()) {
                 long point = random.nextInt(5) == 0 ? widest : widest & random.nextLong();
-                assertThat(accepts(tick, slot, point)).isEqualTo(points[slot] == Point.NONE || points[slot] == point);
+                byte known = points[slot] == point ? PositionTable.REPEATED : Outcome.CONFLICT.code();
+                assertThat(store(tick, slot, point))
+                        .isEqualTo(points[slot] == Point.NONE ? Outcome.ACCEPTED.code() : known);
                 points[slot] = points[slot] == Point.NONE ? point : points[slot];
                 assertThat(tick.point(slot)).isEqualTo(points[slot]);
             }
@@ -42,14 +44,14 @@ class ColumnTest {
         SplittableRandom random = new SplittableRandom(1);
         OpenTick tick = new OpenTick();
         for (int slot = 0; slot < 4096; slot++) {
-            accepts(tick, slot, Point.of(random.nextInt(7_700_000), random.nextInt(50_000)));
+            store(tick, slot, Point.of(random.nextInt(7_700_000), random.nextInt(50_000)));
         }
         assertThat(ArrayBytes.of(tick.pack())).isLessThan(4096 * 53L / 10);
     }
 
-    private static boolean accepts(OpenTick tick, int slot, long point) {
+    private static byte store(OpenTick tick, int slot, long point) {
         byte[] outcome = new byte[1];
         tick.store(new int[] {slot}, slot + 1, new long[] {point}, 1, outcome);
-        return outcome[0] == Outcome.ACCEPTED.code();
+        return outcome[0];
     }
 }
