@@ -76,7 +76,7 @@ final class InitCommand implements Callable<Integer> {
         System.out.printf("""
 
                 Copy config.json, ca.pem, tokens.json, server-ID.pem and server-ID.key from %s to each
-                server, but not ca.key. Then start each with:
+                server, but not ca.key. Create the empty file DATA/new-cluster on each, this once. Then start each with:
                   tailwatch server --config FOLDER/config.json --id ID --graph GRAPH --data DATA
                 """, out);
         return 0;

@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * This server's say in whether the cluster is new. It agrees on an operator's order, which serves once. Without one it
- * agrees only if the {@link FoundingRecord} is blank, and can be made to say otherwise before anything is founded.
+ * agrees only if the {@link FoundingRecord} is blank, and can be made to say otherwise for good before anything is founded.
  */
 final class Founder {
     private static final Logger LOG = LoggerFactory.getLogger(Founder.class);
@@ -38,7 +38,7 @@ final class Founder {
                     + " shows that the cluster was founded. If all its data is gone for good, create " + order
                     + " on each founder to begin again");
         }
-        return record.isWritable()
+        return record.canBeKept()
                 ? Optional.empty()
                 : Optional.of("a server that holds the cluster's data, or an order: if the cluster is new, create "
                         + order + " on each founder");
@@ -81,7 +81,7 @@ final class Founder {
 
     /** Whether a disk that knows of no other server may be from before there were any. */
     boolean mayHaveGrown(boolean diskIsCopy) {
-        return record.saysGrown() || (diskIsCopy && (record.namesLaterServers() || !record.isWritable()));
+        return record.saysGrown() || (diskIsCopy && (record.namesLaterServers() || !record.canBeKept()));
     }
 
     void forgetGrowth() throws IOException {

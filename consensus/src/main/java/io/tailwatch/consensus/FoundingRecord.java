@@ -24,6 +24,11 @@ public record FoundingRecord(Path folder, String clusterId) {
         return has(FOUNDED) || namesLaterServers();
     }
 
+    /** Whether a record would last. A server's copy of the folder, which has no authority's key, goes with its machine. */
+    boolean canBeKept() {
+        return isWritable() && (Files.exists(folder.resolve("ca.key")) || Files.notExists(folder.resolve("ca.pem")));
+    }
+
     boolean isWritable() {
         return Files.isWritable(folder);
     }

@@ -116,6 +116,24 @@ class FoundedOnceTest {
         }
     }
 
+    /** The files that a server is given never change, so a copy for a replaced machine looks like the first. */
+    @Test
+    @Execution(CONCURRENT)
+    void aFreshCopyOfTheConfigurationFoundsNothingWithoutAnOrder() throws IOException {
+        Files.createFile(folder.resolve("ca.pem"));
+        try (var cluster = new TestCluster(folder, 1, 1, TestCluster.WHOLE_LOG)) {
+            cluster.startAll();
+            await(
+                    "a complaint or a leader",
+                    () -> cluster.reports(0, "new-cluster")
+                            || cluster.findLeader(SHARD).isPresent());
+            assertThat(cluster.findLeader(SHARD)).isEmpty();
+
+            Files.createFile(order(cluster, 0));
+            cluster.commit(SHARD, 1, 8);
+        }
+    }
+
     /** Ratis elects a sole voter on a timer of 1.5 s at most, and asks nobody. */
     @Test
     @Execution(CONCURRENT)
