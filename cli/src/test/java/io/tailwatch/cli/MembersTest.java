@@ -11,6 +11,7 @@ import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.tools.Ports;
 import io.tailwatch.transport.Member;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Adding and retiring servers, on the manual clock, where no tick helps either along. */
 @Timeout(180)
@@ -94,6 +96,38 @@ class MembersTest {
             Run.succeeding(folder, "set-zones --cluster @/c --zones a,b,c");
             awaitText(client, cluster, 1, "/survives_zone_loss", "true");
         }
+    }
+
+    /** Of two commands at once, the one that is refused deletes the keys that the other wrote under the same id. */
+    @Test
+    @ExpectedToFail(
+            value = "a repeat of add-server does not issue keys that are missing",
+            withExceptions = AssertionError.class)
+    void aRepeatIssuesTheKeysThatARefusedRivalDeleted() throws IOException {
+        ClusterFolder cluster = startOne();
+        Run.succeeding(folder, "add-server --cluster @/c --host " + host(1));
+        Path key = cluster.path().resolve("server-1.key");
+        Files.delete(key);
+        Files.delete(cluster.path().resolve("server-1.pem"));
+
+        Run.succeeding(folder, "add-server --cluster @/c --host " + host(1));
+        assertThat(key).exists();
+    }
+
+    @Test
+    @ExpectedToFail(value = "add-server takes a founder's address for a repeat", withExceptions = AssertionError.class)
+    void aFoundersAddressIsRefused() {
+        startOne();
+        assertThat(Run.of(folder, "add-server --cluster @/c --host " + host(0)).out())
+                .doesNotContain("Added server");
+    }
+
+    private ClusterFolder startOne() {
+        Run.succeeding(folder, "graph generate --intersections 500 --out @/g");
+        Run.succeeding(folder, "init --clock manual --shards 1 --out @/c --hosts " + host(0));
+        ClusterFolder cluster = new ClusterFolder(folder.resolve("c"));
+        start(cluster, 0);
+        return cluster;
     }
 
     private String host(int id) {

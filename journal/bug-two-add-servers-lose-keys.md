@@ -1,0 +1,14 @@
+# Of two `add-server` commands at once, the refused one deletes the other's keys
+
+Status: open.
+
+**Found by.** An independent check by a model that wrote none of the product.
+
+**How it showed.** Two commands, started 0.15 s apart, both took id 3. One succeeded. The other got 409 and deleted `server-3.pem` and `.key`, and a repeat of the first wrote none, so the server could not start.
+`add-server` with a founder's address also says that it has added that server. It changes nothing. No data is lost in either case.
+
+**Cause.** The command takes no lock on the folder. Since [a refusal leaves nothing behind](bug-add-server-took-the-majority.md), it deletes keys by id. It takes any member at the address for an earlier run's, and issues no keys for that one.
+
+**Fix.** None has been tried. Lock the folder for the command, issue missing keys on a repeat, and refuse a founder's address.
+
+**Tests.** `MembersTest.aRepeatIssuesTheKeysThatARefusedRivalDeleted` and `aFoundersAddressIsRefused`, both expected to fail.
