@@ -75,6 +75,13 @@ class MembersTest {
 
             start(cluster, 2);
             awaitText(client, cluster, 2, "/problems", "has been retired");
+
+            // Server 3 has come to count, or server 1 would be left without a majority.
+            servers.remove(0).close();
+            awaitText(client, cluster, 1, "/servers/0/up", "false");
+            client.setZones(Map.of(0, "a", 1, "b", 3, "c"));
+            awaitText(client, cluster, 1, "/servers/2/zone", "c");
+            awaitText(client, cluster, 1, "/majority", "true");
         }
     }
 
