@@ -1,6 +1,4 @@
-# Of two `add-server` commands at once, the refused one deletes the other's keys
-
-Status: open.
+# Of two `add-server` commands at once, the refused one deleted the other's keys
 
 **Found by.** An independent check by a model that wrote none of the product.
 
@@ -9,6 +7,8 @@ Status: open.
 
 **Cause.** The command takes no lock on the folder. Since [a refusal leaves nothing behind](bug-add-server-took-the-majority.md), it deletes keys by id. It takes any member at the address for an earlier run's, and issues no keys for that one.
 
-**Fix.** None has been tried. Lock the folder for the command, issue missing keys on a repeat, and refuse a founder's address.
+**Fix.** The command locks the folder, so a second one waits and takes the next id. A repeat issues a key that is missing, and a founder's address is refused.
 
-**Tests.** `MembersTest.aRepeatIssuesTheKeysThatARefusedRivalDeleted` and `aFoundersAddressIsRefused`, both expected to fail.
+**Cost.** None.
+
+**Tests.** `MembersTest.aRepeatIssuesTheKeysThatARefusedRivalDeleted` and `aFoundersAddressIsRefused`. Both failed before the fix. The lock has no test of its own.

@@ -8,7 +8,9 @@ import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Zones;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -38,7 +40,11 @@ final class AddServerCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         ClusterFolder folder = cluster.folder();
-        try (TailwatchClient client = new TailwatchClient(cluster.clientOptions())) {
+        try (TailwatchClient client = new TailwatchClient(cluster.clientOptions());
+                FileChannel turn = FileChannel.open(
+                        folder.path().resolve("add-server.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                // Two at once would take the same id, and the refused one would delete the other's keys.
+                var _ = turn.lock()) {
             // Writes nothing for a cluster that cannot be reached.
             JsonNode status = client.status();
             boolean zoned = !status.at("/servers/0/zone").asText().isEmpty();
@@ -52,7 +58,7 @@ final class AddServerCommand implements Callable<Integer> {
             Optional<Member> recorded = recorded(folder);
             Member member = recorded.isPresent() ? recorded.get() : next(folder, status);
             try {
-                if (recorded.isEmpty() && folder.usesTls()) {
+                if (folder.usesTls() && (recorded.isEmpty() || !Files.exists(Credentials.keyOf(folder, member)))) {
                     deleteKeys(folder, member);
                     Credentials.issue(folder, member);
                 }
@@ -82,7 +88,9 @@ final class AddServerCommand implements Callable<Integer> {
 
     /** The member at this address, if an earlier run has added it. */
     private Optional<Member> recorded(ClusterFolder folder) throws IOException {
+        List<Member> founders = folder.config().members();
         return folder.members().stream()
+                .filter(member -> founders.stream().noneMatch(founder -> founder.id() == member.id()))
                 .filter(member -> member.inZone("").equals(Addresses.member(member.id(), host)))
                 .findFirst();
     }

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Adding and retiring servers, on the manual clock, where no tick helps either along. */
 @Timeout(180)
@@ -107,9 +106,6 @@ class MembersTest {
 
     /** Of two commands at once, the one that is refused deletes the keys that the other wrote under the same id. */
     @Test
-    @ExpectedToFail(
-            value = "a repeat of add-server does not issue keys that are missing",
-            withExceptions = AssertionError.class)
     void aRepeatIssuesTheKeysThatARefusedRivalDeleted() throws IOException {
         ClusterFolder cluster = startOne();
         Run.succeeding(folder, "add-server --cluster @/c --host " + host(1));
@@ -122,10 +118,10 @@ class MembersTest {
     }
 
     @Test
-    @ExpectedToFail(value = "add-server takes a founder's address for a repeat", withExceptions = AssertionError.class)
     void aFoundersAddressIsRefused() {
         startOne();
-        assertThat(Run.of(folder, "add-server --cluster @/c --host " + host(0)).out())
+        assertThat(Run.of(folder, "add-server --cluster @/c --host " + host(0)).toString())
+                .contains("would share a port")
                 .doesNotContain("Added server");
     }
 
