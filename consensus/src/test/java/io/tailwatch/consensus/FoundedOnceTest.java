@@ -134,6 +134,35 @@ class FoundedOnceTest {
         }
     }
 
+    @Test
+    @Execution(CONCURRENT)
+    void aReplacedFounderWithABackupFromBeforeTheGrowthUndoesNothing() throws IOException {
+        Files.createFile(folder.resolve("ca.pem"));
+        try (var cluster = new TestCluster(folder, 1, 1, TestCluster.WHOLE_LOG)) {
+            cluster.startAll();
+            Files.createFile(order(cluster, 0));
+            cluster.commit(SHARD, 5, 8);
+            cluster.stop(0);
+            TestCluster.copyTree(cluster.disk(0), folder.resolve("backup"));
+            cluster.start(0);
+            growToThree(cluster);
+            cluster.stop(0, 1, 2);
+            cluster.rollBack(0, folder.resolve("backup"));
+            // Its configuration is copied afresh too.
+            Files.deleteIfExists(folder.resolve("founded"));
+            Files.deleteIfExists(folder.resolve("grown"));
+
+            cluster.startUnaware(0);
+            await(
+                    "a complaint or a leader",
+                    () -> cluster.reports(0, "may be from before")
+                            || cluster.findLeader(SHARD).isPresent());
+            assertThat(cluster.findLeader(SHARD)).isEmpty();
+            cluster.start(1, 2);
+            cluster.awaitWhole(SHARD, 0, 1, 2);
+        }
+    }
+
     /** Ratis elects a sole voter on a timer of 1.5 s at most, and asks nobody. */
     @Test
     @Execution(CONCURRENT)

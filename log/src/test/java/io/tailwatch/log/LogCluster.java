@@ -28,6 +28,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 
 /** Servers in this process that run the log alone, on real sockets and disks. */
@@ -57,12 +58,24 @@ final class LogCluster implements AutoCloseable {
     static final long DISK_BYTES = 1L << 40;
 
     final ClusterConfig config;
+    private final BiFunction<Integer, ClusterConfig, ClusterConfig> seenBy;
     private final LocalNetworks networks;
     private final Map<Integer, List<FileChannel>> scratchFiles = new ConcurrentHashMap<>();
     private final Platform platform = new ThreadPlatform(2);
     private final Map<Integer, Server> running = new ConcurrentHashMap<>();
 
     LogCluster(Path folder, int servers, int shards, Schedule schedule) {
+        this(folder, servers, shards, schedule, (_, config) -> config);
+    }
+
+    /** @param seenBy gives the addresses at which a server dials the others */
+    LogCluster(
+            Path folder,
+            int servers,
+            int shards,
+            Schedule schedule,
+            BiFunction<Integer, ClusterConfig, ClusterConfig> seenBy) {
+        this.seenBy = seenBy;
         config = LocalNetworks.config(servers, shards, 6, schedule);
         networks = new LocalNetworks(folder);
         IntStream.range(0, servers).forEach(this::start);
@@ -101,7 +114,7 @@ final class LogCluster implements AutoCloseable {
 
     void start(int id) {
         Member self = config.members().get(id);
-        Network network = networks.start(config, self);
+        Network network = networks.start(seenBy.apply(id, config), self);
         var groups = new RatisGroups(config, networks.dataDir(id), networks.dataDir(id), network);
         var clock = new TickClock(config.schedule(), network.liveness());
         var free = new AtomicLong(DISK_BYTES);

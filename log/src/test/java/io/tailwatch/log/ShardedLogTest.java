@@ -18,6 +18,7 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.roads.Point;
 import io.tailwatch.transport.Failures;
 import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Relays;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -222,14 +223,23 @@ class ShardedLogTest {
 
     @Test
     void aMinorityNeitherSavesNorSealsAndAFloodOfItIsRefused() {
-        try (var cluster = new LogCluster(folder, 3, 1, new Schedule(false, 200, 100))) {
+        try (var relays = new Relays();
+                var cluster = new LogCluster(folder, 3, 1, new Schedule(false, 200, 100), relays::seenBy)) {
             int left = cluster.leader(0);
             ShardedLog log = cluster.log(left);
             Liveness liveness = cluster.server(left).liveness();
             LongSupplier tick = () -> cluster.config.schedule().tickAt(liveness.nowMillis());
             assertThat(save(log, tick.getAsLong() + 100, new long[] {1, 2}, HERE, Point.NONE))
                     .containsExactly(EARLY, INVALID);
-            cluster.stop((left + 1) % 3);
+            await(
+                    "three replicas",
+                    () -> cluster.server(left)
+                                    .groups()
+                                    .replicas(Shards.group(0))
+                                    .size()
+                            == 3);
+            relays.cut(left, (left + 1) % 3);
+            relays.cut((left + 1) % 3, left);
             cluster.stop((left + 2) % 3);
             await("no majority", () -> !liveness.hasMajority());
             long sealed = log.sealedThrough(0);
@@ -243,8 +253,7 @@ class ShardedLogTest {
                         .containsExactly(UNAVAILABLE);
             }
 
-            cluster.start((left + 1) % 3);
-            cluster.start((left + 2) % 3);
+            relays.heal();
             await("one seal for the outage", () -> log.sealedThrough(0) >= tick.getAsLong() - 3);
         }
     }

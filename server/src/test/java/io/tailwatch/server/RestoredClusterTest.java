@@ -4,6 +4,7 @@ import static io.tailwatch.transport.LocalNetworks.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.control.ControlView;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.roads.GraphFolder;
@@ -75,6 +76,11 @@ class RestoredClusterTest {
         addQuery(0, 2);
         relays.heal();
 
+        // Not by HTTP, where each read commits an entry, until the versions have met.
+        await("a view without the lost queries", () -> {
+            ControlView view = running.get(2).core().control().view();
+            return view.isRider(2) && !view.isRider(100);
+        });
         await("the new query on server 2", () -> get(2, "/v1/queries/2").has("rider"));
         assertThat(get(2, "/v1/queries").findValuesAsText("query")).containsExactlyInAnyOrder("1", "2");
         addQuery(2, 3);
