@@ -57,10 +57,12 @@ final class Forwarder {
     /** To a server that has just woken from a suspend or a freeze, every position seems early. So it first makes sure of the time. */
     private CompletableFuture<Outcomes> refuseAsEarly(Save save, BooleanSupplier timeIsRight) {
         boolean sure = timeIsRight.getAsBoolean() && !parts.liveness().mayBeBehind();
-        if (!parts.clock().isEarly(save.tick())) {
+        boolean early = parts.clock().isEarly(save.tick());
+        // A clock that has leapt meanwhile makes it seem timely.
+        if (!early && !parts.liveness().mayBeAhead()) {
             return save(save);
         }
-        if (sure) {
+        if (early && sure) {
             return CompletableFuture.completedFuture(Outcomes.all(Outcome.EARLY.code()));
         }
         if (!parts.liveness().hasMajority()) {

@@ -20,4 +20,14 @@ class EarlyPositionsTest {
         assertThat(save(cluster.tick())).containsExactly(Outcome.ACCEPTED);
         assertThat(save(cluster.tick() + 4)).containsExactly(Outcome.EARLY);
     }
+
+    @Test
+    void aClockThatLeapsDuringTheCheckMakesNoEarlyPositionTimely() {
+        SimulatedLog.Server gateway = cluster.servers.get(2);
+        var outcomes = gateway.log.save(cluster.tick() + 4, new long[] {1}, new long[1]);
+        gateway.clockError = 3000;
+        gateway.clockHasLeapt = true;
+
+        assertThat(Town.outcomes(cluster.await(outcomes))).containsExactly(Outcome.EARLY);
+    }
 }

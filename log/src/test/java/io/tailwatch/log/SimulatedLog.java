@@ -132,6 +132,7 @@ final class SimulatedLog {
         final ShardedLog log;
         final TickClock clock;
         long clockError;
+        boolean clockHasLeapt;
 
         private final int id;
         private final Map<Topic, Handler> handlers = new EnumMap<>(Topic.class);
@@ -284,6 +285,11 @@ final class SimulatedLog {
         public long nowMillis() {
             long now = time.wall().millis();
             return (now < stalledUntil ? stalledFrom : now) + clockError;
+        }
+
+        @Override
+        public boolean mayBeAhead() {
+            return clockHasLeapt && clockError > 0;
         }
 
         /** The check finds any error, and takes a round of heartbeats. */
