@@ -1,0 +1,109 @@
+package io.tailwatch.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.client.ClientException;
+import io.tailwatch.client.TailwatchClient;
+import io.tailwatch.model.Outcome;
+import io.tailwatch.model.PositionBatch;
+import io.tailwatch.tools.ClusterSettings;
+import io.tailwatch.tools.Folders;
+import io.tailwatch.tools.LocalCluster;
+import io.tailwatch.tools.ServerProcess;
+import io.tailwatch.tools.Stint;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A real server process that is restarted with less heap than its saved positions take. */
+@Timeout(300)
+class SmallerHeapTest {
+    private static final String SMALL_HEAP = "-Xmx96m";
+    private static final String LARGE_HEAP = "-Xmx6g";
+    private static final int VEHICLES = 1_000_000;
+    private static final int OPEN_TICKS = 6;
+    private static final int BATCH = 50_000;
+
+    @TempDir
+    Path folder;
+
+    /** The steps before the last restart throw no AssertionError, so none of them can pass for the bug. */
+    @Test
+    @ExpectedToFail(
+            value = "replaying a log larger than the heap ends the server",
+            withExceptions = AssertionError.class)
+    void aServerWhoseLogDoesNotFitItsHeapStaysUpAndSaysSo() throws Exception {
+        Run generated = Run.of(folder, "graph generate --intersections 100 --out @/g");
+        require(generated.exitCode() == 0, generated.err());
+        var settings = new ClusterSettings(1, null, "manual", 1, 4, null, null, null, null);
+        try (LocalCluster cluster = LocalCluster.startTemporary(folder.resolve("g"), settings, 1, Stint.LIGHT);
+                TailwatchClient client = new TailwatchClient(cluster.clientOptions())) {
+            ServerProcess server = cluster.servers().getFirst();
+            // With an empty log the small heap is enough.
+            restart(server, SMALL_HEAP);
+            cluster.awaitReady();
+            restart(server, LARGE_HEAP);
+            cluster.awaitReady();
+            saveOpenTicks(client);
+
+            restart(server, SMALL_HEAP);
+            try {
+                while (server.isAlive() && !namesLackOfMemory(client, server)) {
+                    Thread.sleep(100);
+                }
+                boolean ended = server.process().waitFor(10, TimeUnit.SECONDS);
+                String log = Files.readString(server.log());
+                require(!ended || log.contains("OutOfMemoryError"), "the server ended for another reason:\n" + log);
+
+                assertThat(ended).as("the server ended:%n%s", log).isFalse();
+                assertThat(namesLackOfMemory(client, server)).isTrue();
+            } finally {
+                // A cluster keeps the folder of a server that has crashed.
+                if (!server.isAlive()) {
+                    Folders.delete(cluster.folder().path());
+                }
+            }
+        }
+    }
+
+    /** The JVM reads this variable after its command line, so it overrides the heap given there. */
+    private static void restart(ServerProcess server, String heap) throws IOException {
+        server.kill();
+        String thisProcess = Long.toString(ProcessHandle.current().pid());
+        server.start(Map.of("_JAVA_OPTIONS", heap, ServerProcess.ENDS_WITH, thisProcess));
+    }
+
+    private static void saveOpenTicks(TailwatchClient client) {
+        for (int tick = 0; tick < OPEN_TICKS; tick++) {
+            for (int first = 0; first < VEHICLES; first += BATCH) {
+                long[] vehicles = LongStream.range(first, first + BATCH).toArray();
+                int accepted = client.send(new PositionBatch(tick, vehicles, new int[BATCH], new int[BATCH]))
+                        .join()
+                        .count(Outcome.ACCEPTED);
+                require(accepted == BATCH, "only %d of a batch of tick %d were accepted".formatted(accepted, tick));
+            }
+        }
+    }
+
+    private static boolean namesLackOfMemory(TailwatchClient client, ServerProcess server) throws InterruptedException {
+        try {
+            String problems = client.status(server.url()).path("problems").toString();
+            return problems.contains("memory") || problems.contains("heap");
+        } catch (ClientException notAnswering) {
+            return false;
+        }
+    }
+
+    private static void require(boolean condition, String otherwise) {
+        if (!condition) {
+            throw new IllegalStateException(otherwise);
+        }
+    }
+}
