@@ -202,8 +202,11 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [listener-got-the-next-rider](bug-listener-got-the-next-rider.md) | A listener was given the results of the next rider who had its query's id | Yes |
 | [listeners-froze-the-client](bug-listeners-froze-the-client.md) | On Java 21, listeners that called the client froze it, and one that threw got the same tick for ever | Yes |
 | [lists-passed-unchecked](bug-lists-passed-unchecked.md) | token list and certificate list said that every server had files which none had | Yes |
+| [log-larger-than-the-heap](bug-log-larger-than-the-heap.md) | A server whose saved log does not fit its heap cannot start | No |
+| [lone-founder-rolled-back](bug-lone-founder-rolled-back.md) | A lone founder that is rolled back to before the cluster grew serves alone | No |
 | [long-close-delay-fills-the-heap](bug-long-close-delay-fills-the-heap.md) | With a long close delay, an admitted fleet ran all servers out of heap | Yes |
 | [loops-waited-for-the-disk](bug-loops-waited-for-the-disk.md) | One hung disk stopped a server's loops | Yes |
+| [lost-view-only-in-the-log](bug-lost-view-only-in-the-log.md) | A server without a control replica reports its lost queries only in its log | No |
 | [manual-clock-first-fix](bug-manual-clock-first-fix.md) | One wrong clock can start a manual-clock cluster in another year | No |
 | [map-counted-unknown-ticks](bug-map-counted-unknown-ticks.md) | The live map counted time in the list across unknown ticks | Yes |
 | [map-dropped-the-alarm](bug-map-dropped-the-alarm.md) | In an outage the live map dropped a silent rider's alarm | Yes |

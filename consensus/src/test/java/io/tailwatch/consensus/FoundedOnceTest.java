@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Founders whose disks are empty, or from before the cluster grew. */
 class FoundedOnceTest {
@@ -160,6 +161,30 @@ class FoundedOnceTest {
             assertThat(cluster.findLeader(SHARD)).isEmpty();
             cluster.start(1, 2);
             cluster.awaitWhole(SHARD, 0, 1, 2);
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    @ExpectedToFail(
+            value = "nothing tells a lone founder that it was rolled back",
+            withExceptions = AssertionError.class)
+    void aLoneFounderThatIsRolledBackWithItsConfigurationLeadsNothing() throws IOException {
+        try (var cluster = new TestCluster(folder, 1, 1, TestCluster.WHOLE_LOG)) {
+            cluster.startAll();
+            cluster.commit(SHARD, 5, 8);
+            Path snapshot = cluster.snapshot(0);
+            growToThree(cluster);
+            cluster.stop(0, 1, 2);
+            cluster.rollBack(0, snapshot);
+            Files.deleteIfExists(folder.resolve("grown"));
+
+            cluster.startUnaware(0);
+            await(
+                    "a complaint or a leader",
+                    () -> cluster.reports(0, "may be from before")
+                            || cluster.findLeader(SHARD).isPresent());
+            assertThat(cluster.findLeader(SHARD)).as("the leader").isEmpty();
         }
     }
 
