@@ -107,8 +107,10 @@ class FoundedOnceTest {
             cluster.startAll();
             List<Member> members = List.of(
                     cluster.config.members().getFirst(), LocalNetworks.member(1).withJoining(true));
-            cluster.networks.get(0).liveness().setMembers(1, members);
+            // Only a cluster that has been founded can add a server.
             cluster.commit(SHARD, 5, 8);
+            cluster.networks.get(0).liveness().setMembers(1, members);
+            await("the saved list", () -> Files.exists(cluster.disk(0).resolve("members.json")));
             cluster.stop(0);
 
             cluster.start(0);
