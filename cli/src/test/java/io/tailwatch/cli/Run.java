@@ -1,5 +1,7 @@
 package io.tailwatch.cli;
 
+import java.util.stream.Stream;
+import java.io.IOException;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
@@ -10,9 +12,7 @@ import java.util.Arrays;
 record Run(int exitCode, String out, String err) {
     /** The words of the command are split at spaces, and each {@code @} stands for the folder. */
     static Run of(Path folder, String command) {
-        String[] args = Arrays.stream(command.split(" ", -1))
-                .map(word -> word.replace("@", folder.toString()))
-                .toArray(String[]::new);
+        String[] args = words(folder, command).toArray(String[]::new);
         PrintStream realOut = System.out;
         PrintStream realErr = System.err;
         ByteArrayOutputStream out = new ByteArrayOutputStream();
@@ -25,6 +25,19 @@ record Run(int exitCode, String out, String err) {
             System.setOut(realOut);
             System.setErr(realErr);
         }
+    }
+
+    /** Starts a command as a process of its own, whose output has its errors too. */
+    static Process start(Path folder, String command) throws IOException {
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+        Stream<String> jvm = Stream.of(java, "-cp", System.getProperty("java.class.path"), Main.class.getName());
+        return new ProcessBuilder(Stream.concat(jvm, words(folder, command)).toList())
+                .redirectErrorStream(true)
+                .start();
+    }
+
+    private static Stream<String> words(Path folder, String command) {
+        return Arrays.stream(command.split(" ", -1)).map(word -> word.replace("@", folder.toString()));
     }
 
     /** Runs a command that must succeed, and returns its output. */

@@ -1,5 +1,7 @@
 package io.tailwatch.control;
 
+import io.tailwatch.consensus.LogPlace;
+import java.util.function.BooleanSupplier;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine;
 import io.tailwatch.control.QueryBook.ChangeException;
@@ -42,7 +44,10 @@ public final class Control {
                 command -> command.length,
                 commands -> groups.propose(Groups.CONTROL, ControlEntry.join(commands))
                         .thenApply(ControlEntry::split));
-        peers.serve(Topic.CONTROL_PROPOSE, (_, command) -> lead(command));
+        peers.serve(Topic.CONTROL_PROPOSE, (_, request) -> {
+            ByteReader in = new ByteReader(request);
+            return lead(LogPlace.read(in), in.block());
+        });
         peers.serve(
                 Topic.CONTROL_SEEN,
                 (_, version) ->
@@ -104,15 +109,27 @@ public final class Control {
 
     private CompletableFuture<CommandReply> propose(byte[] command) {
         CompletableFuture<CommandReply> outcome = new CompletableFuture<>();
-        here.loop().execute(() -> Proposal.start(here, view, command, outcome));
+        here.loop().execute(() -> {
+            ByteWriter request = view.reached().write(new ByteWriter(command.length + 32));
+            Proposal.start(here, view, request.block(command).toArray(), outcome);
+        });
         return outcome;
     }
 
-    private CompletableFuture<byte[]> lead(byte[] command) {
-        if (!here.liveness().hasMajority()) {
+    /**
+     * The sender goes by the reply's version, which a view that a restore has undone has passed long ago. It would take
+     * itself for up to date, so it gets no such reply. A new leader may learn of the restore only as it commits.
+     */
+    private CompletableFuture<byte[]> lead(LogPlace sendersView, byte[] command) {
+        BooleanSupplier undone = () -> here.groups().wasUndone(Groups.CONTROL, sendersView);
+        if (!here.liveness().hasMajority() || undone.getAsBoolean()) {
             return CompletableFuture.completedFuture(NOT_PROPOSED);
         }
         return entries.add(command)
+                .thenCompose(reply -> undone.getAsBoolean()
+                        ? CompletableFuture.failedFuture(
+                                new ChangeException(ChangeException.Kind.UNKNOWN, "the cluster has been restored"))
+                        : CompletableFuture.completedFuture(reply))
                 .exceptionallyCompose(failure -> Failures.cause(failure) instanceof Groups.NotProposedException
                         ? CompletableFuture.completedFuture(NOT_PROPOSED)
                         : CompletableFuture.failedFuture(failure));

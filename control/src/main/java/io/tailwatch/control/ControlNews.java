@@ -46,7 +46,8 @@ final class ControlNews {
             ByteReader in = new ByteReader(request);
             Follower follower = new Follower(in.unsigned(), LogPlace.read(in), new CompletableFuture<>());
             here.loop().execute(() -> {
-                if (follower.version() < latest.version()) {
+                if (follower.version() < latest.version()
+                        || here.groups().wasUndone(Groups.CONTROL, follower.reached())) {
                     answer(follower);
                 } else {
                     waiting.add(follower);

@@ -41,12 +41,16 @@ public final class ControlView {
 
     private final CompletableFuture<Void> undone = new CompletableFuture<>();
 
+    /** When it last had all of a voter's reply. */
+    private volatile long followedNanos;
+
     /** How often it has asked for its first state. */
     private int firstAsks;
 
     ControlView(Surroundings here, ControlState founding) {
         this.here = here;
         shown = founding;
+        followedNanos = here.platform().nanos();
         versions = new Thresholds(here.loop());
         fixedTicks = new Thresholds(here.loop());
     }
@@ -57,6 +61,26 @@ public final class ControlView {
 
     ControlState state() {
         return shown;
+    }
+
+    /** On the control loop. */
+    LogPlace reached() {
+        return reached;
+    }
+
+    /**
+     * Whether the control group may be going on without this view, which has then had no news for longer than a voter
+     * keeps silent. With no leader there is none to miss.
+     */
+    public boolean isLeftBehind() {
+        return undone.isDone()
+                || (here.platform().nanos() - followedNanos > Timing.CALL.toNanos()
+                        && here.groups().leader(Groups.CONTROL).isPresent());
+    }
+
+    /** In the form of a voter's checkpoint. It can take seconds. */
+    public byte[] snapshot() {
+        return shown.snapshot();
     }
 
     public ClusterState clusterState() {
@@ -227,6 +251,7 @@ public final class ControlView {
 
     private void followed(ControlState newest) {
         show(newest);
+        followedNanos = here.platform().nanos();
         ask();
     }
 

@@ -67,6 +67,41 @@ class ControlTest {
     }
 
     @Test
+    void aViewThatARestoreHasUndoneAnswersNothingBeforeItHearsOfIt() {
+        cluster.await(add(follower, Query.of(1, 5, 10)));
+        ControlState backup = follower.control.view().state();
+        long entry = cluster.entries();
+        for (int id = 100; id < 110; id++) {
+            cluster.await(add(follower, Query.of(id, id, 10)));
+        }
+        follower.hearsNoNews = true;
+        cluster.await(follower.book.sync());
+        cluster.restore(entry, backup);
+
+        assertFails(follower.book.sync(), Kind.UNAVAILABLE);
+        assertFails(follower.book.add(List.of(Query.of(2, 5, 10)), backup.version(), QueryBook.AT_ONCE), Kind.UNAVAILABLE);
+        assertThat(cluster.entries()).isEqualTo(entry);
+    }
+
+    @Test
+    void aViewIsLeftBehindOnlyWhileItGetsNoNews() {
+        ControlView view = follower.control.view();
+        cluster.await(add(follower, Query.of(1, 5, 10)));
+        for (int millis = 0; millis < 20_000; millis += 100) {
+            cluster.advanceMillis(100);
+            assertThat(view.isLeftBehind()).as("in an idle cluster").isFalse();
+        }
+
+        follower.hearsNoNews = true;
+        cluster.advanceMillis(2 * Timing.CALL.toMillis());
+        assertThat(view.isLeftBehind()).isTrue();
+
+        follower.hearsNoNews = false;
+        cluster.advanceMillis(2 * Timing.CALL.toMillis());
+        assertThat(view.isLeftBehind()).isFalse();
+    }
+
+    @Test
     void aLeaderThatCannotCommitGivesNoVersion() {
         cluster.await(add(follower, Query.of(1, 5, 10)));
         cluster.deposed = true;

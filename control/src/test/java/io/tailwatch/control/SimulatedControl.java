@@ -1,5 +1,6 @@
 package io.tailwatch.control;
 
+import io.tailwatch.consensus.LogPlace;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine;
 import io.tailwatch.model.Schedule;
@@ -38,6 +39,10 @@ final class SimulatedControl {
     long bytesLogged;
 
     private long index;
+    private long term = 1;
+
+    /** The last entry that a restore has kept. */
+    private long restoredAt = Long.MAX_VALUE;
 
     SimulatedControl() {
         servers.subList(0, 3).forEach(server -> voters.add(server.control.newMachine()));
@@ -55,6 +60,14 @@ final class SimulatedControl {
     /** Its server stays up, and is still listed as a voter. */
     void stopLastVoter() {
         voters.removeLast();
+    }
+
+    /** The voters go on in a new term from a state that they had at that entry. */
+    void restore(long entry, ControlState state) {
+        term++;
+        index = entry;
+        restoredAt = entry;
+        voters.forEach(voter -> voter.restore(new Machine.Checkpoint(entry, state.snapshot())));
     }
 
     void advanceMillis(long millis) {
@@ -75,6 +88,9 @@ final class SimulatedControl {
 
         /** While this is set, its proposals wait here. */
         List<Runnable> heldProposals;
+
+        /** While this is set, its calls for news are lost. */
+        boolean hearsNoNews;
 
         Server(int id) {
             this.id = id;
@@ -108,7 +124,7 @@ final class SimulatedControl {
             };
             if (heldProposals != null && topic == Topic.CONTROL_PROPOSE) {
                 heldProposals.add(deliver);
-            } else {
+            } else if (!hearsNoNews || topic != Topic.CONTROL_FOLLOW) {
                 network.after(HOP, deliver);
             }
             network.after(timeout, () -> reply.completeExceptionally(new TimeoutException()));
@@ -144,6 +160,16 @@ final class SimulatedControl {
         @Override
         public List<Integer> replicas(int group) {
             return List.of(0, 1, 2);
+        }
+
+        @Override
+        public LogPlace applied(int group) {
+            return new LogPlace(term, index);
+        }
+
+        @Override
+        public boolean wasUndone(int group, LogPlace place) {
+            return place.term() < term && place.index() > restoredAt;
         }
 
         @Override

@@ -49,6 +49,7 @@ import java.util.stream.Stream;
  */
 public final class Core implements Admin {
     private static final Duration ACCOUNTING_PAUSE = Duration.ofMillis(250);
+    private static final String LEFT_BEHIND = "waiting for news from the control group: this server's queries are out of date";
 
     private final Liveness liveness;
     private final HostedGroups groups;
@@ -192,7 +193,10 @@ public final class Core implements Admin {
         return ticks;
     }
 
-    /** Whether this server has caught up since it last gained a majority. From then on it lags only when others are in trouble. */
+    /**
+     * Whether this server has caught up since it last gained a majority, and still follows the control group. Its replicas
+     * then lag only when others are in trouble.
+     */
     public synchronized boolean ready() {
         caughtUp = liveness.hasMajority()
                 && (caughtUp || (groups.ready() && !view.clusterState().plans().isEmpty()));
@@ -200,7 +204,7 @@ public final class Core implements Admin {
         if (caughtUp) {
             firstReady.complete(null);
         }
-        return caughtUp;
+        return caughtUp && !view.isLeftBehind();
     }
 
     /** Whether this server has had a region since it started, or has waited for one long enough. */
@@ -215,6 +219,7 @@ public final class Core implements Admin {
     public List<String> problems() {
         return Stream.of(
                         retirement.problem().stream().toList(),
+                        view.isLeftBehind() ? List.of(LEFT_BEHIND) : List.<String>of(),
                         groups.problems(),
                         sharedProblems().toList(),
                         log.problems(),

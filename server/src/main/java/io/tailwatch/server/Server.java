@@ -1,5 +1,8 @@
 package io.tailwatch.server;
 
+import io.tailwatch.control.ControlView;
+import io.tailwatch.runtime.disk.DurableFiles;
+import java.io.IOException;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tailwatch.consensus.DataStamp;
@@ -175,7 +178,19 @@ public final class Server implements AutoCloseable {
         if (!closed) {
             LOG.error("The control group has gone on without changes that this server had seen. It starts afresh");
             closeParts();
+            setAside(core().control().view(), options.data());
             assemble(Identity.read(options), options);
+        }
+    }
+
+    /** Beside the lost replicas, so that it is reported as they are: in {@code problems}, until it is moved away. */
+    private static void setAside(ControlView lost, Path data) {
+        Path folder = data.resolve("raft").resolve("lost-queries-" + System.currentTimeMillis());
+        try {
+            DurableFiles.createFolder(folder);
+            DurableFiles.replace(folder.resolve("control-state"), lost.snapshot());
+        } catch (IOException failure) {
+            LOG.error("The lost queries could not be kept in {}", folder, failure);
         }
     }
 

@@ -29,6 +29,7 @@ record ServerStatus(
         String commit,
         String clusterId,
         @Nullable String history,
+        long restoredMs,
         String graph,
         @Nullable String tokensDigest,
         List<KeyFiles.Summary> certificates,
@@ -79,6 +80,8 @@ record ServerStatus(
                 Build.COMMIT,
                 config.clusterId(),
                 groups.history().orElse(null),
+                // After the history, so that it is never an earlier one's.
+                groups.brokenAtMillis(),
                 graph,
                 secrets.tokensDigest(),
                 secrets.certificates(),

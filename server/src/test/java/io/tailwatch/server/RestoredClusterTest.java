@@ -1,5 +1,8 @@
 package io.tailwatch.server;
 
+import org.junit.jupiter.api.Timeout;
+import java.util.stream.IntStream;
+import java.util.function.Supplier;
 import static io.tailwatch.transport.LocalNetworks.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,7 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Whole servers on real sockets and disks, of which two are restored from a backup while the third runs on. */
 class RestoredClusterTest {
-    private final ClusterConfig config = LocalNetworks.config(3, 1, 6, Schedule.MANUAL);
+    private ClusterConfig config = LocalNetworks.config(3, 1, 6, Schedule.MANUAL);
     private final Map<Integer, Server> running = new TreeMap<>();
     private final Relays relays = new Relays();
     private final HttpClient http = HttpClient.newHttpClient();
@@ -90,6 +93,62 @@ class RestoredClusterTest {
                     && !history.asText().equals(before);
         });
         await("the report", () -> get(2, "/v1/status").toString().contains("saved data was lost"));
+    }
+
+    @Test
+    @Timeout(300)
+    void aServerWithNoReplicaReportsItsLostQueriesAndEndsTheirStreams() throws IOException, InterruptedException {
+        config = LocalNetworks.config(6, 1, 6, Schedule.MANUAL);
+        GraphFolder.write(CityGenerator.generate(200, 3), folder.resolve("graph"));
+        int[] all = IntStream.range(0, 6).toArray();
+        start(all);
+        addQuery(0, 1);
+        stop(all);
+        int bystander = IntStream.of(all)
+                .filter(server -> Files.notExists(raft(server).resolve("group-0")))
+                .findFirst()
+                .orElseThrow();
+        int[] restored = IntStream.of(all).filter(id -> id != bystander).toArray();
+        for (int server : restored) {
+            copy(raft(server), folder.resolve("backup-" + server));
+        }
+        start(all);
+        for (int query = 100; query < 130; query++) {
+            addQuery(bystander, query);
+        }
+        assertThat(get(bystander, "/v1/status").path("restored_ms").asLong(-1)).isZero();
+        HttpRequest results = request(bystander, "/v1/queries/100/results").build();
+        HttpResponse<Stream<String>> stream = http.send(results, HttpResponse.BodyHandlers.ofLines());
+        assertThat(stream.statusCode()).isEqualTo(200);
+
+        stop(restored);
+        for (int server : restored) {
+            DurableFiles.deleteTree(raft(server));
+            copy(folder.resolve("backup-" + server), raft(server));
+            Files.createFile(raft(server).resolve("accept-loss"));
+        }
+        start(restored);
+
+        // 204 would say that the query had run its course.
+        await("the stream's refusal", () -> {
+            int status = http.sendAsync(results, HttpResponse.BodyHandlers.discarding())
+                    .handle((reply, failure) -> failure == null ? reply.statusCode() : 503)
+                    .join();
+            assertThat(status).isIn(404, 503, 504);
+            return status == 404;
+        });
+        assertThat(stream.body()).noneMatch(line -> line.startsWith("data:"));
+        Supplier<String> problems =
+                () -> get(bystander, "/v1/status").path("problems").toString();
+        await("the report", () -> problems.get().matches(".*saved data was lost[^\"]*lost-queries-.*"));
+        await("the time of the restore", () -> get(bystander, "/v1/status").path("restored_ms").asLong() > 0);
+
+        try (var kept = Files.newDirectoryStream(raft(bystander), "lost-*")) {
+            for (Path lost : kept) {
+                Files.move(lost, folder.resolve(lost.getFileName()));
+            }
+        }
+        await("the end of the report", () -> problems.get().equals("[]"));
     }
 
     @Test

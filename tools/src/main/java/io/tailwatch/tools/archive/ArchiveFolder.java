@@ -50,10 +50,6 @@ public record ArchiveFolder(Path path) {
         boolean isSameCluster(Origin other) {
             return clusterId.equals(other.clusterId) && graph.equals(other.graph) && window == other.window;
         }
-
-        Origin servingFrom(long tick) {
-            return new Origin(format, clusterId, graph, window, history, tick);
-        }
     }
 
     interface FrameVisitor {

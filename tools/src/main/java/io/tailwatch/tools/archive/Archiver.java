@@ -149,21 +149,31 @@ public final class Archiver {
 
         source = clusterId + " " + history;
         requireSource(sourceOf(page));
-        // A cluster that has just been restored is still at its backup's tick.
-        long currentTick = status.path("clock").asText().equals("manual")
-                ? status.path("fixed_through").asLong() + 1
-                : status.path("now_ms").asLong() / status.path("tick_ms").asLong();
+        requireSource(sourceOf(status));
+        // In a new archive no other history has a claim to any tick, but the log may reach back before a restore.
+        boolean isNew = !histories.first().exists();
         ArchiveFolder claimed = histories.claim(new ArchiveFolder.Origin(
                 ArchiveFolder.FORMAT,
                 clusterId,
                 status.path("graph").asText(),
                 status.path("window").asInt(),
                 history,
-                currentTick));
+                isNew ? firstTickOfHistory(status) : tickAt(status, "now_ms")));
         if (!claimed.equals(folder)) {
             open(claimed);
             out.accept("The cluster has been restored or upgraded. This history of it is kept in " + claimed.path());
         }
+    }
+
+    private static long firstTickOfHistory(JsonNode status) {
+        return status.path("restored_ms").asLong() == 0 ? 0 : tickAt(status, "restored_ms");
+    }
+
+    /** The manual clock has no tick for a time, so there it is the current one. After a restore that is the backup's. */
+    private static long tickAt(JsonNode status, String time) {
+        return status.path("clock").asText().equals("manual")
+                ? status.path("fixed_through").asLong() + 1
+                : status.path(time).asLong() / status.path("tick_ms").asLong();
     }
 
     private static String sourceOf(JsonNode page) {

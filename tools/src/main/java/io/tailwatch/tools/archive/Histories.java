@@ -39,7 +39,7 @@ public record Histories(ArchiveFolder first) {
     /** The folder of that history, which is made if need be. Refuses another cluster. */
     ArchiveFolder claim(ArchiveFolder.Origin cluster) throws IOException {
         if (!first.exists()) {
-            first.create(cluster.servingFrom(0));
+            first.create(cluster);
         }
         if (!first.origin().isSameCluster(cluster)) {
             throw new BadInputException(

@@ -220,7 +220,7 @@ class ArchiveTest {
         archive = histories.claim(restored);
         write(50, 299, query(6, 10, null));
 
-        assertThat(histories.claim(restored.servingFrom(300)))
+        assertThat(histories.claim(new ArchiveFolder.Origin(2, "test", restored.graph(), WINDOW, "restored", 300)))
                 .isEqualTo(archive)
                 .isNotEqualTo(before);
         assertThat(histories.serving(60, 99)).isEqualTo(before);

@@ -30,6 +30,7 @@ class ArchiverTest {
             List.of(new Answering("a", "first", 4), new Answering("a", "restored", 9), new Answering("b", "first", 20));
 
     private int turn;
+    private String clock = "\"clock\":\"manual\"";
 
     private void answer(HttpExchange exchange) throws IOException {
         byte[] body;
@@ -44,8 +45,8 @@ class ArchiverTest {
             body = PositionBatchCodec.encode(new PositionBatch.Builder(tick).build());
         } else {
             body = """
-                    {"cluster_id":"%s","history":"%s","graph":"g","window":2,"clock":"manual",
-                     "fixed_through":20,"forgotten_through":-1,"queries":[]}""".formatted(TURNS.get(turn).cluster(), TURNS.get(turn).history())
+                    {"cluster_id":"%s","history":"%s","graph":"g","window":2,%s,
+                     "fixed_through":20,"forgotten_through":-1,"queries":[]}""".formatted(TURNS.get(turn).cluster(), TURNS.get(turn).history(), clock)
                     .getBytes(UTF_8);
         }
         exchange.sendResponseHeaders(200, body.length);
@@ -55,6 +56,32 @@ class ArchiverTest {
 
     @Test
     void keepsARestoredClustersTicksApartAndStopsAtAnotherCluster(@TempDir Path folder) throws IOException {
+        ArchiveFolder archive = archiveAllTurns(folder);
+
+        assertThat(archive.lastTick()).hasValue(4);
+        assertThat(new Histories(archive).numbered(2).firstGap(0, 10)).hasValue("tick 10");
+        assertThat(new Histories(archive).serving(0, 4)).isEqualTo(archive);
+    }
+
+    @Test
+    void aNewArchiveIsNoEvidenceOfTicksFromBeforeARestore(@TempDir Path folder) throws IOException {
+        clock = "\"clock\":\"wall\",\"tick_ms\":1000,\"now_ms\":21000,\"restored_ms\":3200";
+        Histories histories = new Histories(archiveAllTurns(folder));
+
+        assertThatThrownBy(() -> histories.serving(1, 2)).hasMessageContaining("only from tick 3");
+        assertThatThrownBy(() -> histories.serving(2, 4)).hasMessageContaining("history 1 served ticks 3 to 4");
+        assertThat(histories.serving(3, 4)).isEqualTo(histories.first());
+    }
+
+    @Test
+    void onTheManualClockAnyClosedTickMayBeFromBeforeTheRestore(@TempDir Path folder) throws IOException {
+        clock += ",\"restored_ms\":3200";
+        Histories histories = new Histories(archiveAllTurns(folder));
+
+        assertThatThrownBy(() -> histories.serving(3, 4)).hasMessageContaining("only from tick 21");
+    }
+
+    private ArchiveFolder archiveAllTurns(Path folder) throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/", this::answer);
         server.start();
@@ -69,8 +96,6 @@ class ArchiverTest {
         } finally {
             server.stop(0);
         }
-
-        assertThat(archive.lastTick()).hasValue(4);
-        assertThat(new Histories(archive).numbered(2).firstGap(0, 10)).hasValue("tick 10");
+        return archive;
     }
 }
