@@ -11,4 +11,4 @@
 
 **Cost.** None.
 
-**Tests.** `MembersTest.aRepeatIssuesTheKeysThatARefusedRivalDeleted` and `aFoundersAddressIsRefused`. Both failed before the fix. The lock has no test of its own.
+**Tests.** `MembersTest.aRepeatIssuesTheKeysThatARefusedRivalDeleted` and `aFoundersAddressIsRefused`. Both failed before the fix. `TwoAddServersTest` fails without the lock.
