@@ -227,6 +227,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [one-end-ended-two-queries](bug-one-end-ended-two-queries.md) | Behind a proxy that repeats, one `endQuery` also ended another backend's later query | Yes |
 | [one-phone-takes-all-streams](bug-one-phone-takes-all-streams.md) | One phone's token could take all of a server's streams | Yes |
 | [open-ticks-before-the-first](bug-open-ticks-before-the-first.md) | On the manual clock, ticks before the first named one could fill the heap | Yes |
+| [osmnx-lengths-unchecked](bug-osmnx-lengths-unchecked.md) | OSMnx tables passed with lengths in any unit | Yes |
 | [osmnx-line-reversed](bug-osmnx-line-reversed.md) | An OSMnx line that ran from v to u was joined to the wrong ends | Yes |
 | [outputs-overwrote-inputs](bug-outputs-overwrote-inputs.md) | Commands overwrote their inputs, and left half an output | Yes |
 | [partly-cut-server-keeps-its-lease](bug-partly-cut-server-keeps-its-lease.md) | A server that kept only its neighbours accepted work for over 3 s | Yes |

@@ -49,9 +49,6 @@ public enum GraphCheck {
     public static RoadGraph checked(Path folder, RoadGraph graph) {
         Path edges = GraphFolder.file(folder, GraphFolder.EDGES);
         requireScoresToFit(edges, graph);
-        if (OsmnxTables.isEdgeTable(edges)) {
-            return graph;
-        }
         List<String> waived = waived(folder.resolve(ACCEPTED));
         Function<GraphCheck, Optional<String>> complaint = check -> waived.contains(check.word())
                 ? Optional.empty()
@@ -82,6 +79,9 @@ public enum GraphCheck {
 
     private Optional<String> failure(Path edges, RoadGraph graph) {
         try (CsvTable table = CsvTable.open(edges)) {
+            if (this != LENGTHS && OsmnxTables.isEdgeTable(table)) {
+                return Optional.empty(); // reading it has merged the mirrors and made the bends nodes
+            }
             return switch (this) {
                 case LENGTHS ->
                     table.hasCommas()
@@ -103,13 +103,13 @@ public enum GraphCheck {
     /** Where the column leaves it open whether 1,250 is a fraction, the straight lines must show that it is. */
     private static Optional<String> thousands(Path edges, RoadGraph graph) {
         try (CsvTable table = CsvTable.open(edges)) {
-            int id = table.column("id");
-            int length = table.column("length_m");
+            LengthRows rows = LengthRows.of(table, graph);
+            int length = rows.column();
             long leadOfFractions = 0;
             while (table.next()) {
-                double metres = table.decimal(length, -1, Double.MAX_VALUE);
+                double metres = rows.length();
                 if (table.mayPartThousands(length)) {
-                    double straight = graph.straightMetres(edgeOf(table, id, graph));
+                    double straight = rows.straightMetres();
                     leadOfFractions += straight > 0 && metres > straight / 10 ? 1 : -1;
                 }
             }
@@ -123,22 +123,18 @@ public enum GraphCheck {
         long likeMetres = Arrays.stream(sample)
                 .filter(edge -> Math.abs(Math.log(graph.lengthDm(edge) / 10.0 / graph.straightMetres(edge))) < 0.7)
                 .count();
-        if (2 * likeMetres > sample.length) {
+        // Most of an OSMnx graph's edges are parts of bends, whose lengths are not from the table.
+        if (2 * likeMetres > sample.length && !OsmnxTables.isEdgeTable(table)) {
             return Optional.empty();
         }
         LengthUnits units = new LengthUnits();
-        int id = table.column("id");
-        int length = table.column("length_m");
+        LengthRows rows = LengthRows.of(table, graph);
         while (table.next()) {
-            int edge = edgeOf(table, id, graph);
-            units.add(
-                    table.decimal(length, -1, Double.MAX_VALUE),
-                    graph.straightMetres(edge),
-                    graph.lat(graph.from(edge)));
+            units.add(rows.length(), rows.straightMetres(), rows.lat());
         }
         return units.plainUnit()
-                .map(unit ->
-                        "length_m must be metres, but against the straight lines between nodes it looks like " + unit);
+                .map(unit -> rows.name()
+                        + " must be metres, but against the straight lines between nodes it looks like " + unit);
     }
 
     /** Parallel edges are valid, so it takes a good share of the rows, or a directed graph's two-way street, to refuse. */
@@ -211,7 +207,7 @@ public enum GraphCheck {
         return Optional.empty();
     }
 
-    private static int edgeOf(CsvTable table, int idColumn, RoadGraph graph) {
+    static int edgeOf(CsvTable table, int idColumn, RoadGraph graph) {
         int edge = graph.edgeIndex((int) table.integer(idColumn, 0, Integer.MAX_VALUE));
         if (edge < 0) {
             throw table.error("the graph changed while it was being read");

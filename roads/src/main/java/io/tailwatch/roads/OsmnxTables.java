@@ -22,8 +22,12 @@ final class OsmnxTables {
 
     static boolean isEdgeTable(Path file) {
         try (CsvTable table = CsvTable.open(file)) {
-            return table.has("u") && table.has("v") && !(table.has("from") && table.has("length_m"));
+            return isEdgeTable(table);
         }
+    }
+
+    static boolean isEdgeTable(CsvTable table) {
+        return table.has("u") && table.has("v") && !(table.has("from") && table.has("length_m"));
     }
 
     static void readEdges(Path file, Long2IntOpenHashMap nodeById, GraphBuilder builder) {

@@ -88,6 +88,26 @@ class MisreadGraphTest {
         assertThatThrownBy(() -> osmnx("1 0", "1 0.001", "1.004 0")).hasMessageContaining("between the nodes u and v");
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                ", | 0.003 | 0.012 | degrees",
+                ", | 0.334 | 1.334 | kilometres",
+                "; | 334 | 1.334 | thousands separator"
+            })
+    void osmnxLengthsAreCheckedToo(String separator, String first, String second, String cause) throws IOException {
+        Files.writeString(folder.resolve("nodes.csv"), "osmid,y,x\n1,50,0\n2,50.003,0\n3,50.015,0\n");
+        Files.writeString(
+                folder.resolve("edges.csv"),
+                "u|v|length\n1|2|%s\n2|3|%s\n".formatted(first, second).replace("|", separator));
+        assertThatThrownBy(() -> GraphFolder.read(folder)).hasMessageContaining(cause);
+
+        GraphCheck.LENGTHS.waive(folder);
+
+        assertThat(GraphFolder.read(folder).edgeCount()).isEqualTo(2);
+    }
+
     @Test
     void aWriteThatWasCutOffBetweenItsRenamesIsFinished() throws IOException {
         road(",", "100", "100");
