@@ -13,4 +13,4 @@ A server is unready, and says so in `problems`, while its view is undone, or has
 
 **Cost.** The message `CONTROL_PROPOSE` has changed. After all control voters were away for 5 s, the other servers can be unready for a round trip once there is a leader.
 
-**Tests.** `ControlTest.aViewThatARestoreHasUndoneAnswersNothingBeforeItHearsOfIt` and `aViewIsLeftBehindOnlyWhileItGetsNoNews`.
+**Tests.** `ControlTest.aViewThatARestoreHasUndoneAnswersNothingBeforeItHearsOfIt` and `aViewIsLeftBehindOnlyWhileItGetsNoNews`, and `LeftBehindTest`.

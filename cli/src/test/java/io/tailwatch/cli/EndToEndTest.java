@@ -1,9 +1,5 @@
 package io.tailwatch.cli;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.List;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -19,6 +15,10 @@ import io.tailwatch.tools.Stint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -210,7 +210,8 @@ class EndToEndTest {
                 Thread.sleep(50);
             }
             benchUntilChecked(
-                    1, "--cluster @/secure --vehicles 300 --queries 20 --streams 2 --churn 2 --json --warmup 2 --ticks 3");
+                    1,
+                    "--cluster @/secure --vehicles 300 --queries 20 --streams 2 --churn 2 --json --warmup 2 --ticks 3");
 
             assertThat(Run.succeeding(folder, "status --cluster @/secure")).contains("https://127.0.0.1");
             assertThat(Run.of(folder, "status --url " + client.servers().getFirst())

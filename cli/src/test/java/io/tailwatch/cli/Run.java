@@ -1,12 +1,12 @@
 package io.tailwatch.cli;
 
-import java.util.stream.Stream;
-import java.io.IOException;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.stream.Stream;
 
 /** What a command printed, run in this JVM. Any servers that it starts are real processes. */
 record Run(int exitCode, String out, String err) {

@@ -1,8 +1,7 @@
 package io.tailwatch.control;
 
-import io.tailwatch.consensus.LogPlace;
-import java.util.function.BooleanSupplier;
 import io.tailwatch.consensus.Groups;
+import io.tailwatch.consensus.LogPlace;
 import io.tailwatch.consensus.Machine;
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.model.wire.ByteReader;
@@ -19,6 +18,7 @@ import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Topic;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 
 /** The control group from any server: takes commands to its leader, and serves as a voter where this server is one. */
 public final class Control {

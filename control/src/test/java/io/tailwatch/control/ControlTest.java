@@ -79,7 +79,8 @@ class ControlTest {
         cluster.restore(entry, backup);
 
         assertFails(follower.book.sync(), Kind.UNAVAILABLE);
-        assertFails(follower.book.add(List.of(Query.of(2, 5, 10)), backup.version(), QueryBook.AT_ONCE), Kind.UNAVAILABLE);
+        assertFails(
+                follower.book.add(List.of(Query.of(2, 5, 10)), backup.version(), QueryBook.AT_ONCE), Kind.UNAVAILABLE);
         assertThat(cluster.entries()).isEqualTo(entry);
     }
 

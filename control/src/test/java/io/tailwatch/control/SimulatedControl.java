@@ -1,7 +1,7 @@
 package io.tailwatch.control;
 
-import io.tailwatch.consensus.LogPlace;
 import io.tailwatch.consensus.Groups;
+import io.tailwatch.consensus.LogPlace;
 import io.tailwatch.consensus.Machine;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.runtime.Loop;

@@ -49,7 +49,8 @@ import java.util.stream.Stream;
  */
 public final class Core implements Admin {
     private static final Duration ACCOUNTING_PAUSE = Duration.ofMillis(250);
-    private static final String LEFT_BEHIND = "waiting for news from the control group: this server's queries are out of date";
+    private static final String LEFT_BEHIND =
+            "waiting for news from the control group: this server's queries are out of date";
 
     private final Liveness liveness;
     private final HostedGroups groups;

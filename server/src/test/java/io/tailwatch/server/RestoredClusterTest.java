@@ -1,8 +1,5 @@
 package io.tailwatch.server;
 
-import org.junit.jupiter.api.Timeout;
-import java.util.stream.IntStream;
-import java.util.function.Supplier;
 import static io.tailwatch.transport.LocalNetworks.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,9 +26,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Whole servers on real sockets and disks, of which two are restored from a backup while the third runs on. */
@@ -141,7 +141,9 @@ class RestoredClusterTest {
         Supplier<String> problems =
                 () -> get(bystander, "/v1/status").path("problems").toString();
         await("the report", () -> problems.get().matches(".*saved data was lost[^\"]*lost-queries-.*"));
-        await("the time of the restore", () -> get(bystander, "/v1/status").path("restored_ms").asLong() > 0);
+        await(
+                "the time of the restore",
+                () -> get(bystander, "/v1/status").path("restored_ms").asLong() > 0);
 
         try (var kept = Files.newDirectoryStream(raft(bystander), "lost-*")) {
             for (Path lost : kept) {
