@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Command.EndFeed.class),
     @JsonSubTypes.Type(Command.Rewind.class),
     @JsonSubTypes.Type(Command.KeepEnded.class),
+    @JsonSubTypes.Type(Command.Leap.class),
     @JsonSubTypes.Type(Command.SetZones.class)
 })
 public sealed interface Command {
@@ -78,6 +79,23 @@ public sealed interface Command {
 
     /** Keeps ended queries for at least this many ticks. It is an entry, so that older ones apply as they did. */
     record KeepEnded(int ticks) implements Command {}
+
+    /** Raises the version to this one, unless it is past it. The leader begins every entry with one. */
+    record Leap(long version) implements Command {
+        private static final int VERSIONS_PER_MILLISECOND = 1000;
+
+        /** Whatever a clock says, versions stay exact in JavaScript. */
+        private static final long LATEST_MILLIS = (1L << 52) / VERSIONS_PER_MILLISECOND;
+
+        /**
+         * Versions keep up with the time, so a restored cluster gives out none that it has lost, and they stay in order
+         * with those. The last digits tell apart two clusters that make a change at one moment.
+         */
+        static Leap at(long nowMillis, String clusterId) {
+            return new Leap(Math.min(nowMillis, LATEST_MILLIS) * VERSIONS_PER_MILLISECOND
+                    + Math.floorMod(clusterId.hashCode(), VERSIONS_PER_MILLISECOND));
+        }
+    }
 
     record Name(long tick) implements Command {}
 

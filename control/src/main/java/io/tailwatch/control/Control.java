@@ -1,5 +1,7 @@
 package io.tailwatch.control;
 
+import java.util.List;
+import java.util.stream.Stream;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine;
 import io.tailwatch.control.QueryBook.ChangeException;
@@ -40,8 +42,7 @@ public final class Control {
         entries = new Batcher<>(
                 here.loop(),
                 command -> command.length,
-                commands -> groups.propose(Groups.CONTROL, ControlEntry.join(commands))
-                        .thenApply(ControlEntry::split));
+                commands -> append(Command.Leap.at(liveness.nowMillis(), config.clusterId()), commands));
         peers.serve(Topic.CONTROL_PROPOSE, (_, command) -> lead(command));
         peers.serve(
                 Topic.CONTROL_SEEN,
@@ -106,6 +107,14 @@ public final class Control {
         CompletableFuture<CommandReply> outcome = new CompletableFuture<>();
         here.loop().execute(() -> Proposal.start(here, view, command, outcome));
         return outcome;
+    }
+
+    private CompletableFuture<List<byte[]>> append(Command.Leap leap, List<byte[]> commands) {
+        List<byte[]> all =
+                Stream.concat(Stream.of(Json.write(leap)), commands.stream()).toList();
+        return here.groups()
+                .propose(Groups.CONTROL, ControlEntry.join(all))
+                .thenApply(replies -> ControlEntry.split(replies).subList(1, all.size()));
     }
 
     private CompletableFuture<byte[]> lead(byte[] command) {

@@ -12,9 +12,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A voter's replica. */
 final class ControlMachine implements Machine {
+    /** A command, and the version that it was applied to. */
+    record Applied(long toVersion, byte[] command) {}
+
     interface Listener {
         /** There are no commands if the state comes from a checkpoint, or the replica has gone. */
-        void reached(List<byte[]> commands, ControlState state);
+        void reached(List<Applied> commands, ControlState state);
     }
 
     /** A checkpoint is due once the log has grown by this share of it, so that both cost in proportion to change. */
@@ -44,9 +47,10 @@ final class ControlMachine implements Machine {
     public byte[] apply(long index, ByteBuffer entry) {
         byte[] bytes = new byte[entry.remaining()];
         entry.get(bytes);
-        List<byte[]> commands = ControlEntry.split(bytes);
+        List<Applied> commands = new ArrayList<>();
         List<byte[]> replies = new ArrayList<>();
-        for (byte[] command : commands) {
+        for (byte[] command : ControlEntry.split(bytes)) {
+            commands.add(new Applied(state.version(), command));
             Transition.Outcome outcome = Transition.apply(state, command);
             state = outcome.state();
             replies.add(Json.write(outcome.reply()));

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes what this server's voter has applied on to the servers that follow it. It runs on the control loop. */
 final class ControlNews {
-    /** A reply starts with one of these, and how far the voter has got. The commands after the version asked for follow as blocks. */
+    /** A reply starts with one of these, and how far the voter has got. The commands after the version asked for follow, each after the version that it applies to. */
     static final int COMMANDS = 0;
 
     static final int ASK_FOR_SNAPSHOT = 1;
@@ -33,6 +33,8 @@ final class ControlNews {
     private record Follower(long version, LogPlace reached, CompletableFuture<byte[]> reply) {}
 
     private final Surroundings here;
+
+    /** By the version that each applies to. */
     private final TreeMap<Long, byte[]> recent = new TreeMap<>();
     private final List<Follower> waiting = new ArrayList<>();
     private ControlState latest;
@@ -58,16 +60,16 @@ final class ControlNews {
         here.loop().every(Timing.CALL.dividedBy(2), this::answerAll);
     }
 
-    void add(List<byte[]> commands, ControlState after) {
-        long version = after.version() - commands.size();
+    void add(List<ControlMachine.Applied> commands, ControlState after) {
+        long version = commands.isEmpty() ? after.version() : commands.getFirst().toVersion();
         if (version != latest.version()) {
             recent.clear();
             recentBytes = 0;
         }
         latest = after;
-        for (byte[] command : commands) {
-            recent.put(++version, command);
-            recentBytes += command.length + BYTES_TO_HOLD_A_COMMAND;
+        for (ControlMachine.Applied applied : commands) {
+            recent.put(applied.toVersion(), applied.command());
+            recentBytes += applied.command().length + BYTES_TO_HOLD_A_COMMAND;
         }
         while (recentBytes > RECENT_BYTES) {
             recentBytes -= recent.pollFirstEntry().getValue().length + BYTES_TO_HOLD_A_COMMAND;
@@ -83,14 +85,14 @@ final class ControlNews {
     private void answer(Follower follower) {
         long version = follower.version();
         // Replaying from the start would show a server every old map and list of members on the way.
-        boolean tooFarBehind = version < latest.version() && (version == 0 || !recent.containsKey(version + 1));
+        boolean tooFarBehind = version < latest.version() && (version == 0 || !recent.containsKey(version));
         LogPlace applied = here.groups().applied(Groups.CONTROL);
         boolean undone = here.groups().wasUndone(Groups.CONTROL, follower.reached());
         int kind = undone ? UNDONE : tooFarBehind ? ASK_FOR_SNAPSHOT : COMMANDS;
         ByteWriter out = applied.write(new ByteWriter(256).unsigned(kind));
         if (kind == COMMANDS) {
-            for (byte[] command : recent.tailMap(version, false).values()) {
-                if (out.block(command).size() >= REPLY_BYTES) {
+            for (var next : recent.tailMap(version).entrySet()) {
+                if (out.unsigned(next.getKey()).block(next.getValue()).size() >= REPLY_BYTES) {
                     break;
                 }
             }

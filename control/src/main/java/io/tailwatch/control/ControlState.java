@@ -11,7 +11,7 @@ import java.util.stream.LongStream;
 /**
  * What the control log adds up to. Immutable: a {@link Transition} gives the next one, which shares nearly all of it.
  *
- * @param version how many commands have been applied
+ * @param version rises with every command: by one, or by a {@link Command.Leap}
  * @param endedKeptTicks see {@link Command.KeepEnded}
  * @param recentlyFixed wall clock: the last few values of {@link ClusterState#fixedThrough}, oldest first
  */

@@ -205,9 +205,10 @@ public final class ControlView {
             return;
         }
         ControlState newest = shown;
-        for (long version = from + 1; news.hasMore(); version++) {
+        while (news.hasMore()) {
+            long toVersion = news.unsigned();
             byte[] command = news.block();
-            if (version == newest.version() + 1) {
+            if (toVersion == newest.version()) {
                 newest = Transition.apply(newest, command).state();
             }
         }

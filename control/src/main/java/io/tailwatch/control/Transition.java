@@ -37,7 +37,7 @@ final class Transition {
     /** A change can be put off by this many ticks: one, and one more for another cluster's clock. Part of the log's format. */
     private static final int MOST_TICKS_PUT_OFF = 2;
 
-    private final long version;
+    private long version;
     private ClusterState clusterState;
     private int endedKeptTicks;
     private List<Long> recentlyFixed;
@@ -94,6 +94,7 @@ final class Transition {
                 noteChange(RecentChanges.keyOfRefusal(firstId), since);
             case Command.Fix(long tick) -> fix(tick);
             case Command.KeepEnded(int ticks) -> endedKeptTicks = ticks;
+            case Command.Leap(long least) -> version = Math.max(version, least);
             case Command.Name(long tick) -> clusterState = clusterState.naming(tick);
             case Command.Publish publish -> clusterState = clusterState.publishing(publish);
             case Command.Rewind(long tick) -> clusterState = clusterState.rewinding(tick);

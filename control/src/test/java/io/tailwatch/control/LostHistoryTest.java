@@ -1,0 +1,71 @@
+package io.tailwatch.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tailwatch.model.Query;
+import io.tailwatch.model.StandingQuery;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A cluster goes on a minute later from a backup that has no query. Id 7 then goes to another rider. */
+class LostHistoryTest {
+    private static final Query FIRST = Query.of(7, 5, 10);
+    private static final Query SECOND = Query.of(7, 6, 10);
+
+    private final SimulatedControl lost = new SimulatedControl();
+    private final SimulatedControl restored = new SimulatedControl();
+
+    private static QueryBook book(SimulatedControl cluster) {
+        return cluster.servers.getLast().book;
+    }
+
+    private static long version(SimulatedControl cluster) {
+        return cluster.await(book(cluster).version());
+    }
+
+    private static StandingQuery add(SimulatedControl cluster, Query query) {
+        return cluster.await(book(cluster).add(List.of(query), version(cluster)))
+                .getFirst();
+    }
+
+    @BeforeEach
+    void restore() {
+        restored.advanceMillis(60_000);
+    }
+
+    private void assertThatEndIsRefused(OptionalLong addedVersion, long unchangedSince) {
+        assertThatThrownBy(
+                        () -> restored.await(book(restored).end(7, addedVersion, unchangedSince, QueryBook.AT_ONCE)))
+                .hasMessageContaining("query 7");
+        assertThat(book(restored).standing(-1, 10).queries())
+                .map(StandingQuery::query)
+                .containsExactly(SECOND);
+    }
+
+    @Test
+    void aLostQuerysVersionNamesNoOther() {
+        long addedVersion = add(lost, FIRST).addedVersion();
+        add(restored, SECOND);
+
+        assertThatEndIsRefused(OptionalLong.of(addedVersion), version(restored));
+    }
+
+    @Test
+    void aChangeThatNamesALostVersionUndoesNoLaterOne() {
+        add(lost, FIRST);
+        long since = version(lost);
+        add(restored, SECOND);
+        version(restored);
+
+        assertThatEndIsRefused(OptionalLong.empty(), since);
+    }
+
+    @Test
+    void twoClustersDifferAtOneMomentAndNoClockTakesAVersionPastJavaScript() {
+        assertThat(Command.Leap.at(1000, "one")).isNotEqualTo(Command.Leap.at(1000, "other"));
+        assertThat(Command.Leap.at(Long.MAX_VALUE, "one").version()).isBetween(0L, 1L << 53);
+    }
+}
