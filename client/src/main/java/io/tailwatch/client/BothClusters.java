@@ -18,7 +18,11 @@ record BothClusters<T>(Optional<T> first, Optional<T> second) {
         T make(QueryChange change) throws InterruptedException;
     }
 
-    static <T> BothClusters<T> change(Destinations clusters, Step<T> onFirst, Step<T> onSecond)
+    interface SecondStep<T> {
+        T make(CopiedChange copy, Optional<T> first) throws InterruptedException;
+    }
+
+    static <T> BothClusters<T> change(Destinations clusters, Step<T> onFirst, SecondStep<T> onSecond)
             throws InterruptedException {
         Cluster old = clusters.all().get(0);
         Backoff backoff = new Backoff(old.router.options.giveUpAfter());
@@ -41,7 +45,7 @@ record BothClusters<T>(Optional<T> first, Optional<T> second) {
         try {
             QueryChange change = new QueryChange(next.router, backoff);
             change.takeEffectAfter(afterTick);
-            return new BothClusters<>(first, Optional.of(onSecond.make(change)));
+            return new BothClusters<>(first, Optional.of(onSecond.make(new CopiedChange(old, change), first)));
         } catch (ClientException failure) {
             if (!next.isLeft()) {
                 throw first.isPresent() ? failure.afterAnEffect() : failure;

@@ -24,16 +24,14 @@ record Comparison(Router old, Router next, Backoff backoff) {
 
     private static final int MOST_NAMED = 10;
 
-    private record Page(List<ShownQuery> queries, @Nullable Long nextAfter) {}
-
     /** For subscriptions to feeds, which any backend may have changed. A dead old cluster holds nobody back. */
     void requireAlike(Predicate<String> feeds) throws InterruptedException {
         if (!old.lastReply(Call.of("GET", "/v1/queries/version"), backoff.atMost(Destinations.STANDBY_PATIENCE))
                 .isSuccess()) {
             return;
         }
-        Map<Long, Query> onOld = standing(old);
-        Map<Long, Query> onNew = standing(next);
+        Map<Long, Query> onOld = ShownQuery.standing(old, backoff);
+        Map<Long, Query> onNew = ShownQuery.standing(next, backoff);
         List<Long> suspects = Stream.concat(onOld.values().stream(), onNew.values().stream())
                 .filter(query -> feeds.test(query.feed()))
                 .map(Query::id)
@@ -51,8 +49,8 @@ record Comparison(Router old, Router next, Backoff backoff) {
     private SortedSet<Long> differing(Collection<Long> ids) throws InterruptedException {
         SortedSet<Long> left = new TreeSet<>(ids);
         for (int round = 0; round < ROUNDS && !left.isEmpty(); round++) {
-            Map<Long, Query> onOld = standing(old);
-            Map<Long, Query> onNew = standing(next);
+            Map<Long, Query> onOld = ShownQuery.standing(old, backoff);
+            Map<Long, Query> onNew = ShownQuery.standing(next, backoff);
             left.removeIf(id -> Objects.equals(onOld.get(id), onNew.get(id)));
         }
         return left;
@@ -85,20 +83,6 @@ record Comparison(Router old, Router next, Backoff backoff) {
                     "the new cluster has missed changes of %d queries, such as %s; run tailwatch move again, or repeat them"
                             .formatted(
                                     ids.size(), ids.stream().limit(MOST_NAMED).toList()));
-        }
-    }
-
-    private Map<Long, Query> standing(Router cluster) throws InterruptedException {
-        Call first = Call.of("GET", "/v1/queries").with("limit", Query.MAX_PER_REQUEST);
-        Map<Long, Query> all = new HashMap<>();
-        for (Call call = first; ; ) {
-            Page page = Json.read(cluster.lastReply(call, backoff).bodyOfRead(), Page.class);
-            page.queries().forEach(query -> all.put(query.query(), query.stated()));
-            Long after = page.nextAfter();
-            if (after == null) {
-                return all;
-            }
-            call = first.with("after", after);
         }
     }
 }

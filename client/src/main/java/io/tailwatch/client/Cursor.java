@@ -1,5 +1,8 @@
 package io.tailwatch.client;
 
+import io.tailwatch.model.Result;
+import io.tailwatch.model.StandingQuery;
+import java.util.stream.LongStream;
 import io.tailwatch.model.FeedEvent;
 import java.util.HashSet;
 import java.util.List;
@@ -18,9 +21,22 @@ final class Cursor {
     /** Queries that another cluster started at the last tick, when the listener still had their ids' earlier ones. */
     private List<Long> startedUntold = List.of();
 
+    /** Whether it begins at a query's acknowledged first tick. */
+    private final boolean fromFirstTick;
+
     Cursor(long fromTick, long untilTick) {
+        this(fromTick, untilTick, false);
+    }
+
+    private Cursor(long fromTick, long untilTick, boolean fromFirstTick) {
         nextTick = fromTick;
         this.untilTick = untilTick;
+        this.fromFirstTick = fromFirstTick;
+    }
+
+    /** On the manual clock, a first tick of 0 stands for whichever is named first. */
+    static Cursor over(StandingQuery standing) {
+        return new Cursor(standing.firstTick(), standing.lastTick(), standing.firstTick() > 0);
     }
 
     long nextTick() {
@@ -49,9 +65,31 @@ final class Cursor {
                 && !event.started().isEmpty();
     }
 
-    /** The event to deliver, if it is the next and is wanted. Throws if it skips a tick. */
+    /** What to deliver for the event, if anything. A query's copy has no results from before it was made, and says so. */
     @Nullable
-    FeedEvent advance(FeedEvent event) {
+    Stream<FeedEvent> advance(FeedEvent event) {
+        long first = nextTick;
+        boolean isCopy = fromFirstTick
+                && lastDelivered.isEmpty()
+                && event.tick() > first
+                && !event.started().isEmpty();
+        FeedEvent next = pass(event);
+        if (next == null || !isCopy) {
+            return next == null ? null : Stream.of(next);
+        }
+        long id = next.started().get(0);
+        return LongStream.rangeClosed(first, next.tick())
+                .mapToObj(tick -> tick == next.tick()
+                        ? new FeedEvent(tick, next.deadlineMillis(), next.results())
+                        : new FeedEvent(
+                                tick,
+                                FeedEvent.NO_DEADLINE,
+                                List.of(Result.incomplete(id, tick)),
+                                tick == first ? List.of(id) : List.of()));
+    }
+
+    /** The event, if it is the next and is wanted. Throws if it skips a tick. */
+    private @Nullable FeedEvent pass(FeedEvent event) {
         // A successor may begin with a tick that came from its predecessor.
         if (event.tick() < nextTick) {
             if (lastDelivered.equals(OptionalLong.of(event.tick()))) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Queries {
     private record Started(long firstTick, @Nullable Long addedVersion) {}
 
-    private record Starts(Router cluster, List<Started> each) {}
+    private record Starts(QueryChange change, List<Started> each) {}
 
     private record EndedFeed(long lastTick) {}
 
@@ -56,8 +56,14 @@ final class Queries {
     List<StandingQuery> add(Destinations clusters, List<Query> queries) throws InterruptedException {
         Call call = Call.json(
                 "POST", "/v1/queries", queries.stream().map(ShownQuery::of).toList());
-        BothClusters<Starts> both =
-                BothClusters.change(clusters, change -> start(change, call), change -> startCopy(change, call));
+        BothClusters<Starts> both = BothClusters.change(
+                clusters, change -> startOriginal(change, call, clusters.isMoving()), (copy, first) -> {
+                    Starts starts = startCopy(copy.change(), call);
+                    if (first.isPresent()) {
+                        copy.endOvertaken(queries, first.get().change(), call);
+                    }
+                    return starts;
+                });
         List<StandingQuery> added = new ArrayList<>(queries.size());
         for (int i = 0; i < queries.size(); i++) {
             Started started = both.answer().each().get(i);
@@ -74,7 +80,7 @@ final class Queries {
             for (Starts starts : List.of(both.answer(), both.otherAnswer())) {
                 Long its = starts.each().get(i).addedVersion();
                 if (its != null) {
-                    known.put(starts.cluster(), its);
+                    known.put(starts.change().cluster, its);
                 }
             }
             noteAdded(standing, known);
@@ -84,7 +90,22 @@ final class Queries {
     }
 
     private static Starts start(QueryChange change, Call call) throws InterruptedException {
-        return new Starts(change.cluster, List.of(Json.read(change.make(call), Started[].class)));
+        return new Starts(change, List.of(Json.read(change.make(call), Started[].class)));
+    }
+
+    private static Starts startOriginal(QueryChange change, Call call, boolean isMoving) throws InterruptedException {
+        try {
+            return start(change, call);
+        } catch (ClientException failure) {
+            if (!isMoving || failure.status() != 409) {
+                throw failure;
+            }
+            throw new ClientException(
+                    409,
+                    failure.getMessage()
+                            + " in the old cluster; if a backend that has finished the move has ended it, finish too, or use another id",
+                    failure.mayHaveTakenEffect());
+        }
     }
 
     /** The end that has freed an id in the old cluster may still be on its way to this one. */
@@ -106,7 +127,7 @@ final class Queries {
         BothClusters<Optional<Ended>> both = BothClusters.change(
                 clusters,
                 change -> endIn(change, id, standing, null),
-                change -> endIn(change, id, standing, clusters.all().get(0)));
+                (copy, first) -> endIn(copy.change(), id, standing, copy));
         List<Ended> ended = Stream.of(both.first(), both.second())
                 .flatMap(Optional::stream)
                 .flatMap(Optional::stream)
@@ -122,8 +143,8 @@ final class Queries {
         return ended;
     }
 
-    /** @param old the cluster that has taken the change already, if there is one */
-    private Optional<Ended> endIn(QueryChange change, long id, @Nullable StandingQuery standing, @Nullable Cluster old)
+    /** @param copy the same change, if the old cluster has taken it already */
+    private Optional<Ended> endIn(QueryChange change, long id, @Nullable StandingQuery standing, @Nullable CopiedChange copy)
             throws InterruptedException {
         Long version = standing == null ? null : versionIn(change.cluster, standing);
         Optional<ShownQuery> found = ShownQuery.read(change.cluster, id, version, change.backoff);
@@ -135,7 +156,7 @@ final class Queries {
         }
         ShownQuery query = found.get();
         boolean isAnother = (standing != null && !query.stated().equals(standing.query()))
-                || (old != null && standsAgain(old, query, change.backoff));
+                || (copy != null && copy.standsAgain(query));
         if (isAnother) {
             return Optional.empty();
         }
@@ -144,22 +165,6 @@ final class Queries {
             noteFound(standing, change.cluster, itsVersion);
         }
         return Optional.of(change.end(query));
-    }
-
-    /** Whether another backend has added it since the old cluster ended the id's query. */
-    private static boolean standsAgain(Cluster old, ShownQuery copy, Backoff backoff) throws InterruptedException {
-        try {
-            return !copy.wasCutShort()
-                    && ShownQuery.read(old.router, copy.query(), null, backoff)
-                            .filter(query ->
-                                    !query.wasCutShort() && query.stated().equals(copy.stated()))
-                            .isPresent();
-        } catch (ClientException failure) {
-            if (old.isLeft()) {
-                return false;
-            }
-            throw failure;
-        }
     }
 
     /** If two clusters end it at different ticks, only up to the earlier can either serve it. */
@@ -176,8 +181,12 @@ final class Queries {
 
     long endFeed(Destinations clusters, String feed) throws InterruptedException {
         Call call = Call.of("DELETE", Call.feedPath(feed) + "/queries");
-        BothClusters.Step<EndedFeed> step = change -> Json.read(change.make(call), EndedFeed.class);
-        BothClusters<EndedFeed> both = BothClusters.change(clusters, step, step);
-        return Math.max(both.answer().lastTick(), both.otherAnswer().lastTick());
+        BothClusters<Long> both = BothClusters.change(
+                clusters, change -> lastTickOfFeed(change.make(call)), (copy, first) -> copy.endFeed(feed, call));
+        return Math.max(both.answer(), both.otherAnswer());
+    }
+
+    static long lastTickOfFeed(byte[] reply) {
+        return Json.read(reply, EndedFeed.class).lastTick();
     }
 }

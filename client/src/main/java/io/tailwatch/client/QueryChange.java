@@ -1,5 +1,6 @@
 package io.tailwatch.client;
 
+import java.util.Optional;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.model.wire.Json;
 import java.util.OptionalLong;
@@ -49,16 +50,29 @@ final class QueryChange {
 
     /** Starts again when overtaken, unless a copy may have taken effect first: that would undo the later change. */
     byte[] make(Call call) throws InterruptedException {
-        while (true) {
-            Reply reply = send(call);
-            if (reply.isOvertaken() && Json.read(reply.body(), JsonNode.class).has("repeated")) {
-                throw reply.hidingOutcome().asException();
-            }
-            if (!reply.isOvertaken() || reply.hidesOutcome() || !backoff.pauseAfter(reply)) {
-                return reply.bodyOfChange();
-            }
-            version = readVersion();
+        Optional<byte[]> reply;
+        do {
+            reply = attempt(call);
+        } while (reply.isEmpty());
+        return reply.get();
+    }
+
+    /** Empty if it was overtaken, did nothing, and may start again with the version that it now has. */
+    Optional<byte[]> attempt(Call call) throws InterruptedException {
+        Reply reply = send(call);
+        if (reply.isOvertaken() && Json.read(reply.body(), JsonNode.class).has("repeated")) {
+            throw reply.hidingOutcome().asException();
         }
+        if (!reply.isOvertaken() || reply.hidesOutcome() || !backoff.pauseAfter(reply)) {
+            return Optional.of(reply.bodyOfChange());
+        }
+        version = readVersion();
+        return Optional.empty();
+    }
+
+    /** For an addition that it has made. A copy changes nothing, and is refused if any of the queries has been ended. */
+    boolean stillHolds(Call addition) throws InterruptedException {
+        return send(addition).isSuccess();
     }
 
     /** For an end that names no query but by its id. Behind a proxy that repeats, any refusal may follow a copy's success. */

@@ -1,5 +1,7 @@
 package io.tailwatch.client;
 
+import java.util.Map;
+import java.util.HashMap;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.wire.Json;
@@ -23,6 +25,8 @@ record ShownQuery(
         @Nullable Long addedVersion) {
     static final String ADDED_VERSION = "added_version";
 
+    private record Page(List<ShownQuery> queries, @Nullable Long nextAfter) {}
+
     static ShownQuery of(Query query) {
         return new ShownQuery(
                 query.id(),
@@ -42,6 +46,21 @@ record ShownQuery(
             throws InterruptedException {
         Reply reply = cluster.lastReply(call("GET", id, addedVersion), backoff);
         return reply.status() == 404 ? Optional.empty() : Optional.of(Json.read(reply.bodyOfRead(), ShownQuery.class));
+    }
+
+    /** By id, all that stand or are yet to start. */
+    static Map<Long, Query> standing(Router cluster, Backoff backoff) throws InterruptedException {
+        Call first = Call.of("GET", "/v1/queries").with("limit", Query.MAX_PER_REQUEST);
+        Map<Long, Query> all = new HashMap<>();
+        for (Call call = first; ; ) {
+            Page page = Json.read(cluster.lastReply(call, backoff).bodyOfRead(), Page.class);
+            page.queries().forEach(query -> all.put(query.query(), query.stated()));
+            Long after = page.nextAfter();
+            if (after == null) {
+                return all;
+            }
+            call = first.with("after", after);
+        }
     }
 
     static Call call(String method, long id, @Nullable Long addedVersion) {

@@ -1,5 +1,6 @@
 package io.tailwatch.client;
 
+import java.util.stream.Stream;
 import io.tailwatch.model.FeedEvent;
 import java.io.IOException;
 import java.time.Duration;
@@ -42,6 +43,7 @@ public final class Subscription implements AutoCloseable {
     private final String path;
     private final @Nullable FollowedQuery query;
     private final Cursor cursor;
+    private final Overruns overruns = new Overruns();
     private final ResultListener listener;
     private final long keepAliveMillis;
     private final long silenceMillis;
@@ -239,6 +241,17 @@ public final class Subscription implements AutoCloseable {
         return lives.size() > 1 ? cursor.stopAfter(lastTick) : lastTick;
     }
 
+    /** The same for a query of this feed, which the clusters of a move may have ended at different ticks. */
+    synchronized long endsOneWith(List<QueryChange.Ended> lives, long lastTick) {
+        long delivered = cursor.lastDelivered().orElse(lastTick);
+        long last = lives.stream()
+                .filter(life -> life.cluster().equals(router))
+                .mapToLong(life -> Math.min(life.after().last(), delivered))
+                .reduce(lastTick, Math::max);
+        lives.forEach(life -> overruns.add(life, last));
+        return last;
+    }
+
     /**
      * Returns once the stream comes from a new connection to that cluster, or has ended. If it throws, nothing changed.
      *
@@ -373,9 +386,12 @@ public final class Subscription implements AutoCloseable {
     void deliver(Leg leg, FeedEvent event, long receivedMillis) {
         listening.lock();
         try {
-            FeedEvent next = take(leg, event);
-            if (next != null) {
-                listener.onEvent(next.isLateAt(receivedMillis) ? next.late() : next, receivedMillis);
+            Stream<FeedEvent> due = take(leg, event);
+            if (due != null) {
+                // A stream that has ended meanwhile still owes these, unless its caller has closed it.
+                due.takeWhile(next -> !done.isDone())
+                        .forEachOrdered(next ->
+                                listener.onEvent(next.isLateAt(receivedMillis) ? next.late() : next, receivedMillis));
                 listened(event, receivedMillis);
             }
         } catch (Throwable thrown) {
@@ -390,8 +406,8 @@ public final class Subscription implements AutoCloseable {
         }
     }
 
-    /** The event as the listener is to get it, or null if it is not to. */
-    private synchronized @Nullable FeedEvent take(Leg leg, FeedEvent event) {
+    /** What the listener is to get for the event, or null if nothing. */
+    private synchronized @Nullable Stream<FeedEvent> take(Leg leg, FeedEvent event) {
         if (!legs.contains(leg) || isOver()) {
             return null;
         }
@@ -399,7 +415,7 @@ public final class Subscription implements AutoCloseable {
             finish(null);
             return null;
         }
-        FeedEvent next = cursor.advance(event);
+        Stream<FeedEvent> next = cursor.advance(overruns.removeFrom(event, leg.cluster));
         if (next != null) {
             dropLegsExcept(leg);
             inListener = true;

@@ -46,6 +46,13 @@ final class Subscriptions implements AutoCloseable {
         return id == FEEDS ? List.of() : List.copyOf(byQuery.getOrDefault(id, List.of()));
     }
 
+    synchronized List<Subscription> ofFeed(String feed) {
+        String path = Call.feedPath(feed);
+        return byQuery.getOrDefault(FEEDS, List.of()).stream()
+                .filter(open -> open.path().equals(path))
+                .toList();
+    }
+
     private synchronized List<Subscription> all() {
         return byQuery.values().stream().flatMap(List::stream).toList();
     }

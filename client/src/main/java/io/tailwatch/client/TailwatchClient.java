@@ -226,6 +226,11 @@ public final class TailwatchClient implements AutoCloseable {
         List<QueryChange.Ended> cutShort = lives.stream()
                 .filter(life -> !life.before().wasCutShort() && life.after().wasCutShort())
                 .toList();
+        if (cutShort.size() > 1 && cutShort.get(0).after().stated().equals(cutShort.get(1).after().stated())) {
+            for (Subscription feed : subscriptions.ofFeed(cutShort.get(0).after().feed())) {
+                lastTick = feed.endsOneWith(cutShort, lastTick);
+            }
+        }
         for (Subscription follower : followers) {
             lastTick = follower.endsWith(cutShort, lastTick);
         }
@@ -243,7 +248,7 @@ public final class TailwatchClient implements AutoCloseable {
         Router serving = router();
         query.identify(
                 serving, queries.versionIn(serving, standing), standing.query().rider());
-        return subscribe(Call.queryPath(query.id), query, standing.firstTick(), standing.lastTick(), listener);
+        return subscribe(Call.queryPath(query.id), query, Cursor.over(standing), listener);
     }
 
     /** Follows the query that has this id at a tick, usually its first, until it ends. */
@@ -253,18 +258,18 @@ public final class TailwatchClient implements AutoCloseable {
 
     /** With the last tick known, the stream's end needs no second request to tell it from a fault. */
     public Subscription subscribeToQuery(long id, long fromTick, long untilTick, ResultListener listener) {
-        return subscribe(Call.queryPath(id), new FollowedQuery(id), fromTick, untilTick, listener);
+        return subscribe(Call.queryPath(id), new FollowedQuery(id), new Cursor(fromTick, untilTick), listener);
     }
 
     /** Follows all queries of a feed over these ticks, both inclusive. The last may be {@link Query#FOREVER}. */
     public Subscription subscribeToFeed(String feed, long fromTick, long untilTick, ResultListener listener) {
-        return subscribe(Call.feedPath(feed), null, fromTick, untilTick, listener);
+        return subscribe(Call.feedPath(feed), null, new Cursor(fromTick, untilTick), listener);
     }
 
     private Subscription subscribe(
-            String path, @Nullable FollowedQuery query, long fromTick, long untilTick, ResultListener listener) {
+            String path, @Nullable FollowedQuery query, Cursor cursor, ResultListener listener) {
         synchronized (changes) {
-            return subscriptions.open(router(), path, query, new Cursor(fromTick, untilTick), listener);
+            return subscriptions.open(router(), path, query, cursor, listener);
         }
     }
 

@@ -164,6 +164,11 @@ final class FakeCluster implements AutoCloseable {
         long after = Math.max(tick + changesLateBy, parameter(exchange, "after_tick", tick));
         if (exchange.getRequestMethod().equals("POST")) {
             Query query = Json.read(body, ShownQuery[].class)[0].stated();
+            Optional<StandingQuery> same =
+                    newest(life -> life.query().equals(query) && life.lastTick() == query.untilTick());
+            if (same.isPresent()) {
+                return new Answer(200, List.of(shown(same.get()).body()));
+            }
             if (changedAt.getOrDefault(query.id(), 0L) > since) {
                 boolean repeated = newest(life ->
                                 life.addedVersion() > since && life.query().equals(query))
@@ -177,7 +182,7 @@ final class FakeCluster implements AutoCloseable {
             return new Answer(200, List.of(shown(add(query, after)).body()));
         }
         if (exchange.getRequestURI().getPath().startsWith("/v1/feeds")) {
-            List.copyOf(lives).forEach(life -> end(life, after));
+            lives.stream().filter(life -> life.addedVersion() <= since).toList().forEach(life -> end(life, after));
             return new Answer(200, Map.of("last_tick", after));
         }
         StandingQuery life = newest(named(exchange)).orElse(null);

@@ -1,5 +1,6 @@
 package io.tailwatch.client;
 
+import io.tailwatch.model.Status;
 import io.tailwatch.model.FeedEvent;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -12,7 +13,7 @@ final class Heard implements ResultListener {
     @Override
     public void onEvent(FeedEvent event, long receivedMillis) {
         event.results()
-                .forEach(result -> results.add(event.tick() + ":" + result.vehicles()[0]
+                .forEach(result -> results.add(event.tick() + ":" + (result.status() == Status.INCOMPLETE ? "incomplete" : result.vehicles()[0])
                         + (event.started().contains(result.query()) ? "*" : "")));
         lastTick = event.tick();
     }

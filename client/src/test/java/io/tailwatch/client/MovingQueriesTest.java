@@ -1,5 +1,7 @@
 package io.tailwatch.client;
 
+import com.sun.net.httpserver.HttpExchange;
+import java.util.concurrent.atomic.AtomicReference;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -125,24 +127,41 @@ class MovingQueriesTest {
         assertThat(heard.results).containsExactly("1:1*", "2:1", "3:1", "4:2*");
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "racing changes reach the clusters in different orders",
-            withExceptions = AssertionError.class)
-    void anAdditionThatRacesTheEndOfItsFeedLeavesTheClustersAlike() throws Exception {
-        CountDownLatch endedInOld = new CountDownLatch(1);
+    /** Makes the change, and does something else once the old cluster has it and the new one holds such a request. */
+    private void raceAt(String method, Callable<?> change, Callable<?> meanwhile) throws Exception {
+        CountDownLatch held = new CountDownLatch(1);
+        AtomicReference<HttpExchange> first = new AtomicReference<>();
         next.holds = exchange -> {
-            boolean holds = next.standing().isEmpty();
-            endedInOld.countDown();
-            return holds;
+            if (exchange.getRequestMethod().equals(method) && first.compareAndSet(null, exchange)) {
+                held.countDown();
+            }
+            return exchange.equals(first.get());
         };
-        FutureTask<Long> end = new FutureTask<>(() -> client.endFeed(Query.DEFAULT_FEED));
-        new Thread(end).start();
-        endedInOld.await();
-        old.add(FIRST);
-        next.add(FIRST);
-        end.get();
-        assertThat(next.standing()).isEqualTo(old.standing());
+        FutureTask<?> call = new FutureTask<>(change);
+        new Thread(call).start();
+        held.await();
+        meanwhile.call();
+        next.holds = exchange -> false;
+        call.get();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"GET", "DELETE"})
+    void anAdditionThatRacesTheEndOfItsFeedLeavesTheClustersAlike(String heldMethod) throws Exception {
+        client.addQuery(Query.of(8, 3, 1));
+        raceAt(heldMethod, () -> client.endFeed(Query.DEFAULT_FEED), () -> client.addQuery(FIRST));
+
+        assertThat(old.standing()).containsExactly(FIRST);
+        assertThat(next.standing()).containsExactly(FIRST);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"GET", "POST"})
+    void theEndOfAFeedThatOvertakesAnAdditionEndsItInBothClusters(String heldMethod) throws Exception {
+        raceAt(heldMethod, () -> client.addQuery(FIRST), () -> client.endFeed(Query.DEFAULT_FEED));
+
+        assertThat(old.standing()).isEmpty();
+        assertThat(next.standing()).isEmpty();
     }
 
     @Test
@@ -189,7 +208,6 @@ class MovingQueriesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a copy has no ticks from before it was made", withExceptions = AssertionError.class)
     void aSubscriptionThatIsOpenedAfterTheMoveBeginsAtItsQuerysFirstTick() throws InterruptedException {
         StandingQuery standing = old.add(FIRST);
         publish(2);
@@ -198,7 +216,7 @@ class MovingQueriesTest {
         client.subscribeToQuery(standing, heard);
         publish(3);
         heard.await(3);
-        assertThat(heard.results).hasSize(3);
+        assertThat(heard.results).containsExactly("1:incomplete*", "2:incomplete", "3:1");
     }
 
     @Test
@@ -222,15 +240,26 @@ class MovingQueriesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "two clusters that end a query at different ticks", withExceptions = AssertionError.class)
     void aFeedGetsNoResultAfterTheLastTickThatAnEndReturned() throws InterruptedException {
+        assertThatFeedStopsAtTheLastTickOfAnEndBy(client);
+    }
+
+    @Test
+    @ExpectedToFail(value = "two clusters that end a query at different ticks", withExceptions = AssertionError.class)
+    void aFeedGetsNoResultAfterTheLastTickThatAnotherBackendsEndReturned() throws InterruptedException {
+        try (var other = new TailwatchClient(old.options(), next.options())) {
+            assertThatFeedStopsAtTheLastTickOfAnEndBy(other);
+        }
+    }
+
+    private void assertThatFeedStopsAtTheLastTickOfAnEndBy(TailwatchClient ender) throws InterruptedException {
         addToBoth();
         client.subscribeToFeed("default", 1, Query.FOREVER, heard);
         client.moveSubscriptions();
         publish(1);
         next.changesLateBy = 1;
 
-        long lastTick = client.endQuery(7);
+        long lastTick = ender.endQuery(7);
         publish(3);
         heard.await(3);
         assertThat(heard.results).hasSize((int) lastTick);

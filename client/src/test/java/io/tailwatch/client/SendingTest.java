@@ -1,5 +1,8 @@
 package io.tailwatch.client;
 
+import java.util.concurrent.Phaser;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.tailwatch.client.FakeServer.options;
 import static io.tailwatch.client.FakeServer.reply;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -170,18 +173,31 @@ class SendingTest {
         }
     }
 
-    /** Each is silent for longer than the client's patience, as long as one reply takes. */
-    @Test
-    void serversThatAreAllSlowAreSentNoCopies() throws IOException {
-        int usual = 64;
+    /**
+     * Each is silent for longer than the client's patience, as long as one reply takes. The client learns that from one
+     * reply after another, or from as many as it can have under way, which all come at once.
+     */
+    @ParameterizedTest
+    @CsvSource({"64, 1", Outbox.REQUEST_PERMITS + ", " + Outbox.REQUEST_PERMITS})
+    void serversThatAreAllSlowAreSentNoCopies(int usual, int atOnce) throws IOException {
+        Runnable slowness = () -> nanos.addAndGet(Duration.ofMillis(500).toNanos());
+        Phaser together = new Phaser(atOnce) {
+            @Override
+            protected boolean onAdvance(int phase, int parties) {
+                slowness.run();
+                return false;
+            }
+        };
         Set<Long> seen = ConcurrentHashMap.newKeySet();
         List<Long> copied = new CopyOnWriteArrayList<>();
         FakeServer.Script slow = (number, exchange) -> {
             long tick = batchIn(exchange).tick();
-            if (seen.add(tick)) {
-                nanos.addAndGet(Duration.ofMillis(500).toNanos());
-            } else {
+            if (!seen.add(tick)) {
                 copied.add(tick);
+            } else if (tick < usual) {
+                together.awaitAdvanceInterruptibly(together.arrive());
+            } else {
+                slowness.run();
             }
             Thread.sleep(tick < usual ? 0 : TIME_FOR_A_COPY_MILLIS);
             reply(exchange, 200, ALL_ACCEPTED);
@@ -190,9 +206,12 @@ class SendingTest {
                 FakeServer other = new FakeServer(slow);
                 Router router = new Router(options(one, other), nanos::get)) {
             Outbox outbox = new Outbox(router);
-            for (int tick = 0; tick < usual + 2; tick++) {
-                PositionBatch batch = new PositionBatch(tick, new long[1], new int[1], new int[1]);
-                assertThat(outbox.send(batch).join().outcome(0)).isEqualTo(Outcome.ACCEPTED);
+            for (int from = 0, count; from < usual + 2; from += count) {
+                count = from < usual ? atOnce : 1;
+                List<CompletableFuture<Receipt>> receipts = IntStream.range(from, from + count)
+                        .mapToObj(tick -> outbox.send(new PositionBatch(tick, new long[1], new int[1], new int[1])))
+                        .toList();
+                assertThat(receipts).allMatch(receipt -> receipt.join().outcome(0) == Outcome.ACCEPTED);
             }
             assertThat(copied).allMatch(tick -> tick < usual);
         }
