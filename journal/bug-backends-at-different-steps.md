@@ -1,16 +1,17 @@
-# In a move, backends that are at different steps can refuse each other, or skip old ticks
+# In a move, backends that are at different steps can refuse each other
 
-Status: open.
+Status: open. Both are refusals that change nothing and say what to do.
 
-Found by an independent check, by a model that wrote none of the product.
+Found by an independent check, by a model that wrote none of the product. [A race with a feed's end](bug-addition-raced-the-end-of-its-feed.md) and [skipped ticks](bug-subscription-skipped-the-ticks-before-a-copy.md), which it also found, are fixed.
 
 | What happens | Test in `MovingQueriesTest`, expected to fail |
 | --- | --- |
-| An addition that races another backend's end of its feed can stand in one cluster and not in the other. A client that follows the query or feed then refuses to move; for one that does not, the query is lost or revived at the move. | `anAdditionThatRacesTheEndOfItsFeedLeavesTheClustersAlike` |
 | An id that a finished backend has freed is 409 to one that has not finished. | `anIdThatAFinishedBackendHasFreedCanBeUsed` |
 | A client that took no part in the move gets 404 when it ends a `StandingQuery` from before it. Ending by id works. | `aClientOfTheNewClusterAloneEndsAQueryFromBeforeTheMove` |
-| A subscription that is opened on the new cluster, from a tick before its query was copied, begins at the copy's first tick. | `aSubscriptionThatIsOpenedAfterTheMoveBeginsAtItsQuerysFirstTick` |
 
-**Cause.** Nothing orders two backends' changes across the clusters. Each client knows only its own step, and neither a `StandingQuery` nor a copy says where it came from.
+**Why the 409 stays.** The client sees a query that stands in the old cluster and has ended in the new. A finished backend's end leaves that. So does a backend that has ended the query, has added the same one again, and has
+so far reached only the old cluster. To free the id would undo that addition, which is then acknowledged. Taking the id in the new cluster alone would lose it if the move is abandoned.
 
-**Fixes not made.** Reading the new cluster's version before changing the old one settles only one of the race's two orders. Ending an unknown `StandingQuery` by its body could end the same rider's later query, which is worse than a 404.
+**Why the 404 stays.** The cluster does not know the version, and has a query with the same body. That is the copy, or else the same rider's next query after the copy was ended and forgotten. Ending by the body could end the later one.
+
+**Not tried.** A copy could store the version of its original, which would tell the two apart. That takes a new field in the API and in the stored queries, and does nothing for a move off an earlier release, whose queries have no versions.

@@ -6,10 +6,13 @@ Found by an independent check, by a model that wrote none of the product. It too
 
 **Cause.** A change reaches the two clusters one after the other, and each made it at its own current tick.
 
-**Fix.** The client names one tick for both, a tick ahead, with `after_tick`. That leaves a whole tick for the second. If they still differ, `endQuery` returns the earlier last tick, and its own client's subscription to the query stops there. A feed that goes back is told of a query that started there a tick sooner.
+**Fix.** The client names one tick for both, a tick ahead, with `after_tick`. That leaves a whole tick for the second. If they still differ, `endQuery` returns the earlier last tick, and its own client's subscriptions, to the query or its feed, have no result of it after that. A feed that goes back is told of a query that started there a tick sooner.
 
-**What is left.** The ticks differ if the old cluster is of a release before 0.4.0, which has no `after_tick`, or if a change is held up for over a second between the two. A feed, or another client, then gets the ended query's own results past that tick. A tick that is fixed cannot be taken back, and the later last tick would make subscribers of the other cluster skip one.
+**What is left.** The ticks differ if the old cluster is of a release before 0.4.0, which has no `after_tick`, or if a change is held up for over a second between the two. Another client then gets the ended query's own results past that tick.
+
+No answer can be right for everyone. Say that the old cluster has ended the query with tick t, and the new one fixes t + 1 before the end reaches it. A subscriber of the new one may have had t + 1 already, and one of the old may
+have been told that t was the last. To return t is wrong for the first, and t + 1 for the second. Naming a tick further ahead only takes a longer stall, and the new cluster cannot wait for an end of which it has not heard.
 
 **Cost.** In a move a change takes effect one tick later.
 
-**Test.** `MovingQueriesTest.bothClustersMakeAChangeAtOneTickThoughItReachesThemInTwo` and `aListenerGetsNoTickAfterTheLastThatItsEndReturned`. `aFeedGetsNoResultAfterTheLastTickThatAnEndReturned` is expected to fail.
+**Test.** `MovingQueriesTest.bothClustersMakeAChangeAtOneTickThoughItReachesThemInTwo`, `aListenerGetsNoTickAfterTheLastThatItsEndReturned` and `aFeedGetsNoResultAfterTheLastTickThatAnEndReturned`. `aFeedGetsNoResultAfterTheLastTickThatAnotherBackendsEndReturned` is expected to fail.

@@ -232,7 +232,7 @@ paths:
   /v1/feeds/{feed}/queries:
     get:
       operationId: listFeedQueries
-      summary: A feed's standing queries, lowest id first.
+      summary: A feed's queries that stand or are yet to start, lowest id first.
       security: [{}, token: [query]]
       parameters:
         - $ref: '#/components/parameters/feed'

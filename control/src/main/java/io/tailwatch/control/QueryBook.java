@@ -96,12 +96,10 @@ public interface QueryBook {
     }
 
     /** The feed's queries that cover the tick, in order of id. Final once the tick is {@link #fixedThrough fixed}. */
-    default List<StandingQuery> ofFeed(String feed, long tick) {
-        return ofFeed(feed, tick, Integer.MAX_VALUE);
-    }
+    List<StandingQuery> ofFeed(String feed, long tick);
 
-    /** The first so many of those. */
-    List<StandingQuery> ofFeed(String feed, long tick, int limit);
+    /** The first so many of the feed's queries that stand or are yet to start. */
+    List<StandingQuery> standingIn(String feed, int limit);
 
     /** The queries after that id that stand or are yet to start. */
     Page standing(long afterId, int limit);

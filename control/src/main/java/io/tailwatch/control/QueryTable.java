@@ -153,7 +153,17 @@ final class QueryTable {
     }
 
     QueryBook.Page standing(long afterId, int limit) {
-        return page(afterId, limit, query -> query.lastTick() > fixedThrough && !query.deleted());
+        return page(afterId, limit, this::stands);
+    }
+
+    List<StandingQuery> standingIn(String feed, int limit) {
+        return inFeed(feed, -1, limit, this::stands).stream()
+                .map(StoredQuery::standing)
+                .toList();
+    }
+
+    private boolean stands(StoredQuery query) {
+        return query.lastTick() > fixedThrough && !query.deleted();
     }
 
     QueryBook.Page begunOrEndedSince(long tick, long afterId, int limit) {

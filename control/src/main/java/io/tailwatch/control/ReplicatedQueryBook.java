@@ -173,8 +173,13 @@ public final class ReplicatedQueryBook implements QueryBook {
     }
 
     @Override
-    public List<StandingQuery> ofFeed(String feed, long tick, int limit) {
-        return view.state().queries().ofFeed(feed, tick, limit);
+    public List<StandingQuery> ofFeed(String feed, long tick) {
+        return view.state().queries().ofFeed(feed, tick, Integer.MAX_VALUE);
+    }
+
+    @Override
+    public List<StandingQuery> standingIn(String feed, int limit) {
+        return view.state().queries().standingIn(feed, limit);
     }
 
     @Override

@@ -159,7 +159,7 @@ class ControlTest {
         assertThat(crowd).noneMatch(CompletableFuture::isDone);
 
         crowd.forEach(cluster::await);
-        assertThat(follower.control.view().state().version()).isEqualTo(3);
+        assertThat(cluster.commandsLogged).isEqualTo(3);
     }
 
     @Test

@@ -86,6 +86,9 @@ class QueryIdentityTest {
         assertThat(end(105, null, Long.MAX_VALUE).lastEnded().lastTick()).isEqualTo(107);
         assertThat(log.state.queries().standing(-1, 10).queries()).isEmpty();
         assertThat(log.add(105, SECOND).ticks()).startsWith(108);
+        assertThat(log.state.queries().standingIn(Query.DEFAULT_FEED, 10))
+                .map(StandingQuery::query)
+                .containsExactly(SECOND);
 
         CommandReply feed = log.apply(new Command.EndFeed(105, Query.DEFAULT_FEED, -1, 1, log.state.version(), -1L));
         assertThat(feed.ended()).isEqualTo(1);

@@ -37,6 +37,9 @@ final class SimulatedControl {
 
     long bytesLogged;
 
+    /** Apart from the leap that begins each entry. */
+    long commandsLogged;
+
     private long index;
 
     SimulatedControl() {
@@ -125,6 +128,7 @@ final class SimulatedControl {
             }
             index++;
             bytesLogged += entry.length;
+            commandsLogged += ControlEntry.split(entry).size() - 1;
             List<byte[]> replies = voters.stream()
                     .map(voter -> voter.apply(index, ByteBuffer.wrap(entry)))
                     .toList();

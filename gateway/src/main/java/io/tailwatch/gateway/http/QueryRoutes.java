@@ -78,13 +78,13 @@ final class QueryRoutes {
                                 : schedule.tickAt(parts.liveness().nowMillis())));
     }
 
-    /** The first of the feed's queries that cover the newest tick known. */
+    /** The first of the feed's queries that stand or are yet to start. */
     CompletableFuture<?> ofFeed(RoutingContext request) {
         String feed = QueryJson.feedName(request.pathParam("feed"));
         String limitText = request.request().getParam("limit", Integer.toString(DEFAULT_LISTED));
         int limit = (int) Numbers.whole("limit", limitText, 1, Query.MAX_PER_REQUEST);
         return sync().thenApplyAsync(
-                        _ -> Json.write(book.ofFeed(feed, book.fixedThrough() + 1, limit).stream()
+                        _ -> Json.write(book.standingIn(feed, limit).stream()
                                 .map(QueryJson.Shown::of)
                                 .toList()),
                         bodies.executor(true));

@@ -138,8 +138,13 @@ public final class FakeBook implements QueryBook {
     }
 
     @Override
-    public List<StandingQuery> ofFeed(String feed, long tick, int limit) {
-        return select(life -> life.covers(tick) && life.query().feed().equals(feed)).stream()
+    public List<StandingQuery> ofFeed(String feed, long tick) {
+        return select(life -> life.covers(tick) && life.query().feed().equals(feed));
+    }
+
+    @Override
+    public List<StandingQuery> standingIn(String feed, int limit) {
+        return select(life -> life.lastTick() > fixedThrough && life.query().feed().equals(feed)).stream()
                 .limit(limit)
                 .toList();
     }

@@ -44,6 +44,12 @@ class QueriesApiTest {
     }
 
     @Test
+    void aFeedsListingHasAQueryThatIsYetToStart() {
+        api.send("PUT", "/v1/queries/7", "{'rider':5,'from_tick':14}");
+        assertThat(api.get("/v1/feeds/default/queries").body()).contains("\"first_tick\":14");
+    }
+
+    @Test
     void anAddedVersionShowsAndEndsNoOtherQueryWithTheId() {
         api.send("PUT", "/v1/queries/7", "{'rider':5}");
         api.send("DELETE", "/v1/queries/7", "");
