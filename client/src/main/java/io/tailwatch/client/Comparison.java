@@ -1,9 +1,7 @@
 package io.tailwatch.client;
 
 import io.tailwatch.model.Query;
-import io.tailwatch.model.wire.Json;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,7 +10,6 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Finds the queries that the new cluster of a move does not have as the old one does. It changes neither. */
 record Comparison(Router old, Router next, Backoff backoff) {

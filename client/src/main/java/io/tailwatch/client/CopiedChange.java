@@ -82,7 +82,8 @@ record CopiedChange(Cluster old, QueryChange change) {
             if (copy.feed().equals(feed) && !copy.equals(later.get(copy.id()))) {
                 Optional<ShownQuery> found = ShownQuery.read(change.cluster, copy.id(), null, change.backoff);
                 if (found.isPresent() && found.get().stated().equals(copy) && !standsAgain(found.get())) {
-                    lastTick = Math.max(lastTick, change.end(found.get()).after().last());
+                    lastTick =
+                            Math.max(lastTick, change.end(found.get()).after().last());
                 }
             }
         }

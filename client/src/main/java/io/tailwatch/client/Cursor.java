@@ -1,13 +1,13 @@
 package io.tailwatch.client;
 
+import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.StandingQuery;
-import java.util.stream.LongStream;
-import io.tailwatch.model.FeedEvent;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -144,7 +144,8 @@ final class Queries {
     }
 
     /** @param copy the same change, if the old cluster has taken it already */
-    private Optional<Ended> endIn(QueryChange change, long id, @Nullable StandingQuery standing, @Nullable CopiedChange copy)
+    private Optional<Ended> endIn(
+            QueryChange change, long id, @Nullable StandingQuery standing, @Nullable CopiedChange copy)
             throws InterruptedException {
         Long version = standing == null ? null : versionIn(change.cluster, standing);
         Optional<ShownQuery> found = ShownQuery.read(change.cluster, id, version, change.backoff);

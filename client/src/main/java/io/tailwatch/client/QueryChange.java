@@ -1,8 +1,8 @@
 package io.tailwatch.client;
 
-import java.util.Optional;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.model.wire.Json;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 

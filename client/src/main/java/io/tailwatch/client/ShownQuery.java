@@ -1,11 +1,11 @@
 package io.tailwatch.client;
 
-import java.util.Map;
-import java.util.HashMap;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.wire.Json;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

@@ -226,8 +226,13 @@ public final class TailwatchClient implements AutoCloseable {
         List<QueryChange.Ended> cutShort = lives.stream()
                 .filter(life -> !life.before().wasCutShort() && life.after().wasCutShort())
                 .toList();
-        if (cutShort.size() > 1 && cutShort.get(0).after().stated().equals(cutShort.get(1).after().stated())) {
-            for (Subscription feed : subscriptions.ofFeed(cutShort.get(0).after().feed())) {
+        if (cutShort.size() > 1
+                && cutShort.get(0)
+                        .after()
+                        .stated()
+                        .equals(cutShort.get(1).after().stated())) {
+            for (Subscription feed :
+                    subscriptions.ofFeed(cutShort.get(0).after().feed())) {
                 lastTick = feed.endsOneWith(cutShort, lastTick);
             }
         }
@@ -266,8 +271,7 @@ public final class TailwatchClient implements AutoCloseable {
         return subscribe(Call.feedPath(feed), null, new Cursor(fromTick, untilTick), listener);
     }
 
-    private Subscription subscribe(
-            String path, @Nullable FollowedQuery query, Cursor cursor, ResultListener listener) {
+    private Subscription subscribe(String path, @Nullable FollowedQuery query, Cursor cursor, ResultListener listener) {
         synchronized (changes) {
             return subscriptions.open(router(), path, query, cursor, listener);
         }

@@ -1,7 +1,7 @@
 package io.tailwatch.client;
 
-import io.tailwatch.model.Status;
 import io.tailwatch.model.FeedEvent;
+import io.tailwatch.model.Status;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
@@ -13,7 +13,8 @@ final class Heard implements ResultListener {
     @Override
     public void onEvent(FeedEvent event, long receivedMillis) {
         event.results()
-                .forEach(result -> results.add(event.tick() + ":" + (result.status() == Status.INCOMPLETE ? "incomplete" : result.vehicles()[0])
+                .forEach(result -> results.add(event.tick() + ":"
+                        + (result.status() == Status.INCOMPLETE ? "incomplete" : result.vehicles()[0])
                         + (event.started().contains(result.query()) ? "*" : "")));
         lastTick = event.tick();
     }

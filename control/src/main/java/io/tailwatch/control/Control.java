@@ -1,7 +1,5 @@
 package io.tailwatch.control;
 
-import java.util.List;
-import java.util.stream.Stream;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine;
 import io.tailwatch.control.QueryBook.ChangeException;
@@ -17,8 +15,10 @@ import io.tailwatch.transport.Failures;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Topic;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 
 /** The control group from any server: takes commands to its leader, and serves as a voter where this server is one. */
 public final class Control {

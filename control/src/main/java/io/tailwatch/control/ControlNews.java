@@ -36,6 +36,7 @@ final class ControlNews {
 
     /** By the version that each applies to. */
     private final TreeMap<Long, byte[]> recent = new TreeMap<>();
+
     private final List<Follower> waiting = new ArrayList<>();
     private ControlState latest;
     private int recentBytes;
@@ -61,7 +62,8 @@ final class ControlNews {
     }
 
     void add(List<ControlMachine.Applied> commands, ControlState after) {
-        long version = commands.isEmpty() ? after.version() : commands.getFirst().toVersion();
+        long version =
+                commands.isEmpty() ? after.version() : commands.getFirst().toVersion();
         if (version != latest.version()) {
             recent.clear();
             recentBytes = 0;

@@ -144,7 +144,9 @@ public final class FakeBook implements QueryBook {
 
     @Override
     public List<StandingQuery> standingIn(String feed, int limit) {
-        return select(life -> life.lastTick() > fixedThrough && life.query().feed().equals(feed)).stream()
+        return select(life ->
+                        life.lastTick() > fixedThrough && life.query().feed().equals(feed))
+                .stream()
                 .limit(limit)
                 .toList();
     }
