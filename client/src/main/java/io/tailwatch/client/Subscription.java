@@ -242,14 +242,8 @@ public final class Subscription implements AutoCloseable {
     }
 
     /** The same for a query of this feed, which the clusters of a move may have ended at different ticks. */
-    synchronized long endsOneWith(List<QueryChange.Ended> lives, long lastTick) {
-        long delivered = cursor.lastDelivered().orElse(lastTick);
-        long last = lives.stream()
-                .filter(life -> life.cluster().equals(router))
-                .mapToLong(life -> Math.min(life.after().last(), delivered))
-                .reduce(lastTick, Math::max);
-        lives.forEach(life -> overruns.add(life, last));
-        return last;
+    synchronized void endsOneWith(List<QueryChange.Ended> lives, long lastTick) {
+        lives.forEach(life -> overruns.add(life, lastTick));
     }
 
     /**

@@ -226,6 +226,9 @@ public final class TailwatchClient implements AutoCloseable {
         List<QueryChange.Ended> cutShort = lives.stream()
                 .filter(life -> !life.before().wasCutShort() && life.after().wasCutShort())
                 .toList();
+        for (Subscription follower : followers) {
+            lastTick = follower.endsWith(cutShort, lastTick);
+        }
         if (cutShort.size() > 1
                 && cutShort.get(0)
                         .after()
@@ -233,11 +236,8 @@ public final class TailwatchClient implements AutoCloseable {
                         .equals(cutShort.get(1).after().stated())) {
             for (Subscription feed :
                     subscriptions.ofFeed(cutShort.get(0).after().feed())) {
-                lastTick = feed.endsOneWith(cutShort, lastTick);
+                feed.endsOneWith(cutShort, lastTick);
             }
-        }
-        for (Subscription follower : followers) {
-            lastTick = follower.endsWith(cutShort, lastTick);
         }
         return lastTick;
     }
