@@ -16,9 +16,11 @@ import io.tailwatch.transport.Failures;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Topic;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** The control group from any server: takes commands to its leader, and serves as a voter where this server is one. */
 public final class Control {
@@ -42,8 +44,7 @@ public final class Control {
         entries = new Batcher<>(
                 here.loop(),
                 command -> command.length,
-                commands -> groups.propose(Groups.CONTROL, ControlEntry.join(commands))
-                        .thenApply(ControlEntry::split));
+                commands -> append(Command.Leap.at(liveness.nowMillis(), config.clusterId()), commands));
         peers.serve(Topic.CONTROL_PROPOSE, (_, request) -> {
             ByteReader in = new ByteReader(request);
             return lead(LogPlace.read(in), in.block());
@@ -114,6 +115,14 @@ public final class Control {
             Proposal.start(here, view, request.block(command).toArray(), outcome);
         });
         return outcome;
+    }
+
+    private CompletableFuture<List<byte[]>> append(Command.Leap leap, List<byte[]> commands) {
+        List<byte[]> all =
+                Stream.concat(Stream.of(Json.write(leap)), commands.stream()).toList();
+        return here.groups()
+                .propose(Groups.CONTROL, ControlEntry.join(all))
+                .thenApply(replies -> ControlEntry.split(replies).subList(1, all.size()));
     }
 
     /**

@@ -38,6 +38,9 @@ final class SimulatedControl {
 
     long bytesLogged;
 
+    /** Apart from the leap that begins each entry. */
+    long commandsLogged;
+
     private long index;
     private long term = 1;
 
@@ -141,6 +144,7 @@ final class SimulatedControl {
             }
             index++;
             bytesLogged += entry.length;
+            commandsLogged += ControlEntry.split(entry).size() - 1;
             List<byte[]> replies = voters.stream()
                     .map(voter -> voter.apply(index, ByteBuffer.wrap(entry)))
                     .toList();
