@@ -12,6 +12,9 @@ final class Patience {
     /** Positions are taken for this many ticks after the current one. */
     private static final int TICKS_AHEAD = 2;
 
+    /** A shard keeps its ticks as if the window were at least this. */
+    private static final int LEAST_WINDOW = 60;
+
     /** After a longer pause this server cannot tell what the group did meanwhile. */
     private static final int MOST_MILLIS_BETWEEN_REVIEWS = 2_000;
 
@@ -64,7 +67,8 @@ final class Patience {
         }
         long now = local.liveness().nowMillis();
         long lastInDoubt = schedule.tickAt(silentSinceMillis.orElse(now)) + TICKS_AHEAD;
-        long expiresAt = schedule.closeMillis(lastInDoubt + 2L * local.config().window() + Schedule.KEPT_TICKS);
+        int window = Math.max(local.config().window(), LEAST_WINDOW);
+        long expiresAt = schedule.closeMillis(lastInDoubt + 2L * window + Schedule.KEPT_TICKS);
         return OptionalLong.of(Math.max(0, expiresAt - now));
     }
 }

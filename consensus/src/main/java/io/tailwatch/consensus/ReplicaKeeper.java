@@ -458,7 +458,8 @@ final class ReplicaKeeper {
         diskFails = false;
         trouble = "the replica of " + Groups.name(group) + " " + how + ": " + cause;
         openAt = LocalServer.millis() + Math.min(MAX_BACKOFF_MILLIS, 200L << Math.min(failures++, 16));
-        closed = failures >= FAILURES_BEFORE_REBUILD && !outOfRoom ? Closed.DAMAGED : Closed.FOR_NOW;
+        boolean blamesFiles = !outOfRoom && !(cause instanceof OutOfMemoryError);
+        closed = failures >= FAILURES_BEFORE_REBUILD && blamesFiles ? Closed.DAMAGED : Closed.FOR_NOW;
     }
 
     private boolean diskWorks() {

@@ -155,6 +155,27 @@ class DiskErrorTest {
 
     @Test
     @Execution(CONCURRENT)
+    void aReplicaThatDoesNotFitTheHeapKeepsItsFiles() throws IOException {
+        try (var cluster = started()) {
+            int follower = followers(cluster)[0];
+            Path marker = Files.createFile(files(cluster, follower).root().resolve("marker"));
+            var tries = new AtomicInteger();
+            cluster.beforeOpening(() -> {
+                tries.incrementAndGet();
+                throw new IllegalStateException(new OutOfMemoryError("planted"));
+            });
+            replica(cluster, follower).machine().fail(new OutOfMemoryError("planted"));
+            await("four tries, or a rebuild", () -> tries.get() >= 4 || Files.notExists(marker));
+            assertThat(cluster.get(follower).keeper(SHARD).isDamaged()).isFalse();
+
+            cluster.beforeOpening(() -> {});
+            cluster.awaitWhole(SHARD, 0, 1, 2);
+            assertThat(marker).exists();
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void aReplicaWaitsForADiskThatFailsAndIsNotRebuilt() throws IOException {
         try (var cluster = started()) {
             int follower = followers(cluster)[0];
