@@ -5,6 +5,8 @@ import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.transport.Founding;
 import io.tailwatch.transport.Member;
 import java.io.IOException;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -70,7 +72,12 @@ final class DiskCheck {
         return new Hello(diskRecord.disk(), diskRecord.founding(), wouldFound, seen);
     }
 
-    void tryToEnter() throws IOException {
+    /**
+     * At the start, and again when a server in {@link Solitude} hears of others.
+     *
+     * @param setAsideFork gives up every replica
+     */
+    void tryToEnter(RatisGroups.Chore setAsideFork) throws IOException {
         Optional<String> objection = diskRecord.founding() == null ? founder.objection() : Optional.empty();
         wouldFound = diskRecord.founding() == null && objection.isEmpty();
         List<Integer> members = local.members();
@@ -99,19 +106,57 @@ final class DiskCheck {
             // This takes effect only if every ledger was lost.
             var _ = founding.adopt(DiskRecord.UNNAMED_FOUNDING);
         }
-        enter(disks, hellos);
+        Map<Integer, Long> ahead = hellos.values().stream()
+                .flatMap(hello -> hello.seen().entrySet().stream())
+                .filter(seen -> seen.getValue() > diskRecord.counter())
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max));
+        if (hasForked(ahead.values())) {
+            leaveFork(setAsideFork, ahead.values());
+        }
+        enter(disks, hellos, ahead);
+    }
+
+    /** Whether this disk has run alone since others saw a later one. A counter leaps to the time when a solitude ends. */
+    private boolean hasForked(Collection<Long> ahead) {
+        return !ahead.isEmpty() && (admitted || local.solitude().startedAtMillis() > Collections.max(ahead));
+    }
+
+    /** Every part of this process may remember the fork, and its terms and versions are also those of the true history. */
+    private synchronized void leaveFork(RatisGroups.Chore setAsideFork, Collection<Long> ahead) throws IOException {
+        setAsideFork.run();
+        local.history().noteBreak(local.liveness().nowMillis());
+        diskRecord.saveAt(counterPast(ahead));
+        throw new IllegalStateException(
+                "This server has run alone on a disk from before the cluster grew. What it saved"
+                        + " meanwhile is lost, and has been set aside. Start it again, and it catches up");
     }
 
     /** Raises this disk's counter, and saves it with the others' and with the replicas' progress. */
     synchronized void advance() throws IOException {
         listen();
         diskRecord.setFoundingId(founding.id());
-        diskRecord.saveAt(diskRecord.counter() + 1);
+        diskRecord.saveAt(nextCounter());
         announce();
         founder.consumeOrder();
         if (founders().size() == 1 && local.counted().size() > 1) {
             founder.noteGrowth();
         }
+    }
+
+    /**
+     * In {@link Solitude} it stands still, so that it never overtakes what others saw of a later disk. Only a restore or an
+     * accepted loss does, since the others must then give way.
+     */
+    private long nextCounter() {
+        if (!local.solitude().lasts()) {
+            return diskRecord.counter() + 1;
+        }
+        long brokenAt = diskRecord.brokenAtMillis();
+        return Math.max(diskRecord.counter(), local.countsOnlyItself() ? brokenAt : 0);
+    }
+
+    private long counterPast(Collection<Long> ahead) {
+        return ahead.stream().map(seen -> seen + COUNTER_LEAP).reduce(nextCounter(), Math::max);
     }
 
     private Optional<String> obstacleToFounding(Map<Integer, Hello> hellos, Optional<String> ownObjection) {
@@ -164,11 +209,8 @@ final class DiskCheck {
         return Optional.empty();
     }
 
-    private void enter(Map<Integer, Long> foundingDisks, Map<Integer, Hello> hellos) throws IOException {
-        Map<Integer, Long> ahead = hellos.values().stream()
-                .flatMap(hello -> hello.seen().entrySet().stream())
-                .filter(seen -> seen.getValue() > diskRecord.counter())
-                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max));
+    private synchronized void enter(
+            Map<Integer, Long> foundingDisks, Map<Integer, Hello> hellos, Map<Integer, Long> ahead) throws IOException {
         if (!ahead.isEmpty()) {
             LOG.warn(
                     "This disk is empty or older than the one that this server last ran on; its replicas must catch up");
@@ -181,8 +223,18 @@ final class DiskCheck {
             }
             diskRecord.setFounding(foundingDisks);
         }
-        diskRecord.saveAt(
-                ahead.values().stream().map(seen -> seen + COUNTER_LEAP).reduce(diskRecord.counter() + 1, Math::max));
+        Solitude solitude = local.solitude();
+        long now = local.liveness().nowMillis();
+        boolean alone = hellos.size() == 1;
+        if (alone) {
+            solitude.begin(now);
+        }
+        boolean joined = solitude.lasts() && !alone;
+        diskRecord.noteAdmitted();
+        diskRecord.saveAt(Math.max(counterPast(ahead.values()), joined ? now : 0));
+        if (joined) {
+            solitude.end();
+        }
         founder.consumeOrder();
         founder.noteFounded();
         announce();

@@ -79,6 +79,7 @@ final class DiskRecord {
     private final int server;
     private final long disk;
     private final boolean copied;
+    private volatile boolean admitted;
     private final Map<Integer, Long> seen = new ConcurrentHashMap<>();
     private final Map<Integer, Mark> marks = new ConcurrentHashMap<>();
     private volatile @Nullable Map<Integer, Long> founding;
@@ -138,6 +139,11 @@ final class DiskRecord {
     /** Whether this start found the ledger to be a copy. */
     boolean isCopy() {
         return copied;
+    }
+
+    /** Until then a copy is saved as one, or the next start would take it for the original. */
+    void noteAdmitted() {
+        admitted = true;
     }
 
     @Nullable
@@ -206,6 +212,10 @@ final class DiskRecord {
         onUrgent.run();
     }
 
+    void forgetRestarts(int group) {
+        restarts.remove(group);
+    }
+
     /** Is told of changes that should not wait for the next turn to be saved. */
     void onUrgent(Runnable saveSoon) {
         onUrgent = saveSoon;
@@ -245,7 +255,7 @@ final class DiskRecord {
                 cluster,
                 server,
                 disk,
-                birth(temporary),
+                copied && !admitted ? "" : birth(temporary),
                 founding,
                 founding == null ? null : foundingId,
                 newCounter,

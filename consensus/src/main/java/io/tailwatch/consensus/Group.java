@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
@@ -27,7 +28,7 @@ final class Group {
     private final ScheduledExecutorService timer;
 
     private Future<?> hurry = CompletableFuture.completedFuture(null);
-    private final int self;
+    private final LocalServer local;
     private final int number;
     private final ThreadPoolExecutor thread;
     private final ReplicaKeeper keeper;
@@ -51,7 +52,7 @@ final class Group {
             AtomicBoolean feeding,
             ScheduledExecutorService timer) {
         this.timer = timer;
-        self = local.self();
+        this.local = local;
         this.number = number;
         this.keeper = keeper;
         this.directory = directory;
@@ -114,6 +115,19 @@ final class Group {
         }));
     }
 
+    /** See {@link ReplicaKeeper#setAsideFork}. */
+    void setAsideFork() throws IOException {
+        try {
+            thread.submit(() -> {
+                        keeper.setAsideFork();
+                        return true;
+                    })
+                    .get();
+        } catch (ExecutionException | InterruptedException e) {
+            throw new IOException("cannot set the replica of " + Groups.name(number) + " aside", e);
+        }
+    }
+
     /** Stops the group, and returns what to wait for. */
     CompletableFuture<Void> close() {
         closed = true;
@@ -143,7 +157,7 @@ final class Group {
                 elsewhere = false;
                 fenceFinder.restartWait();
             }
-            if (keeper.isEmpty() && directory.leader(number).isPresent() && !directory.involves(number, self)) {
+            if (keeper.isEmpty() && directory.leader(number).isPresent() && !directory.involves(number, local.self())) {
                 keeper.releaseReplacedFiles(directory.term(number));
             }
             fenceFinder.tend();
@@ -152,7 +166,9 @@ final class Group {
                 directory.assumeVoters(number, replica.voters());
                 replica.keepAlive();
                 succession.tend(replica);
-                mover.tend(replica);
+                if (!local.solitude().lasts()) {
+                    mover.tend(replica);
+                }
                 if (keeper.needsNewLeader(replica) && keeper.gate().silentMillis() < HURRY_FOR_MILLIS) {
                     hurry.cancel(false);
                     hurry = timer.schedule(this::poke, HURRY_MILLIS, TimeUnit.MILLISECONDS);

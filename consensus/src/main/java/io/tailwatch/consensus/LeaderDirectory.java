@@ -147,9 +147,7 @@ final class LeaderDirectory {
     /** Announces this server's claims and takes in the others'. */
     void refresh(List<Claim> claims) {
         if (!claims.equals(own)) {
-            claims.stream()
-                    .filter(claim -> claim.term() > term(claim.group()))
-                    .forEach(claim -> LOG.info("This server leads {}", Groups.name(claim.group())));
+            logNew(claims);
             own = claims;
             liveness.announce(SUBJECT, Json.write(claims));
         }
@@ -166,6 +164,18 @@ final class LeaderDirectory {
                 }
             });
         }
+    }
+
+    /** In {@link Solitude}, whose terms others must not remember. */
+    void refreshInSilence(int self, List<Claim> claims) {
+        logNew(claims);
+        take(self, claims.toArray(Claim[]::new));
+    }
+
+    private void logNew(List<Claim> claims) {
+        claims.stream()
+                .filter(claim -> claim.term() > term(claim.group()))
+                .forEach(claim -> LOG.info("This server leads {}", Groups.name(claim.group())));
     }
 
     private void take(int server, Claim[] claims) {

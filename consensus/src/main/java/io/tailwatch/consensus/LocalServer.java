@@ -14,6 +14,7 @@ record LocalServer(
         DiskRecord diskRecord,
         History history,
         AcceptedLoss acceptedLoss,
+        Solitude solitude,
         Tuning tuning,
         Runnable onLeadChange) {
     static long millis() {
@@ -27,6 +28,15 @@ record LocalServer(
     /** Without those that were added and have yet to be heard, which hold nothing. */
     List<Integer> counted() {
         return liveness.counted().stream().map(Member::id).toList();
+    }
+
+    boolean countsOnlyItself() {
+        return counted().equals(List.of(self));
+    }
+
+    /** It has run alone, has now heard of other servers, and they have yet to vouch for its disk. */
+    boolean awaitsWitnesses() {
+        return solitude.lasts() && !countsOnlyItself();
     }
 
     int groups() {

@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
 
 /** The cluster's groups on Apache Ratis. docs/replication.md describes how they are placed, trusted and repaired. */
 public final class RatisGroups implements HostedGroups, AutoCloseable {
-    private interface Chore {
+    interface Chore {
         void run() throws IOException;
     }
 
@@ -93,6 +93,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
                     diskRecord,
                     new History(network.founding(), diskRecord, liveness),
                     new AcceptedLoss(folder, config.shards() + 1),
+                    new Solitude(folder),
                     tuning,
                     this::pokeSoon);
             lost = ReplicaFolder.setAsideIn(folder);
@@ -185,7 +186,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
             return CompletableFuture.failedFuture(
                     new NotProposedException("an entry of " + entry.length + " bytes is too large"));
         }
-        if (replica == null || !replica.leads()) {
+        if (replica == null || !leads(group)) {
             return CompletableFuture.failedFuture(
                     new NotProposedException("server " + local.self() + " does not lead " + Groups.name(group)));
         }
@@ -195,7 +196,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     @Override
     public boolean leads(int group) {
         Replica replica = replica(group);
-        return replica != null && replica.leads();
+        return replica != null && replica.leads() && !local.awaitsWitnesses();
     }
 
     @Override
@@ -227,7 +228,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
 
     @Override
     public boolean ready() {
-        return diskCheck.admitted() && directory.isReady(local.self());
+        return takesPart() && directory.isReady(local.self());
     }
 
     @Override
@@ -255,7 +256,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     @Override
     public List<String> problems() {
         List<String> problems = new ArrayList<>(failingChores.values());
-        if (!diskCheck.admitted()) {
+        if (!takesPart()) {
             problems.add("waiting for " + diskCheck.waitingFor());
         }
         local.history().founding().problem().ifPresent(problems::add);
@@ -295,16 +296,24 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         if (Messenger.kind(request) == Messenger.Kind.HELLO) {
             return CompletableFuture.completedFuture(Json.write(diskCheck.hello(caller)));
         }
-        return diskCheck.admitted()
+        return diskCheck.admitted() && !local.solitude().lasts()
                 ? groups.get(Messenger.group(request)).handle(request)
                 : CompletableFuture.completedFuture(Messenger.REFUSED);
     }
 
+    private boolean takesPart() {
+        return diskCheck.admitted() && !local.awaitsWitnesses();
+    }
+
     private void poke() {
         local.history().refresh();
-        directory.refresh(
-                groups.stream().flatMap(group -> group.claim().stream()).toList());
-        if (diskCheck.admitted()) {
+        var claims = groups.stream().flatMap(group -> group.claim().stream()).toList();
+        if (local.solitude().lasts()) {
+            directory.refreshInSilence(local.self(), claims);
+        } else {
+            directory.refresh(claims);
+        }
+        if (takesPart()) {
             placement.refresh(LocalServer.millis());
             groups.forEach(Group::poke);
         }
@@ -315,18 +324,33 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     }
 
     private void enter() {
-        attempt("write to " + folder, diskCheck::tryToEnter);
-        if (diskCheck.admitted()) {
+        boolean wasAdmitted = diskCheck.admitted();
+        if (!takesPart()) {
+            attempt("write to " + folder, () -> diskCheck.tryToEnter(this::setAsideFork));
+            if (takesPart()) {
+                pokeSoon();
+            }
+        }
+        if (diskCheck.admitted() && !wasAdmitted) {
             repeat(chores, "write to " + folder, RECORD_MILLIS, this::record);
             local.diskRecord().onUrgent(() -> soon(chores, recordDue, "write to " + folder, this::record));
-            pokeSoon();
-            return;
         }
-        if (LocalServer.millis() >= complainAt) {
+        if (takesPart()) {
+            complainAt = LocalServer.millis() + COMPLAIN_MILLIS;
+        } else if (LocalServer.millis() >= complainAt) {
             LOG.warn("Waiting for {}", diskCheck.waitingFor());
             complainAt = LocalServer.millis() + COMPLAIN_AGAIN_MILLIS;
         }
-        var _ = chores.schedule(this::enter, DISK_CHECK_MILLIS, TimeUnit.MILLISECONDS);
+        if (!diskCheck.admitted() || local.solitude().lasts()) {
+            var _ = chores.schedule(this::enter, DISK_CHECK_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void setAsideFork() throws IOException {
+        for (Group group : groups) {
+            group.setAsideFork();
+        }
+        lost = ReplicaFolder.setAsideIn(folder);
     }
 
     private void record() throws IOException {

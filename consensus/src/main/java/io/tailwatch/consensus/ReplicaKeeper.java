@@ -229,6 +229,17 @@ final class ReplicaKeeper {
         return true;
     }
 
+    /** The cluster went on without this disk, which then ran alone. Its files are kept for the operator. */
+    void setAsideFork() throws IOException {
+        close();
+        if (folder.exists()) {
+            logLoss(local.diskRecord().mark(group).entry());
+            folder.setAside(UnprovenRestart.leap(0, local.liveness().nowMillis(), false));
+        }
+        local.diskRecord().forgetRestarts(group);
+        delete();
+    }
+
     /** The group is to go on from a fence without proof. Reports it if this disk shows that entries are lost by that. */
     void giveUpAfter(Fence fence) throws IOException {
         DiskRecord.Mark mark = local.diskRecord().mark(group);
@@ -243,7 +254,7 @@ final class ReplicaKeeper {
 
     private void logLoss(TermIndex committed) {
         LOG.error(
-                "SAVED DATA WAS LOST: {} goes on without entry {}, which this server had seen committed. A backup was restored, or a loss was accepted",
+                "SAVED DATA WAS LOST: {} goes on without entry {}, which this server had seen committed. A backup was restored, a disk was rolled back, or a loss was accepted",
                 Groups.name(group),
                 committed);
     }

@@ -64,6 +64,7 @@ class AcknowledgementTest {
                 record,
                 new History(new Founding(null), record, allUp),
                 new AcceptedLoss(disk, 2),
+                new Solitude(disk),
                 tuning,
                 () -> {});
         folder = new ReplicaFolder(disk, cluster, 1);
@@ -165,6 +166,36 @@ class AcknowledgementTest {
 
         assertThat(Syncs.during(folder::syncSegmentNames)).contains(log);
         assertThat(Syncs.during(folder::syncSegmentNames)).doesNotContain(log);
+    }
+
+    /** Closing a segment raises Ratis's flush index, so it must find nothing that is still to be flushed. */
+    @Test
+    void aSegmentThatIsClosedBeforeItIsWrittenCountsOnlyOnceItsNameIsSynced() throws IOException {
+        keeper.close();
+        CodeInjectionForTesting.put(
+                WRITER_STARTS, (server, _, _) -> RatisNames.peerId(SELF).equals(server) && diskWakes.join());
+        open();
+        var written = append(2, TermIndex.valueOf(1, 0), entries(2, 1, 3));
+        RatisInternals.closeOpenSegment(replica().log());
+
+        List<Path> synced = Syncs.during(() -> {
+            diskWakes.complete(true);
+            assertThat(succeeds(written)).isTrue();
+        });
+        assertThat(synced).contains(folder.vote().getParent(), folder.vote().resolveSibling("log_inprogress_1"));
+    }
+
+    /** Ratis ignores the failure, and its flush index still covers the entries that should have gone. */
+    @Test
+    void nothingIsAcknowledgedAfterATruncationThatFailed() throws IOException {
+        append(2, TermIndex.valueOf(1, 0), entries(2, 1, 10)).join();
+        Path segment = folder.openSegments().getFirst();
+        Files.delete(segment);
+        Files.createDirectory(segment);
+
+        var replacing = append(3, TermIndex.valueOf(2, 4), entries(3, 5, 6));
+        TestCluster.await("the replica fails", () -> replica().failure().isPresent());
+        assertThat(replacing.isDone() && succeeds(replacing)).isFalse();
     }
 
     /** Ratis syncs the vote's file but not its name, and a vote that a power cut undoes can elect two leaders. */

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -187,6 +188,103 @@ class FoundedOnceTest {
                     () -> cluster.reports(0, "may be from before")
                             || cluster.findLeader(SHARD).isPresent());
             assertThat(cluster.findLeader(SHARD)).as("the leader").isEmpty();
+        }
+    }
+
+    /** The fork's log is the longer, and has the later term. */
+    @ParameterizedTest
+    @Execution(CONCURRENT)
+    @ValueSource(booleans = {false, true})
+    void aLoneFounderThatRanOnARolledBackDiskGivesWayAndReportsTheLoss(boolean restartsFirst) throws IOException {
+        try (var cluster = new TestCluster(folder, 1, 1, TestCluster.WHOLE_LOG)) {
+            cluster.startAll();
+            cluster.commit(SHARD, 5, 8);
+            Path snapshot = cluster.snapshot(0);
+            growToThree(cluster);
+            long saved = cluster.acknowledged(SHARD);
+            Optional<String> history = cluster.get(0).history();
+            cluster.stop(0, 1, 2);
+            cluster.rollBack(0, snapshot);
+            Files.deleteIfExists(folder.resolve("grown"));
+            cluster.startUnaware(0);
+            cluster.forgetAfter(SHARD, 5);
+            cluster.commit(SHARD, 200, 8);
+
+            if (restartsFirst) {
+                cluster.stop(0);
+                cluster.start(0);
+            }
+            cluster.start(1, 2);
+            await("the report", () -> cluster.reports(0, "lost-group-1-"));
+            assertThat(cluster.get(0).leads(SHARD)).isFalse();
+            assertThat(cluster.get(0).ready()).isFalse();
+            assertThat(ReplicaFolder.setAsideIn(cluster.disk(0)))
+                    .allSatisfy(files -> assertThat(files).isDirectoryRecursivelyContaining("glob:**/log_*"));
+
+            // Its process ends here.
+            cluster.stop(0);
+            cluster.start(0);
+            cluster.forgetAfter(SHARD, saved);
+            cluster.commit(SHARD, 1, 8);
+            cluster.awaitWhole(SHARD, 1, 2);
+            await("the true history", () -> cluster.tally(0, SHARD).count() == saved + 1);
+            await("a new name for it", () -> !cluster.get(1).history().equals(history));
+            assertThat(cluster.reports(0, "saved data was lost")).isTrue();
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aLoneFounderWhoseLossWasAcceptedKeepsWhatItSavesAfterwards() throws IOException {
+        try (var cluster = new TestCluster(folder, 1, 1, TestCluster.WHOLE_LOG)) {
+            cluster.startAll();
+            cluster.commit(SHARD, 5, 8);
+            Path snapshot = cluster.snapshot(0);
+            growToThree(cluster);
+            cluster.stop(0, 1, 2);
+            cluster.rollBack(0, snapshot);
+            Files.createFile(cluster.disk(0).resolve("accept-loss"));
+            cluster.startUnaware(0);
+            cluster.forgetAfter(SHARD, 5);
+            cluster.commit(SHARD, 3, 8);
+
+            cluster.start(1, 2);
+            await(
+                    "the others' reports",
+                    () -> cluster.reports(1, "lost-group-1-") && cluster.reports(2, "lost-group-1-"));
+            await(
+                    "its history",
+                    () -> IntStream.range(0, 3)
+                            .allMatch(id -> cluster.tally(id, SHARD).count() == 8));
+            assertThat(ReplicaFolder.setAsideIn(cluster.disk(0))).isEmpty();
+        }
+    }
+
+    /** The repair of a replica saves the ledger before the disk has been checked. */
+    @Test
+    @Execution(CONCURRENT)
+    void aBackupThatNeedsRepairIsStillACopyAtItsSecondStart() throws IOException {
+        Files.createFile(folder.resolve("ca.pem"));
+        try (var cluster = new TestCluster(folder, 1, 1, TestCluster.WHOLE_LOG)) {
+            cluster.startAll();
+            Files.createFile(order(cluster, 0));
+            cluster.commit(SHARD, 5, 8);
+            cluster.stop(0);
+            TestCluster.copyTree(cluster.disk(0), folder.resolve("backup"));
+            cluster.rollBack(0, folder.resolve("backup"));
+            Path vote = new ReplicaFolder(cluster.disk(0), cluster.config.clusterId(), SHARD).vote();
+            Files.write(vote, new byte[0]);
+
+            for (int start = 0; start < 2; start++) {
+                cluster.start(0);
+                await(
+                        "a complaint or a leader",
+                        () -> cluster.reports(0, "may be from before")
+                                || cluster.findLeader(SHARD).isPresent());
+                assertThat(cluster.findLeader(SHARD)).isEmpty();
+                await("the repair", () -> cluster.get(0).replica(SHARD) != null);
+                cluster.stop(0);
+            }
         }
     }
 

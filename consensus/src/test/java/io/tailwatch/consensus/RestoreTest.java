@@ -151,6 +151,49 @@ class RestoreTest {
         }
     }
 
+    /** A shard's newest copy may be older than what the control group remembers of it. */
+    @Test
+    @Execution(CONCURRENT)
+    void aBackupOfFiveServersOneAfterAnotherWaitsForTheOperator() throws Exception {
+        try (var cluster = new TestCluster(folder, 5, 1, TestCluster.WHOLE_LOG)) {
+            int[] all = IntStream.range(0, 5).toArray();
+            int[] voters = TargetPlacement.founding(cluster.config).get(SHARD).stream()
+                    .mapToInt(server -> server)
+                    .toArray();
+            cluster.startAll();
+            List<Path> backups = new ArrayList<>();
+            long kept = 0;
+            for (int server : all) {
+                cluster.commit(SHARD, 5, 8);
+                cluster.awaitWhole(SHARD, voters);
+                cluster.awaitWhole(Groups.CONTROL, all);
+                kept = cluster.get(server).replica(SHARD) == null ? kept : cluster.acknowledged(SHARD);
+                // Two turns of the counters, so that each copy outdates those before it.
+                Thread.sleep(1_200);
+                cluster.stop(server);
+                backups.add(backUp(cluster, server));
+                cluster.start(server);
+            }
+            cluster.stop(all);
+            for (int server : all) {
+                restore(cluster, server, backups.get(server));
+            }
+
+            cluster.startAll();
+            await(
+                    "complaints or a leader",
+                    () -> IntStream.of(voters).allMatch(cluster::waits)
+                            || cluster.findLeader(SHARD).isPresent());
+            assertThat(cluster.findLeader(SHARD)).isEmpty();
+            for (int server : all) {
+                Files.createFile(cluster.disk(server).resolve("accept-loss"));
+            }
+            cluster.forgetAfter(SHARD, kept);
+            cluster.commit(SHARD, 1, 8);
+            cluster.awaitWhole(SHARD, voters);
+        }
+    }
+
     @Test
     @Execution(CONCURRENT)
     void aShardThatHasLostEveryReplicaBeginsAnewOnceTheLossIsAccepted() throws IOException {

@@ -5,12 +5,14 @@ import static io.tailwatch.consensus.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import io.tailwatch.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -144,6 +146,58 @@ class StandstillTest {
 
             assertThat(replica.voters()).doesNotContain(dropped);
             assertThat(ReplicaMover.announcedVoters(replica)).contains(dropped);
+        }
+    }
+
+    /** Two voters stay in the middle of a change, while the other two finish it and commit on their own. */
+    @Test
+    @Execution(CONCURRENT)
+    void votersThatMissedTheEndOfAChangeDoNotVouchForAnEmptyDisk() throws IOException {
+        try (var cluster = new TestCluster(folder, 4, 1, TestCluster.WHOLE_LOG)) {
+            List<Integer> voters = TargetPlacement.founding(cluster.config).get(SHARD);
+            cluster.startAll();
+            cluster.commit(SHARD, 5, 8);
+            cluster.awaitWhole(SHARD, voters.stream().mapToInt(id -> id).toArray());
+            int leader = cluster.leader(SHARD);
+            List<Integer> followers = voters.stream().filter(id -> id != leader).toList();
+            int emptied = followers.getFirst();
+            int dropped = followers.getLast();
+            long before = replica(cluster, leader, SHARD).last().getIndex();
+            var ended = new AtomicBoolean();
+            cluster.lose((server, request) -> {
+                if (Messenger.group(request) != SHARD) {
+                    return false;
+                }
+                var changes = entriesIn(request).stream()
+                        .map(LogEntryProto::getConfigurationEntry)
+                        .toList();
+                if (entriesIn(request).stream()
+                        .anyMatch(entry -> entry.getIndex() > before
+                                && entry.getConfigurationEntry().getPeersCount() == 3
+                                && entry.getConfigurationEntry().getOldPeersCount() == 0)) {
+                    ended.set(true);
+                }
+                if (server == emptied && !ended.get()) {
+                    // So both the others are needed to commit the joint entry.
+                    return changes.stream().anyMatch(change -> change.getOldPeersCount() == 4);
+                }
+                boolean append = Messenger.kind(request) == Messenger.Kind.APPEND;
+                return ended.get() && (!append || (server != emptied && !changes.isEmpty()));
+            });
+            cluster.all().forEach(server -> server.place(Set.of(dropped), Set.of()));
+            await("the end of the change", ended::get);
+            cluster.commit(SHARD, 20, 8);
+            cluster.stop(leader, emptied);
+            DurableFiles.deleteTree(cluster.disk(emptied));
+            cluster.lose((_, _) -> false);
+
+            cluster.start(emptied);
+            await(
+                    "a complaint or a leader",
+                    () -> cluster.waits(emptied) || cluster.findLeader(SHARD).isPresent());
+            assertThat(cluster.findLeader(SHARD)).isEmpty();
+            cluster.start(leader);
+            cluster.awaitWhole(SHARD, leader, emptied);
         }
     }
 
