@@ -357,6 +357,33 @@ class AcknowledgementTest {
         assertThat(replica().last()).isEqualTo(TermIndex.valueOf(2, 3));
     }
 
+    /** Any server may have sent it, however long ago. */
+    @Test
+    void aSnapshotNeverReplacesFilesThatAreClosed() throws IOException {
+        append(2, TermIndex.valueOf(1, 0), entries(2, 1, 3)).join();
+        Snapshot old = replica().machine().snapshot();
+        keeper.close();
+
+        assertThat(keeper.install(old)).isFalse();
+        keeper.tend();
+        assertThat(replica().last()).isEqualTo(TermIndex.valueOf(2, 3));
+    }
+
+    @Test
+    void anEmptiedReplicaLosesItsFenceBeforeItsNewFilesAreWritten() throws IOException {
+        local.diskRecord().setMark(1, DiskRecord.Mark.FOUNDED);
+        Snapshot snapshot = replica().machine().snapshot();
+        keeper.close();
+        folder.delete();
+        keeper.tend();
+
+        assertThat(Syncs.during(() -> keeper.install(snapshot)))
+                .containsSubsequence(
+                        folder.root().resolveSibling("ledger.draft"), folder.root().resolveSibling("new-group-1"));
+        assertThat(keeper.gate().hasFence()).isFalse();
+        assertThat(local.diskRecord().mark(1).doubt()).isEqualTo(Doubt.LOST);
+    }
+
     private void open() throws IOException {
         keeper.tend();
         keeper.gate().setFence(new Fence(1, TermIndex.valueOf(1, 0), Fence.Leeway.NONE));

@@ -120,6 +120,27 @@ class RestoreTest {
 
     @Test
     @Execution(CONCURRENT)
+    void anAcceptedLossEndsOnceTheGroupWorksThoughItsServerRunsOn() throws IOException {
+        try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
+            begin(cluster);
+            cluster.stop(0, 1, 2);
+            acceptLossAndStart(cluster, 1, 2);
+            cluster.commit(SHARD, 1, 8);
+            cluster.start(0);
+            cluster.awaitWhole(SHARD, 0, 1, 2);
+            cluster.stop(0);
+
+            Files.writeString(cluster.disk(1).resolve("group-" + SHARD).resolve("checkpoint"), "damaged");
+            cluster.get(1).replica(SHARD).machine().fail(new IOException("planted"));
+            await(
+                    "a complaint or a loss",
+                    () -> cluster.reports(1, "It waits for servers [0]") || cluster.reports(1, "lost-group-1-"));
+            assertThat(ReplicaFolder.setAsideIn(cluster.disk(1))).isEmpty();
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void aBackupOfOneServerAfterAnotherStartsFromItsNewestCopy() throws Exception {
         try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
             begin(cluster);

@@ -193,9 +193,12 @@ class StandstillTest {
 
             cluster.start(emptied);
             await(
-                    "a complaint or a leader",
-                    () -> cluster.waits(emptied) || cluster.findLeader(SHARD).isPresent());
-            assertThat(cluster.findLeader(SHARD)).isEmpty();
+                    "a complaint though both have answered, or a new replica",
+                    () -> cluster.reports(
+                                    emptied,
+                                    "shard 0: %s. It waits for servers [%d]".formatted(Doubt.LOST.reason(), leader))
+                            || cluster.get(emptied).replica(SHARD) != null);
+            assertThat(cluster.get(emptied).replica(SHARD)).isNull();
             cluster.start(leader);
             cluster.awaitWhole(SHARD, leader, emptied);
         }
