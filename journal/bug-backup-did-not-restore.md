@@ -16,4 +16,4 @@ Now that holds only where every server is a voter, and other groups ask for `acc
 
 **Limit.** A copy of `raft` alone that an earlier release made has no stamp, so nothing can check its graph.
 
-**Tests.** `RestoreTest.aBackupOfOneServerAfterAnotherStartsFromItsNewestCopy`, `DataStampTest`, `MemberFileTest`, `DiskTrustTest.aLedgerThatCannotBeReadIsNotTakenForLost`.
+**Tests.** `RestoreTest.aBackupOfOneServerAfterAnotherStartsFromItsNewestCopy` and `aBackupOfFiveServersOneAfterAnotherWaitsForTheOperator`, `DataStampTest`, `MemberFileTest`, `DiskTrustTest.aLedgerThatCannotBeReadIsNotTakenForLost`.

@@ -10,4 +10,4 @@
 
 **Cost.** In that moment the shard waits for A.
 
-**Test.** `FenceTest.votersInTheMiddleOfAChangeMustVouchInEachSet`.
+**Tests.** `FenceTest.votersInTheMiddleOfAChangeMustVouchInEachSet`, `StandstillTest.votersThatMissedTheEndOfAChangeDoNotVouchForAnEmptyDisk`.

@@ -93,7 +93,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
                     diskRecord,
                     new History(network.founding(), diskRecord, liveness),
                     new AcceptedLoss(folder, config.shards() + 1),
-                    new Solitude(folder),
+                    new Solitude(folder, liveness),
                     tuning,
                     this::pokeSoon);
             lost = ReplicaFolder.setAsideIn(folder);
@@ -213,7 +213,9 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
 
     @Override
     public List<Integer> replicas(int group) {
-        return directory.replicas(group);
+        return directory.replicas(group).stream()
+                .filter(server -> server == local.self() || !local.solitude().isAnnouncedBy(server))
+                .toList();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.tailwatch.consensus;
 
 import io.tailwatch.runtime.disk.DurableFiles;
+import io.tailwatch.transport.Liveness;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -13,10 +14,14 @@ import java.nio.file.Path;
  * vouched, it tells them nothing and changes no voters. The file {@code alone} keeps this across restarts.
  */
 final class Solitude {
+    private static final String SUBJECT = "alone";
+
     private final Path file;
+    private final Liveness liveness;
     private volatile long startedAtMillis;
 
-    Solitude(Path folder) throws IOException {
+    Solitude(Path folder, Liveness liveness) throws IOException {
+        this.liveness = liveness;
         file = folder.resolve("alone");
         try {
             startedAtMillis = ByteBuffer.wrap(DurableFiles.read(file)).getLong();
@@ -25,6 +30,14 @@ final class Solitude {
         } catch (DurableFiles.DamagedException unknown) {
             startedAtMillis = Long.MAX_VALUE;
         }
+        if (lasts()) {
+            announce();
+        }
+    }
+
+    /** Nothing may be read from such a server. */
+    boolean isAnnouncedBy(int server) {
+        return liveness.announced(server, SUBJECT).filter(said -> said[0] == 1).isPresent();
     }
 
     boolean lasts() {
@@ -40,11 +53,17 @@ final class Solitude {
         byte[] time = ByteBuffer.allocate(Long.BYTES).putLong(nowMillis).array();
         DurableFiles.replace(file, DurableFiles.seal(time));
         startedAtMillis = nowMillis;
+        announce();
     }
 
     void end() throws IOException {
         Files.deleteIfExists(file);
         DurableFiles.sync(file.resolveSibling("."));
         startedAtMillis = 0;
+        announce();
+    }
+
+    private void announce() {
+        liveness.announce(SUBJECT, new byte[] {(byte) (lasts() ? 1 : 0)});
     }
 }

@@ -64,7 +64,7 @@ class AcknowledgementTest {
                 record,
                 new History(new Founding(null), record, allUp),
                 new AcceptedLoss(disk, 2),
-                new Solitude(disk),
+                new Solitude(disk, allUp),
                 tuning,
                 () -> {});
         folder = new ReplicaFolder(disk, cluster, 1);
@@ -379,7 +379,8 @@ class AcknowledgementTest {
 
         assertThat(Syncs.during(() -> keeper.install(snapshot)))
                 .containsSubsequence(
-                        folder.root().resolveSibling("ledger.draft"), folder.root().resolveSibling("new-group-1"));
+                        folder.root().resolveSibling("ledger.draft"),
+                        folder.root().resolveSibling("new-group-1"));
         assertThat(keeper.gate().hasFence()).isFalse();
         assertThat(local.diskRecord().mark(1).doubt()).isEqualTo(Doubt.LOST);
     }

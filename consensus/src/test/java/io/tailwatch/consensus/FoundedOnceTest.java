@@ -221,6 +221,11 @@ class FoundedOnceTest {
             assertThat(ReplicaFolder.setAsideIn(cluster.disk(0)))
                     .allSatisfy(files -> assertThat(files).isDirectoryRecursivelyContaining("glob:**/log_*"));
 
+            await("its beats", () -> cluster.networks.get(1).liveness().isUp(0));
+            assertThat(cluster.get(1).replicas(Groups.CONTROL))
+                    .as("to read from")
+                    .doesNotContain(0);
+
             // Its process ends here.
             cluster.stop(0);
             cluster.start(0);

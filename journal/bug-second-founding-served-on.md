@@ -1,0 +1,16 @@
+# A second founding served on after it had met the first
+
+**Found by.** Reading, after [founding](bug-founded-twice.md) was mended.
+
+**How it showed.** The founder of a grown cluster is given `new-cluster` by mistake. The others return, and both sides report another history. But the founder stays ready, and acknowledges what is lost once its folder is emptied.
+
+**Cause.** Neither side knew which should stop.
+
+**Fix.** A server that dials says whether it has a majority and counts the one that it dials. A server comes to count only once it has been heard at that address, so the callee ran in the caller's history first.
+A callee of another founding then has no majority, until 5 s after the last such call. A stray server has no majority, and a cluster that adds a wrong address never counts it, so neither stops anything.
+
+**Rejected.** Letting the older founding win: one forgotten server would stop a cluster that was rightly founded again. Stopping both: any stray would stop the real cluster.
+
+**Cost.** One more field in the greeting. While the first history has no majority, the second serves, and only reports.
+
+**Tests.** `FoundingTest.aSecondFoundingStopsWhileTheFirstWorksAndCountsItsServer` and `aClusterThatOnlyAddsAServersAddressDoesNotStopIt`.
