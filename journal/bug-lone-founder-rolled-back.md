@@ -5,7 +5,7 @@ Status: open for the start, where no fix is possible. Fixed for all that follows
 **Found by.** Reading, while [founding](bug-founded-twice.md) was mended. It shows on real replicas in a test.
 
 **How it showed.** A cluster of one grows to three. All stop. The founder's volume is rolled back to a snapshot from before that, and so is its configuration, or that is read-only. It starts first, and leads alone.
-When the others came, it took their list of members and went on as sole voter. Its log had the later term, so it passed for the newest, and no loss was reported.
+When the others came, it took their list of members and went on as sole voter. Its log passed for the newest. On real servers a query and 135 of 1,000 positions that the three had acknowledged were gone, and nothing reported it.
 
 **Cause.** Its files are, byte for byte, those of a cluster of one that has restarted, and it knows no address to ask. The same program on the same input does the same in both cases, and a cluster of one must
 start unattended. So no fix exists for the start. But the disk was checked only once, and its counter ran on meanwhile until it could overtake what the others had seen.
