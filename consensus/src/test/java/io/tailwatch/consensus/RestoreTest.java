@@ -120,6 +120,27 @@ class RestoreTest {
 
     @Test
     @Execution(CONCURRENT)
+    void anAcceptedLossEndsOnceTheGroupWorksThoughItsServerRunsOn() throws IOException {
+        try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
+            begin(cluster);
+            cluster.stop(0, 1, 2);
+            acceptLossAndStart(cluster, 1, 2);
+            cluster.commit(SHARD, 1, 8);
+            cluster.start(0);
+            cluster.awaitWhole(SHARD, 0, 1, 2);
+            cluster.stop(0);
+
+            Files.writeString(cluster.disk(1).resolve("group-" + SHARD).resolve("checkpoint"), "damaged");
+            cluster.get(1).replica(SHARD).machine().fail(new IOException("planted"));
+            await(
+                    "a complaint or a loss",
+                    () -> cluster.reports(1, "It waits for servers [0]") || cluster.reports(1, "lost-group-1-"));
+            assertThat(ReplicaFolder.setAsideIn(cluster.disk(1))).isEmpty();
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void aBackupOfOneServerAfterAnotherStartsFromItsNewestCopy() throws Exception {
         try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
             begin(cluster);
@@ -148,6 +169,49 @@ class RestoreTest {
                     "a new history",
                     () -> IntStream.range(0, 3)
                             .noneMatch(server -> cluster.get(server).history().equals(before)));
+        }
+    }
+
+    /** A shard's newest copy may be older than what the control group remembers of it. */
+    @Test
+    @Execution(CONCURRENT)
+    void aBackupOfFiveServersOneAfterAnotherWaitsForTheOperator() throws Exception {
+        try (var cluster = new TestCluster(folder, 5, 1, TestCluster.WHOLE_LOG)) {
+            int[] all = IntStream.range(0, 5).toArray();
+            int[] voters = TargetPlacement.founding(cluster.config).get(SHARD).stream()
+                    .mapToInt(server -> server)
+                    .toArray();
+            cluster.startAll();
+            List<Path> backups = new ArrayList<>();
+            long kept = 0;
+            for (int server : all) {
+                cluster.commit(SHARD, 5, 8);
+                cluster.awaitWhole(SHARD, voters);
+                cluster.awaitWhole(Groups.CONTROL, all);
+                kept = cluster.get(server).replica(SHARD) == null ? kept : cluster.acknowledged(SHARD);
+                // Two turns of the counters, so that each copy outdates those before it.
+                Thread.sleep(1_200);
+                cluster.stop(server);
+                backups.add(backUp(cluster, server));
+                cluster.start(server);
+            }
+            cluster.stop(all);
+            for (int server : all) {
+                restore(cluster, server, backups.get(server));
+            }
+
+            cluster.startAll();
+            await(
+                    "complaints or a leader",
+                    () -> IntStream.of(voters).allMatch(cluster::waits)
+                            || cluster.findLeader(SHARD).isPresent());
+            assertThat(cluster.findLeader(SHARD)).isEmpty();
+            for (int server : all) {
+                Files.createFile(cluster.disk(server).resolve("accept-loss"));
+            }
+            cluster.forgetAfter(SHARD, kept);
+            cluster.commit(SHARD, 1, 8);
+            cluster.awaitWhole(SHARD, voters);
         }
     }
 
