@@ -14,13 +14,13 @@ import io.tailwatch.tools.Stint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A real server process that is restarted with less heap than its saved positions take. */
 @Timeout(300)
@@ -34,11 +34,7 @@ class SmallerHeapTest {
     @TempDir
     Path folder;
 
-    /** The steps before the last restart throw no AssertionError, so none of them can pass for the bug. */
     @Test
-    @ExpectedToFail(
-            value = "replaying a log larger than the heap ends the server",
-            withExceptions = AssertionError.class)
     void aServerWhoseLogDoesNotFitItsHeapStaysUpAndSaysSo() throws Exception {
         Run generated = Run.of(folder, "graph generate --intersections 100 --out @/g");
         require(generated.exitCode() == 0, generated.err());
@@ -51,7 +47,7 @@ class SmallerHeapTest {
             cluster.awaitReady();
             restart(server, LARGE_HEAP);
             cluster.awaitReady();
-            saveOpenTicks(client);
+            sendOpenTicks(client, 0, Outcome.ACCEPTED);
 
             restart(server, SMALL_HEAP);
             try {
@@ -64,6 +60,11 @@ class SmallerHeapTest {
 
                 assertThat(ended).as("the server ended:%n%s", log).isFalse();
                 assertThat(namesLackOfMemory(client, server)).isTrue();
+
+                restart(server, LARGE_HEAP);
+                cluster.awaitReady();
+                assertThat(client.status(server.url()).path("problems").toString()).doesNotContain("lost", "heap");
+                sendOpenTicks(client, 1, Outcome.CONFLICT);
             } finally {
                 // A cluster keeps the folder of a server that has crashed.
                 if (!server.isAlive()) {
@@ -80,14 +81,16 @@ class SmallerHeapTest {
         server.start(Map.of("_JAVA_OPTIONS", heap, ServerProcess.ENDS_WITH, thisProcess));
     }
 
-    private static void saveOpenTicks(TailwatchClient client) {
+    private static void sendOpenTicks(TailwatchClient client, int offsetDm, Outcome expected) {
+        int[] offsets = new int[BATCH];
+        Arrays.fill(offsets, offsetDm);
         for (int tick = 0; tick < OPEN_TICKS; tick++) {
             for (int first = 0; first < VEHICLES; first += BATCH) {
                 long[] vehicles = LongStream.range(first, first + BATCH).toArray();
-                int accepted = client.send(new PositionBatch(tick, vehicles, new int[BATCH], new int[BATCH]))
+                int count = client.send(new PositionBatch(tick, vehicles, new int[BATCH], offsets))
                         .join()
-                        .count(Outcome.ACCEPTED);
-                require(accepted == BATCH, "only %d of a batch of tick %d were accepted".formatted(accepted, tick));
+                        .count(expected);
+                require(count == BATCH, "only %d of a batch of tick %d were %s".formatted(count, tick, expected));
             }
         }
     }

@@ -49,6 +49,7 @@ final class ShardMachine implements Machine {
 
     private final PositionTable table;
     private final Scratch scratch;
+    private final ReplicaRoom.Share room;
     private final Supplier<PathServer> newPathServer;
 
     /** Only while regions read here. */
@@ -66,9 +67,18 @@ final class ShardMachine implements Machine {
     /** A checkpoint's retention is newer than its mark, so it already allows for the entries up to here. */
     private long retentionIndex = -1;
 
+    private long strayBytes;
     private volatile boolean closed;
+    private volatile @Nullable OutOfMemoryError lackOfRoom;
 
-    ShardMachine(ClusterConfig config, Plane plane, Scratch scratch, Platform platform, Runnable onSeal) {
+    ShardMachine(
+            ClusterConfig config,
+            Plane plane,
+            Scratch scratch,
+            ReplicaRoom.Share room,
+            Platform platform,
+            Runnable onSeal) {
+        this.room = room;
         var window = new Window(config.window());
         table = new PositionTable(window, scratch);
         newPathServer = () ->
@@ -93,12 +103,13 @@ final class ShardMachine implements Machine {
     }
 
     @Override
-    public Optional<Scratch.DamagedException> damage() {
-        return scratch.damage();
+    public Optional<? extends Throwable> damage() {
+        return Optional.<Throwable>ofNullable(lackOfRoom).or(scratch::damage);
     }
 
     @Override
     public byte[] apply(long index, ByteBuffer bytes) {
+        requireRoom();
         // An entry after the seal, when the tick's reads no longer need the cores.
         table.offload();
         Entry entry = read(bytes);
@@ -113,6 +124,7 @@ final class ShardMachine implements Machine {
         }
         var verdicts = new ArrayList<Outcomes>(entry.batches().size());
         for (PackedPositions batch : entry.batches()) {
+            requireRoom();
             if (batch.tick() - STRAY_TICKS > table.sealed()) {
                 verdicts.add(storeStray(index, batch));
                 continue;
@@ -123,8 +135,24 @@ final class ShardMachine implements Machine {
             verdicts.add(NumberedPositions.store(batch, table));
         }
         seal(entry.sealThrough());
+        requireRoom();
         applied = index;
         return Outcomes.writeAll(verdicts);
+    }
+
+    /** A machine that has once lacked room has missed a part of its log, and stays out of use. */
+    private boolean hasRoom() {
+        if (lackOfRoom == null && !room.resize(table.heapBytes() + strayBytes)) {
+            lackOfRoom = room.refusal();
+            close();
+        }
+        return lackOfRoom == null;
+    }
+
+    private void requireRoom() {
+        if (!hasRoom()) {
+            throw Objects.requireNonNull(lackOfRoom);
+        }
     }
 
     @Override
@@ -143,6 +171,7 @@ final class ShardMachine implements Machine {
             strays.add(new Stray(
                     index,
                     (stored.length == batch.count() ? batch : Save.unpack(batch).pack(stored)).copy()));
+            strayBytes += strays.getLast().batch().bytes();
         }
         return outcomes;
     }
@@ -162,7 +191,7 @@ final class ShardMachine implements Machine {
         Mark mark = markOfSpan.values().stream()
                 .min(Comparator.comparingLong(Mark::index))
                 .orElse(new Mark(applied, table.sealed()));
-        if (mark.index() < 0) {
+        if (mark.index() < 0 || lackOfRoom != null) {
             return Optional.empty();
         }
         var out = new ByteWriter(1024)
@@ -188,6 +217,9 @@ final class ShardMachine implements Machine {
         dropExpired();
         for (PackedPositions stray : PackedPositions.readAll(in)) {
             var _ = storeStray(applied, stray);
+            if (!hasRoom()) {
+                return;
+            }
         }
         table.seal(sealed);
     }
@@ -196,6 +228,8 @@ final class ShardMachine implements Machine {
     public void close() {
         closed = true;
         table.close();
+        strays.clear();
+        var _ = room.resize(0);
     }
 
     private Entry read(ByteBuffer bytes) {
@@ -212,7 +246,9 @@ final class ShardMachine implements Machine {
         if (keepFrom > table.retainedFrom()) {
             table.dropBefore(keepFrom);
             markOfSpan.headMap(TickSpans.startOf(keepFrom)).clear();
-            strays.removeIf(stray -> stray.batch().tick() < keepFrom);
+            if (strays.removeIf(stray -> stray.batch().tick() < keepFrom)) {
+                strayBytes = strays.stream().mapToLong(stray -> stray.batch().bytes()).sum();
+            }
         }
     }
 }

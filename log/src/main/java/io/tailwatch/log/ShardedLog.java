@@ -52,6 +52,7 @@ public final class ShardedLog implements PositionLog {
     private final ClusterConfig config;
     private final Plane plane;
     private final Storage storage;
+    private final ReplicaRoom heap;
     private final LocalReplicas replicas = new LocalReplicas();
     /** Each shard's newest, or the first that was found damaged. */
     private final Map<Integer, Scratch> scratches = new ConcurrentHashMap<>();
@@ -84,6 +85,7 @@ public final class ShardedLog implements PositionLog {
         this.config = config;
         this.storage = storage;
         plane = roads.plane();
+        heap = new ReplicaRoom(platform.heapBytes(), platform::nanos);
         shards = new Shards(config.shards(), groups, liveness);
         Loop loop = platform.newLoop("log");
         parts = new LogParts(shards, clock, replicas, peers, platform, loop, platform.newDiskLoop("log-refusals"));
@@ -107,7 +109,7 @@ public final class ShardedLog implements PositionLog {
     public Machine newMachine(int shard) {
         Scratch scratch = storage.scratchOfShard().apply(shard);
         scratches.merge(shard, scratch, (before, _) -> before.damage().isPresent() ? before : scratch);
-        var machine = new ShardMachine(config, plane, scratch, parts.platform(), service::sealed);
+        var machine = new ShardMachine(config, plane, scratch, heap.newShare(shard), parts.platform(), service::sealed);
         replicas.put(shard, machine);
         return machine;
     }
@@ -229,7 +231,8 @@ public final class ShardedLog implements PositionLog {
         Stream<String> leaderless = IntStream.range(0, shards.count())
                 .filter(shard -> shards.liveness().hasMajority() && shards.leader(shard) == Shards.NOBODY)
                 .mapToObj(shard -> "shard " + shard + " has no leader, so its vehicles' positions are refused");
-        return Stream.concat(leaderless, scratches.values().stream().flatMap(Scratch::problems))
+        return Stream.of(heap.problems(), leaderless, scratches.values().stream().flatMap(Scratch::problems))
+                .flatMap(lines -> lines)
                 .toList();
     }
 

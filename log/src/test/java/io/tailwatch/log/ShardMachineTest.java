@@ -26,6 +26,8 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -249,6 +251,42 @@ class ShardMachineTest {
         assertThat(save(restore(config, checkpoint, machine), START, START)).isEqualTo(Outcome.ACCEPTED);
     }
 
+    @Test
+    void aReplicaWithoutRoomServesAndForgetsNothingAndLeavesTheRoomToTheOthers() {
+        var room = new ReplicaRoom(4 << 20, () -> 0);
+        ShardMachine small = machine(config(Schedule.MANUAL), room.newShare(0));
+        ShardMachine large = machine(config(Schedule.MANUAL), room.newShare(1));
+        long[] vehicles = LongStream.range(0, 10_000).toArray();
+        LongFunction<Entry> open = tick ->
+                new Entry(-1, false, -1, List.of(PackedPositions.pack(tick, vehicles, new long[10_000], 10_000)));
+        append(small, open.apply(0));
+        append(large, open.apply(0));
+
+        assertThatThrownBy(() -> LongStream.range(1, 10).forEach(tick -> append(large, open.apply(tick))))
+                .isInstanceOf(OutOfMemoryError.class);
+
+        assertThat(large.isClosed()).isTrue();
+        assertThat(large.checkpoint()).isEmpty();
+        assertThatThrownBy(() -> save(large, -1, 0)).isSameAs(large.damage().orElseThrow());
+        assertThat(room.problems()).singleElement().asString().contains("shard 1", "memory");
+        append(small, open.apply(1));
+        assertThat(small.isClosed()).isFalse();
+    }
+
+    @Test
+    void aCheckpointThatDoesNotFitIsNotServedInPart() {
+        ShardMachine original = machine(config(Schedule.MANUAL));
+        for (long tick = START; tick < START + 100; tick++) {
+            save(original, -1, tick);
+        }
+        ShardMachine restored = machine(config(Schedule.MANUAL), new ReplicaRoom(20_000, () -> 0).newShare(0));
+
+        restored.restore(original.checkpoint().orElseThrow());
+
+        assertThat(restored.isClosed()).isTrue();
+        assertThat(restored.damage().orElseThrow()).isInstanceOf(OutOfMemoryError.class);
+    }
+
     /** A log without numbers gives the same outcomes, except that a numbered batch says nothing once it is late. */
     private void checkAgainstPlain(ShardMachine reference, Entry logged, Proposal proposal, byte[] reply) {
         Entry plain = proposal.plain();
@@ -339,8 +377,12 @@ class ShardMachineTest {
     }
 
     private static ShardMachine machine(ClusterConfig config) {
+        return machine(config, new ReplicaRoom(1L << 30, () -> 0).newShare(0));
+    }
+
+    private static ShardMachine machine(ClusterConfig config, ReplicaRoom.Share room) {
         return new ShardMachine(
-                config, Town.ROADS.plane(), Scratch.NONE, new SimulatedTime(1, Instant.EPOCH), () -> {});
+                config, Town.ROADS.plane(), Scratch.NONE, room, new SimulatedTime(1, Instant.EPOCH), () -> {});
     }
 
     private static ClusterConfig config(Schedule schedule) {

@@ -56,6 +56,10 @@ final class Columns {
         return run;
     }
 
+    int spans() {
+        return slotsBySpan.size();
+    }
+
     void addSlotsTo(BitSet set) {
         slotsBySpan.values().forEach(set::or);
     }

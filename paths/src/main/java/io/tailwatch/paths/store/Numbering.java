@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * whatever is committed before its own entry.
  */
 final class Numbering {
+    /** A number, with room to grow. */
+    static final int BYTES_A_SLOT = 5;
+
     private int[] slotByNumber;
     private final BitSet numbered;
     private int given;

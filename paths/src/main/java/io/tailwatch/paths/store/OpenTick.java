@@ -40,6 +40,11 @@ final class OpenTick {
         return chargedBytes;
     }
 
+    /** The same without the copy. */
+    long heapBytes() {
+        return chargedBytes == 0 ? 0 : chargedBytes - 12L * slots.length;
+    }
+
     /** The first position of a slot wins. Every slot is below the limit. */
     void store(int[] newSlots, int slotLimit, long[] newPoints, int count, byte[] outcomes) {
         if (slotLimit > present.length * Long.SIZE) {

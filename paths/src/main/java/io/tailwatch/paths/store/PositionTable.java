@@ -59,6 +59,7 @@ public final class PositionTable {
     private volatile long retainedFrom;
     private volatile int vehicleCount;
     private long openBytes;
+    private long openHeapBytes;
 
     /** A table that stays on the heap. */
     public PositionTable(Window window) {
@@ -138,7 +139,7 @@ public final class PositionTable {
         Map<Long, OpenTick> closing = open.headMap(throughTick, true);
         closing.forEach((tick, positions) -> {
             columns.add(tick, positions);
-            openBytes -= positions.chargedBytes();
+            count(positions, -1);
             spare = positions.successor();
         });
         closing.clear();
@@ -170,6 +171,7 @@ public final class PositionTable {
     /** Expires everything, and gives the scratch back as soon as no reader is left. */
     public synchronized void close() {
         closed = true;
+        numberings.clear();
         dropBefore(Long.MAX_VALUE);
     }
 
@@ -191,6 +193,18 @@ public final class PositionTable {
     /** The most heap that the open ticks take. */
     public synchronized long openBytes() {
         return openBytes;
+    }
+
+    /** The heap that grows with the vehicles and the open ticks. Sealed ticks are on their way to the scratch. */
+    public synchronized long heapBytes() {
+        return openHeapBytes
+                + slots.heapBytes()
+                + (long) slots.limit() * (Numbering.BYTES_A_SLOT * numberings.size() + columns.spans() / Byte.SIZE);
+    }
+
+    /** Whether the vehicle is among those of {@link #vehicleCount}. */
+    public synchronized boolean holds(long vehicle) {
+        return slots.find(vehicle) != VehicleSlots.ABSENT;
     }
 
     /** What so many positions for one tick may add to {@link #openBytes}. */
@@ -287,10 +301,15 @@ public final class PositionTable {
             spare = new OpenTick();
         }
         OpenTick positions = Objects.requireNonNull(open.get(tick));
-        openBytes -= positions.chargedBytes();
+        count(positions, -1);
         positions.store(found, slots.limit(), points, count, outcomes);
-        openBytes += positions.chargedBytes();
+        count(positions, 1);
         vehicleCount = slots.size();
+    }
+
+    private void count(OpenTick positions, int sign) {
+        openBytes += sign * positions.chargedBytes();
+        openHeapBytes += sign * positions.heapBytes();
     }
 
     private synchronized void unpin(long tick) {
@@ -305,7 +324,7 @@ public final class PositionTable {
         long keepFrom = Math.min(retainedFrom, pinned.longStream().min().orElse(Long.MAX_VALUE));
         Map<Long, OpenTick> neverSealed = open.headMap(keepFrom);
         if (columns.dropBefore(keepFrom) || !neverSealed.isEmpty()) {
-            neverSealed.values().forEach(positions -> openBytes -= positions.chargedBytes());
+            neverSealed.values().forEach(positions -> count(positions, -1));
             neverSealed.clear();
             BitSet used = new BitSet(slots.limit());
             columns.addSlotsTo(used);

@@ -135,6 +135,10 @@ final class VehicleSlots {
         return used.length();
     }
 
+    long heapBytes() {
+        return (long) Long.BYTES * vehicles.length + (long) Integer.BYTES * buckets.length;
+    }
+
     int size() {
         return size;
     }

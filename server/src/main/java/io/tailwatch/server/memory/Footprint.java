@@ -2,6 +2,7 @@ package io.tailwatch.server.memory;
 
 import io.tailwatch.control.QueryLoad;
 import io.tailwatch.engine.search.PredictingEngine;
+import io.tailwatch.log.ReplicaRoom;
 import io.tailwatch.log.VehicleRoom;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.handoff.PathRoster;
@@ -41,9 +42,6 @@ record Footprint(List<Integer> servers, Zones zones, int shards, int window, Sch
 
     private static final int EDGE_BYTES = 100;
 
-    /** Raft's buffers, recent results, request bodies and streams, each of which has a bound of its own. */
-    private static final long BUFFER_BYTES = 160L << 20;
-
     static Footprint of(List<Member> members, ClusterConfig config, int edges) {
         return new Footprint(
                 members.stream().map(Member::id).toList(),
@@ -56,7 +54,7 @@ record Footprint(List<Integer> servers, Zones zones, int shards, int window, Sch
 
     /** What a server holds whatever the load. */
     long fixedBytes() {
-        return BUFFER_BYTES + (long) EDGE_BYTES * edges;
+        return ReplicaRoom.BUFFER_BYTES + (long) EDGE_BYTES * edges;
     }
 
     long bytesPerVehicle() {

@@ -138,11 +138,14 @@ public final class MemoryAccount {
         double leftHere = pool(heapBytes, footprint)
                 - (double) queryLimit.bytesOf(queries)
                 - (double) (vehicles * footprint.logBytesPerVehicle());
+        int pathBytes = PredictingEngine.mostBytesPerPath(config.window());
+        // What was admitted under a larger heap comes out of the region's room.
+        double excess = Math.max(0, (double) vehicles - withReserve) * (double) footprint.logBytesPerVehicle();
+        long surePaths = Math.max(0, regionPaths - (long) (excess / pathBytes));
         return new Limits(
                 vehicleLimit / config.shards(),
                 regionPaths,
-                Math.max(regionPaths, Math.min(footprint.mostPathsInReplies(), (long)
-                        (leftHere / PredictingEngine.mostBytesPerPath(config.window())))),
+                Math.max(surePaths, Math.min(footprint.mostPathsInReplies(), (long) (leftHere / pathBytes))),
                 (long) (PredictingEngine.HEAP_SHARE * (double) heapBytes)
                         + Math.min(footprint.keptBytes(queries), queryLimit.maxBytes()),
                 queryLimit,
