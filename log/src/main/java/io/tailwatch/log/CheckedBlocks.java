@@ -73,6 +73,14 @@ final class CheckedBlocks implements Scratch.Copy {
 
     @Override
     public long longAt(int at) {
+        try {
+            return checkedLongAt(at);
+        } catch (InternalError unreadablePage) {
+            throw damaged.get();
+        }
+    }
+
+    private long checkedLongAt(int at) {
         int block = at / PAYLOAD_BYTES;
         int ownBytes = (block + 1) * PAYLOAD_BYTES - at;
         int place = at + block * Long.BYTES;
@@ -89,6 +97,14 @@ final class CheckedBlocks implements Scratch.Copy {
 
     @Override
     public void read(int from, byte[] into, int at, int length) {
+        try {
+            readChecked(from, into, at, length);
+        } catch (InternalError unreadablePage) {
+            throw damaged.get();
+        }
+    }
+
+    private void readChecked(int from, byte[] into, int at, int length) {
         for (int done = 0, block = from / PAYLOAD_BYTES; done < length; block++) {
             int count = Math.min(length - done, (block + 1) * PAYLOAD_BYTES - from - done);
             if (count == PAYLOAD_BYTES) {

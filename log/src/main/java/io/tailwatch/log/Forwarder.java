@@ -3,14 +3,16 @@ package io.tailwatch.log;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.runtime.Futures;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** A gateway's side of saving. It holds requests until their round ends, and sends each shard's leader one message. */
+/** A gateway's side of saving. It holds requests until their round ends, and sends each shard's leader one message for each sender. */
 final class Forwarder {
-    private record Held(Save save, CompletableFuture<Outcomes> outcomes) {}
+    private record Held(long sender, Save save, CompletableFuture<Outcomes> outcomes) {}
 
     /** Small requests go first, so they get whatever a leader has to ration. */
     private static final Comparator<Held> ORDER = Comparator.comparing(
@@ -37,9 +39,9 @@ final class Forwarder {
     }
 
     /** From any thread. */
-    CompletableFuture<Outcomes> save(Save save) {
+    CompletableFuture<Outcomes> save(long sender, Save save) {
         if (parts.clock().isEarly(save.tick())) {
-            return refuseAsEarly(save, parts.liveness().checkTime());
+            return refuseAsEarly(sender, save, parts.liveness().checkTime());
         }
         if (!parts.liveness().hasMajority()) {
             return CompletableFuture.completedFuture(Outcomes.NOT_PROPOSED);
@@ -49,18 +51,18 @@ final class Forwarder {
         Holding holding = save.tick() <= parts.clock().closed()
                 ? late
                 : sendBy < parts.rounds().endMillis(now) ? closing : timely;
-        var held = new Held(save, new CompletableFuture<>());
+        var held = new Held(sender, save, new CompletableFuture<>());
         holding.held.add(held, sendBy, now);
         return held.outcomes;
     }
 
     /** To a server that has just woken from a suspend or a freeze, every position seems early. So it first makes sure of the time. */
-    private CompletableFuture<Outcomes> refuseAsEarly(Save save, BooleanSupplier timeIsRight) {
+    private CompletableFuture<Outcomes> refuseAsEarly(long sender, Save save, BooleanSupplier timeIsRight) {
         boolean sure = timeIsRight.getAsBoolean() && !parts.liveness().mayBeBehind();
         boolean early = parts.clock().isEarly(save.tick());
         // A clock that has leapt meanwhile makes it seem timely.
         if (!early && !parts.liveness().mayBeAhead()) {
-            return save(save);
+            return save(sender, save);
         }
         if (early && sure) {
             return CompletableFuture.completedFuture(Outcomes.all(Outcome.EARLY.code()));
@@ -70,7 +72,7 @@ final class Forwarder {
         }
         var later = new CompletableFuture<Save>();
         parts.loop().after(Rounds.POLL, () -> later.complete(save));
-        return later.thenCompose(held -> refuseAsEarly(held, timeIsRight));
+        return later.thenCompose(held -> refuseAsEarly(sender, held, timeIsRight));
     }
 
     /** Requests that leave together. */
@@ -83,11 +85,17 @@ final class Forwarder {
         }
 
         private void send() {
-            List<Held> round = held.take().stream().sorted(ORDER).toList();
+            held.take().stream()
+                    .sorted(ORDER)
+                    .collect(Collectors.groupingBy(Held::sender, LinkedHashMap::new, Collectors.toList()))
+                    .forEach(this::send);
+        }
+
+        private void send(long sender, List<Held> round) {
             List<Save> saves = round.stream().map(Held::save).toList();
             List<List<PackedPositions>> batches = splitter.split(saves);
             var delivered = Futures.all(IntStream.range(0, leaders.size())
-                    .mapToObj(shard -> leaders.get(shard).deliver(batches.get(shard), isTimely))
+                    .mapToObj(shard -> leaders.get(shard).deliver(sender, batches.get(shard), isTimely))
                     .toList());
             parts.loop().then(delivered, ofBatches -> {
                 List<Outcomes> outcomes = splitter.join(saves, batches, ofBatches);

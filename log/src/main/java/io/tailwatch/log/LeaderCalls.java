@@ -41,11 +41,11 @@ final class LeaderCalls {
     }
 
     /** Gives all that can be learnt of each batch for now. */
-    CompletableFuture<List<Outcomes>> deliver(List<PackedPositions> batches, boolean timely) {
+    CompletableFuture<List<Outcomes>> deliver(long sender, List<PackedPositions> batches, boolean timely) {
         if (batches.isEmpty()) {
             return CompletableFuture.completedFuture(List.of());
         }
-        var delivery = new Delivery(batches, timely);
+        var delivery = new Delivery(sender, batches, timely);
         delivery.attempt(IntStream.range(0, batches.size()).boxed().toList(), 0);
         return delivery.done;
     }
@@ -104,13 +104,15 @@ final class LeaderCalls {
 
     /** Batches on their way, and what the attempts so far have shown of them. */
     private final class Delivery {
+        private final long sender;
         private final List<PackedPositions> batches;
         private final boolean timely;
         private final List<Outcomes> known;
         private final long startedAt = parts.nanos();
         private final CompletableFuture<List<Outcomes>> done = new CompletableFuture<>();
 
-        Delivery(List<PackedPositions> batches, boolean timely) {
+        Delivery(long sender, List<PackedPositions> batches, boolean timely) {
+            this.sender = sender;
             this.batches = batches;
             this.timely = timely;
             known = new ArrayList<>(Collections.nCopies(batches.size(), Outcomes.NOT_PROPOSED));
@@ -119,6 +121,7 @@ final class LeaderCalls {
         void attempt(List<Integer> indexes, int tries) {
             var request = new SaveRequest(
                     shard,
+                    sender,
                     parts.clock().toldClosed(),
                     timely,
                     indexes.stream().map(batches::get).toList());

@@ -5,6 +5,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** The whole cluster's log, from any server. Futures may complete on a network thread. */
 public interface PositionLog {
+    /** Stands for every sender that may read vehicles' places anyway, as all may in a cluster without tokens. */
+    long TRUSTED = 0;
+
     /** A saved position. */
     record Saved(long tick, long point) {}
 
@@ -36,8 +39,15 @@ public interface PositionLog {
      * Saves up to 65,536 positions, in order, and gives each one's {@code Outcome} or {@link Overload} code. Entries whose
      * point is {@code Point.NONE} are skipped and come back as invalid. Fails only with {@link OverloadedException} or
      * {@link TimeInDoubtException}.
+     *
+     * @param sender whose ration its conflicts come out of; the same on every server
      */
-    CompletableFuture<byte[]> save(long tick, long[] vehicles, long[] points);
+    CompletableFuture<byte[]> save(long sender, long tick, long[] vehicles, long[] points);
+
+    /** The same for a {@link #TRUSTED} sender. */
+    default CompletableFuture<byte[]> save(long tick, long[] vehicles, long[] points) {
+        return save(TRUSTED, tick, vehicles, points);
+    }
 
     /** Whether no shard has had a leader since this server started, as while all replay their logs. Nothing can be saved yet. */
     default boolean isStarting() {

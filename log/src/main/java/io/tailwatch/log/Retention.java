@@ -12,6 +12,9 @@ public final class Retention {
     /** The promised minute after an outage, and some to spare. */
     private static final long OUTCOME_MILLIS = 65_000;
 
+    /** A shorter window keeps its ticks as long as this one, so that an archive may be away for 200 ticks. */
+    private static final int LEAST_WINDOW = 60;
+
     private final Schedule schedule;
     private final int window;
     private final int sealsRemembered;
@@ -31,17 +34,21 @@ public final class Retention {
 
     /** At most how many ticks a shard keeps, with some for its lag. An outage counts as one. */
     public static int ticksKept(Schedule schedule, int window) {
-        return 2 * window + Math.max(Schedule.KEPT_TICKS, sealsRemembered(schedule)) + TickSpans.TICKS;
+        return ticksOfWindows(window) + Math.max(Schedule.KEPT_TICKS, sealsRemembered(schedule)) + TickSpans.TICKS;
     }
 
     /** At most how long a vehicle counts after its last position. The manual clock is taken to run at the usual speed. */
     static long secondsKept(ClusterConfig config) {
         long tickMillis = (config.schedule().manual() ? Schedule.WALL : config.schedule()).tickMillis();
         long afterTheWindows = Math.max(Schedule.KEPT_TICKS * tickMillis, OUTCOME_MILLIS);
-        return ((2L * config.window() + 2 * TickSpans.TICKS) * tickMillis
+        return ((ticksOfWindows(config.window()) + 2L * TickSpans.TICKS) * tickMillis
                         + afterTheWindows
                         + config.schedule().closeDelayMillis())
                 / 1000;
+    }
+
+    private static int ticksOfWindows(int window) {
+        return 2 * Math.max(window, LEAST_WINDOW);
     }
 
     long keepFrom() {
@@ -60,16 +67,19 @@ public final class Retention {
             }
         }
         long forOutcomes = recentSeals.getFirst() - 2L * window;
-        keepFrom = Math.max(keepFrom, Math.min(forResults(published), forOutcomes));
+        keepFrom = Math.max(keepFrom, Math.min(forResults(published, ticksOfWindows(window)), forOutcomes));
     }
 
-    /** Gives up the minute after an outage, when the log may lack some of the positions whose outcomes it would tell. */
+    /**
+     * Gives up the minute after an outage, when the log may lack some of the positions whose outcomes it would tell. It
+     * goes by the true window, since a saved log may hold a wait that was no longer than that asks.
+     */
     void expireAsOf(long millis) {
-        keepFrom = Math.max(keepFrom, forResults(schedule.lastClosedAt(millis)));
+        keepFrom = Math.max(keepFrom, forResults(schedule.lastClosedAt(millis), 2 * window));
     }
 
-    private long forResults(long published) {
-        return published - Schedule.KEPT_TICKS - (2L * window - 1);
+    private static long forResults(long published, int ticksOfWindows) {
+        return published - Schedule.KEPT_TICKS - (ticksOfWindows - 1);
     }
 
     void write(ByteWriter out) {

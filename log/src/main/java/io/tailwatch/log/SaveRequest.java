@@ -8,13 +8,14 @@ import java.util.List;
 /**
  * A message to a shard's leader. Its reply is the {@link Outcomes} of each batch.
  *
+ * @param sender see {@link PositionLog#save}
  * @param toldClosed see {@link TickClock#toldClosed}
  * @param timely whether the positions reached their gateway before their ticks closed
  */
-record SaveRequest(int shard, long toldClosed, boolean timely, List<PackedPositions> batches) {
+record SaveRequest(int shard, long sender, long toldClosed, boolean timely, List<PackedPositions> batches) {
     static SaveRequest read(byte[] bytes) {
         var in = new ByteReader(bytes);
-        return new SaveRequest(in.unsignedInt(), in.signed(), in.unsigned() == 1, PackedPositions.readAll(in));
+        return new SaveRequest(in.unsignedInt(), in.signed(), in.signed(), in.unsigned() == 1, PackedPositions.readAll(in));
     }
 
     List<Outcomes> all(Outcomes each) {
@@ -23,6 +24,6 @@ record SaveRequest(int shard, long toldClosed, boolean timely, List<PackedPositi
 
     byte[] write() {
         return PackedPositions.writeAll(
-                new ByteWriter(16).unsigned(shard).signed(toldClosed).unsigned(timely ? 1 : 0), batches);
+                new ByteWriter(16).unsigned(shard).signed(sender).signed(toldClosed).unsigned(timely ? 1 : 0), batches);
     }
 }

@@ -22,7 +22,7 @@ import java.util.function.Supplier;
  */
 final class ShardLeader {
     /** @param timely whether it reached its gateway before its tick closed */
-    private record Offer(PackedPositions batch, boolean timely, CompletableFuture<Outcomes> outcomes) {}
+    private record Offer(long sender, PackedPositions batch, boolean timely, CompletableFuture<Outcomes> outcomes) {}
 
     /** Bytes in flight. Past the limit, senders keep the rest and try again. */
     private static final class Budget {
@@ -76,7 +76,7 @@ final class ShardLeader {
         this.shard = shard;
         this.parts = parts;
         this.admission = admission;
-        conflicts = new ConflictRation(parts::nanos);
+        conflicts = new ConflictRation(parts::nanos, this::isInLog);
         sealFromNanos = parts.nanos();
         rounds = parts.rounds();
         offers = new Gathering<>(parts.loop(), this::decide);
@@ -94,7 +94,7 @@ final class ShardLeader {
         for (PackedPositions batch : request.batches()) {
             outcomes.add(new CompletableFuture<>());
             offers.add(
-                    new Offer(batch, request.timely(), outcomes.getLast()),
+                    new Offer(request.sender(), batch, request.timely(), outcomes.getLast()),
                     rounds.proposeByMillis(batch.tick(), now),
                     now);
         }
@@ -171,7 +171,7 @@ final class ShardLeader {
     }
 
     private CompletableFuture<Outcomes> disclosed(Offer offer, CompletableFuture<Outcomes> found) {
-        return found.thenApply(outcomes -> conflicts.disclose(offer.batch, outcomes));
+        return found.thenApply(outcomes -> conflicts.disclose(offer.sender, offer.batch, outcomes));
     }
 
     private CompletableFuture<Outcomes> admit(PackedPositions batch, PositionTable table) {
@@ -220,6 +220,11 @@ final class ShardLeader {
                         parts.lookups()),
                 parts.loop(),
                 (_, _) -> {});
+    }
+
+    private boolean isInLog(long vehicle) {
+        ShardMachine machine = parts.replicas().get(shard);
+        return machine == null || machine.table().holds(vehicle);
     }
 
     private boolean awaitsSeal(long closed) {

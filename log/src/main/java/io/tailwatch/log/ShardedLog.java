@@ -147,14 +147,14 @@ public final class ShardedLog implements PositionLog {
     }
 
     @Override
-    public CompletableFuture<byte[]> save(long tick, long[] vehicles, long[] points) {
+    public CompletableFuture<byte[]> save(long sender, long tick, long[] vehicles, long[] points) {
         var save = new Save(tick, vehicles, points);
         if (save.count() > PackedPositions.MAX_COUNT) {
             throw new IllegalArgumentException(save.count() + " positions in one request");
         }
         // The caller lists each position that is not accepted, and a flood of such lists must not hold up saving.
         return forwarder
-                .save(save)
+                .save(sender, save)
                 .thenCompose(outcomes -> CompletableFuture.supplyAsync(
                         () -> save.answer(outcomes), outcomes.isAllAccepted() ? Runnable::run : answers));
     }

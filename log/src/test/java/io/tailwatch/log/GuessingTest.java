@@ -17,6 +17,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Whoever may save positions must not be able to use their outcomes to find a vehicle. */
 class GuessingTest {
     private static final long VEHICLE = 7;
+    private static final long OWNER = 1;
+    private static final long STRANGER = 2;
     private static final long PLACE = Point.of(1, 500);
     private static final byte WITHHELD = Overload.TOO_MANY_CONFLICTS.code();
 
@@ -50,9 +52,7 @@ class GuessingTest {
             assertThat(save(0, tick, PLACE)).as("the vehicle's own").containsExactly(ACCEPTED.code());
             for (int request = 0; request < 9; request++) {
                 byte[] outcomes = save(request % 3, tick - Math.min(second, request), offsets(0, 400));
-                answered += IntStream.range(0, outcomes.length)
-                        .filter(i -> outcomes[i] != WITHHELD)
-                        .count();
+                answered += answered(outcomes);
             }
             cluster.advance(Math.max(0, tick * 1000 - cluster.time.wall().millis()));
         }
@@ -89,21 +89,74 @@ class GuessingTest {
     }
 
     @Test
-    @ExpectedToFail(value = "all senders share a vehicle's ration", withExceptions = AssertionError.class)
     void anHonestRepeatGetsItsOutcomeWhileAnotherSenderGuesses() {
         long tick = cluster.tick() + 1;
         save(0, tick, PLACE);
 
         for (long guess : offsets(0, 400)) {
-            var _ = cluster.log(1).save(tick, sameVehicle(1), new long[] {guess});
+            var _ = cluster.log(1).save(STRANGER, tick, sameVehicle(1), new long[] {guess});
         }
-        var repeat = cluster.log(1).save(tick, sameVehicle(1), new long[] {PLACE});
+        var repeat = cluster.log(1).save(OWNER, tick, sameVehicle(1), new long[] {PLACE});
 
         assertThat(cluster.await(repeat)).containsExactly(ACCEPTED.code());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStrangerCannotRenewItsRationWhileADeviceIsServedThroughout(boolean savesPositionsOfItsOwn) {
+        long answered = 0;
+        for (int second = 0; second < 100; second++) {
+            long tick = cluster.tick() + 1;
+            if (savesPositionsOfItsOwn && second % 10 == 9) {
+                assertThat(send(STRANGER, 0, tick, PLACE)).containsExactly(ACCEPTED.code());
+                answered += answered(send(STRANGER, 1, tick - 1, offsets(0, 20)));
+            } else {
+                assertThat(send(OWNER, 0, tick, PLACE)).containsExactly(ACCEPTED.code());
+                answered += answered(send(STRANGER, second % 3, tick, offsets(0, 20)));
+                assertThat(send(OWNER, 1, tick, offsets(0, 9))).containsOnly(CONFLICT.code());
+                assertThat(send(OWNER, 2, tick, PLACE)).containsExactly(ACCEPTED.code());
+            }
+            cluster.advance(Math.max(0, tick * 1000 - cluster.time.wall().millis()));
+        }
+        assertThat(answered).isBetween(300L, 302L);
+        assertThat(send(STRANGER, 0, cluster.tick() - 5, PLACE)).containsExactly(WITHHELD);
+    }
+
+    @Test
+    void aDeviceWhoseReportsShareAnEntryIsServedForEver() {
+        for (int second = 0; second < 100; second++) {
+            long tick = cluster.tick() + 1;
+            var reports = IntStream.range(0, 3)
+                    .mapToObj(server -> cluster.log(server).save(OWNER, tick, sameVehicle(3), offsets(3 * server, 3 * server + 3)))
+                    .toList();
+            reports.forEach(report -> assertThat(cluster.await(report)).doesNotContain(WITHHELD));
+            cluster.advance(Math.max(0, tick * 1000 - cluster.time.wall().millis()));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "a vehicle's reports renew the ration of their own token", withExceptions = AssertionError.class)
+    void guessesWithTheVehiclesOwnTokenEnd() {
+        long answered = 0;
+        for (int second = 0; second < 50; second++) {
+            long tick = cluster.tick() + 1;
+            send(OWNER, 0, tick, PLACE);
+            answered += answered(send(OWNER, 1, tick, offsets(0, 20)));
+            cluster.advance(Math.max(0, tick * 1000 - cluster.time.wall().millis()));
+        }
+        assertThat(answered).isLessThan(500);
+    }
+
+    private static long answered(byte[] outcomes) {
+        return IntStream.range(0, outcomes.length).filter(i -> outcomes[i] != WITHHELD).count();
+    }
+
     private byte[] save(int server, long tick, long... points) {
-        return cluster.await(cluster.log(server).save(tick, sameVehicle(points.length), points));
+        return send(OWNER, server, tick, points);
+    }
+
+    private byte[] send(long sender, int server, long tick, long... points) {
+        return cluster.await(cluster.log(server).save(sender, tick, sameVehicle(points.length), points));
     }
 
     private static long[] sameVehicle(int count) {

@@ -133,9 +133,9 @@ class ReadingTest {
         assertThat(tick.vehicles().length).isEqualTo(saved.size());
         assertThat(found.equals(saved)).isTrue();
         assertThat(cluster.await(log.readTick(0, FIRST + 2)).vehicles()).isEmpty();
-        untilCloseOf(FIRST + 110, 0);
+        untilCloseOf(FIRST + 220, 0);
         assertThat(cluster.await(log.readTick(0, FIRST)).vehicles().length).isEqualTo(saved.size());
-        untilCloseOf(FIRST + 130, 0);
+        untilCloseOf(FIRST + 240, 0);
         assertThatThrownBy(() -> cluster.await(log.readTick(0, FIRST)))
                 .hasCauseInstanceOf(PositionLog.ExpiredException.class);
     }

@@ -20,10 +20,13 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import jdk.jfr.consumer.RecordingStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ScratchFilesTest {
     private record Kept(byte[] bytes, Scratch.Copy copy) {}
@@ -109,6 +112,33 @@ class ScratchFilesTest {
             checkAndRelease(kept.getLast());
             file.close();
         }
+    }
+
+    /** A page past the file's end faults like one that the disk cannot read. Compiled code may deliver the JVM's error late. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPageThatCannotBeReadCountsAsDamage(boolean whole) throws IOException, InterruptedException {
+        var scratch = new ScratchFiles(_ -> {}, this::open);
+        tick(scratch, 20_000);
+        Scratch.Copy copy = kept.getFirst().copy;
+        opened.getLast().truncate(0);
+
+        var answered = new AtomicBoolean();
+        Thread.ofPlatform()
+                .uncaughtExceptionHandler((_, _) -> {})
+                .start(() -> {
+                    if (whole) {
+                        copy.read(0, new byte[20_000], 0, 20_000);
+                    } else {
+                        var _ = copy.longAt(5000);
+                    }
+                    answered.set(true);
+                })
+                .join();
+
+        assertThat(answered).isFalse();
+        assertThat(scratch.damage()).isPresent();
+        opened.getLast().close();
     }
 
     @Test

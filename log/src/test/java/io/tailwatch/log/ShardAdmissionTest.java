@@ -63,7 +63,8 @@ class ShardAdmissionTest {
         cluster.advance(1000);
         assertThat(save(next, 20)).containsOnly(ACCEPTED);
         cluster.advance(20_000);
-        assertThat(save(next + 20, 1000)).containsOnly(ACCEPTED);
+        // A reserve of 7,500 flows over 258 s.
+        assertThat(save(next + 20, 570)).containsOnly(ACCEPTED);
     }
 
     @Test

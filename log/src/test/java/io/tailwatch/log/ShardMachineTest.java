@@ -189,15 +189,15 @@ class ShardMachineTest {
     }
 
     @Test
-    void keepsWhatASlowResumeNeedsAndLittleMore() {
+    void keepsWhatAnArchiveNeedsAndLittleMore() {
         ClusterConfig config = config(Schedule.WALL);
         ShardMachine machine = machine(config);
         for (long tick = START; tick < START + 300; tick++) {
             save(machine, tick - 1, tick);
         }
         long sealed = machine.table().sealed();
-        assertThat(read(machine, config, sealed - 100)).isPresent();
-        assertThat(read(machine, config, sealed - 110)).isEmpty();
+        assertThat(read(machine, config, sealed - 208)).isPresent();
+        assertThat(read(machine, config, sealed - 218)).isEmpty();
     }
 
     @Test
@@ -235,7 +235,7 @@ class ShardMachineTest {
         append(machine, new Entry(10_000, false, 4, List.of()));
         assertThat(machine.table().retainedFrom()).isZero();
         append(machine, new Entry(10_000, false, 10_000, List.of()));
-        assertThat(machine.table().retainedFrom()).isGreaterThan(9_870);
+        assertThat(machine.table().retainedFrom()).isGreaterThan(9_762);
     }
 
     @Test
@@ -243,7 +243,7 @@ class ShardMachineTest {
         ClusterConfig config = config(Schedule.MANUAL);
         ShardMachine machine = machine(config);
         save(machine, -1, START);
-        for (long tick = 0; tick < 300; tick++) {
+        for (long tick = 0; tick < 408; tick++) {
             save(machine, tick - 1, tick);
         }
         Checkpoint checkpoint = machine.checkpoint().orElseThrow();

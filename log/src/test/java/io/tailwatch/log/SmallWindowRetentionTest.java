@@ -8,13 +8,9 @@ import io.tailwatch.transport.Member;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SmallWindowRetentionTest {
     @Test
-    @ExpectedToFail(
-            value = "a small window shortens the time that an archive may be away",
-            withExceptions = AssertionError.class)
     void anArchiveHasTwoHundredTicksToComeBack() {
         Retention retention = new Retention(
                 new ClusterConfig(1, "test", List.of(new Member(0, "127.0.0.1", 1, 2)), 1, 10, Schedule.WALL, "cost"));
@@ -22,5 +18,6 @@ class SmallWindowRetentionTest {
         LongStream.rangeClosed(0, 1000).forEach(tick -> retention.observe(tick, tick));
 
         assertThat(retention.keepFrom()).isLessThanOrEqualTo(800);
+        assertThat(Retention.ticksKept(Schedule.WALL, 10)).isGreaterThan(1000 - (int) retention.keepFrom());
     }
 }

@@ -39,6 +39,7 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
     final Schedule schedule;
     public final FakeBook book;
     final List<Collect> collects = new CopyOnWriteArrayList<>();
+    final List<Long> senders = new CopyOnWriteArrayList<>();
     final List<Member> members = new CopyOnWriteArrayList<>();
     final Map<Long, NavigableMap<Long, Long>> saved = new HashMap<>();
     Executor loop = Runnable::run;
@@ -155,7 +156,8 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
     }
 
     @Override
-    public CompletableFuture<byte[]> save(long tick, long[] vehicles, long[] points) {
+    public CompletableFuture<byte[]> save(long sender, long tick, long[] vehicles, long[] points) {
+        senders.add(sender);
         return disk.thenApply(_ -> store(tick, vehicles, points));
     }
 
